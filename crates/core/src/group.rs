@@ -1,0 +1,119 @@
+//! Groups: edits that show together or not at all.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{GROUP_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::rights::{RIGHT_PREFIX, Return};
+use crate::{Dot, Scope, Topology, Units, codec, key};
+
+/// Edits, in any scopes, that every replica shows all at once.
+///
+/// The dot is all the causal metadata that a group has. What it depends on is implied by its place in a lane.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Its name.
+    pub dot: Dot,
+    /// Its writer's home. The group advances the writer's mark there even if it edits nothing there.
+    pub home: Scope,
+    /// What it does, in order.
+    pub edits: Vec<Edit>,
+}
+
+/// One change to one row.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// The row's scope.
+    pub scope: Scope,
+    /// The row's key.
+    pub key: String,
+    /// The change.
+    pub op: Op,
+}
+
+/// What an edit does to its row. See [`crate::Row::merge`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Writes a register, or adds a set's member.
+    Write {
+        /// The versions that the author saw. Its own need not be named.
+        replaces: Vec<Dot>,
+        /// The new value.
+        value: Bytes,
+    },
+    /// Removes what the author saw of a register or a member. Concurrent writes survive.
+    Remove {
+        /// The versions that the author saw. Its own need not be named.
+        replaces: Vec<Dot>,
+    },
+    /// Adds to a counter.
+    Add(i64),
+    /// Sells units of a right.
+    Spend(Units),
+    /// Gives up units of a right, unsold.
+    HandBack(Units),
+}
+
+/// Why no server would take a group.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum InvalidGroup {
+    #[error("the group takes {0} bytes, over the limit of {GROUP_BYTES_MAX}: split it")]
+    TooLarge(usize),
+    #[error("a key has {0} bytes: it must have 1 to {KEY_BYTES_MAX}")]
+    KeyLength(usize),
+    #[error("the value for {0:?} is over the limit of {VALUE_BYTES_MAX} bytes: spread it over several rows")]
+    ValueTooLarge(String),
+    #[error("the cluster has no scope named {0}")]
+    UnknownScope(Scope),
+    #[error("{0:?} cannot be edited that way: keys that start with '$' belong to Seamline")]
+    Reserved(String),
+}
+
+impl Group {
+    /// Every scope in which the group advances a mark, each once.
+    pub fn scopes(&self) -> Vec<Scope> {
+        let mut scopes = vec![self.home];
+        for edit in &self.edits {
+            if !scopes.contains(&edit.scope) {
+                scopes.push(edit.scope);
+            }
+        }
+        scopes
+    }
+}
+
+/// Checks a device's group, and returns its encoded size.
+///
+/// The device runs this before it saves, and the server runs it again on upload. Because it is the same
+/// function, an honest device never saves a group that is refused later.
+pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<usize, InvalidGroup> {
+    for edit in edits {
+        if !(1..=KEY_BYTES_MAX).contains(&edit.key.len()) {
+            return Err(InvalidGroup::KeyLength(edit.key.len()));
+        }
+        if !topology.scopes.contains_key(&edit.scope) {
+            return Err(InvalidGroup::UnknownScope(edit.scope));
+        }
+        if matches!(&edit.op, Op::Write { value, .. } if value.len() > VALUE_BYTES_MAX) {
+            return Err(InvalidGroup::ValueTooLarge(edit.key.clone()));
+        }
+        if !device_may_make(edit, home) {
+            return Err(InvalidGroup::Reserved(edit.key.clone()));
+        }
+    }
+    match codec::encoded_len(edits) {
+        bytes if bytes > GROUP_BYTES_MAX => Err(InvalidGroup::TooLarge(bytes)),
+        bytes => Ok(bytes),
+    }
+}
+
+fn device_may_make(edit: &Edit, home: Scope) -> bool {
+    match &edit.op {
+        Op::Spend(_) | Op::HandBack(_) => edit.scope == home && edit.key.starts_with(RIGHT_PREFIX),
+        Op::Write { value, .. } if key::is_system(&edit.key) => {
+            codec::decode::<Return>(value).is_ok_and(|notice| notice.key() == edit.key)
+        }
+        Op::Write { .. } | Op::Remove { .. } | Op::Add(_) => !key::is_system(&edit.key),
+    }
+}

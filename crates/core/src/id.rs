@@ -1,0 +1,169 @@
+//! The names of servers, devices, writers and the places in their histories.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::Scope;
+
+/// A server's number in the cluster's configuration.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u16);
+
+/// An enrolled device. Drawn at random when its token is made, and named by its certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DeviceId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Drawn at random each time a device is opened, so that a restored disk never reuses a [`Dot`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Drawn at random when a device's database is created, and again if it turns out to be a restored copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LifeId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Whoever numbers groups: one run of a device, or a scope's seam.
+///
+/// A server works it out from the device's certificate, so no device can write as another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub [u8; 10]);
+
+/// Whoever holds rights: one life of a device. It outlasts a restart but not a restore.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HolderId(pub [u8; 10]);
+
+impl WriterId {
+    /// The writer for one run of a device.
+    pub fn of_run(device: DeviceId, run: RunId) -> Self {
+        Self(fingerprint(&[b"run", &device.0.to_le_bytes(), &run.0.to_le_bytes()]))
+    }
+
+    /// The writer of a seam's decisions.
+    pub fn of_seam(scope: Scope) -> Self {
+        Self(fingerprint(&[b"seam", scope.as_str().as_bytes()]))
+    }
+}
+
+impl HolderId {
+    /// The holder for one life of a device.
+    pub fn of_life(device: DeviceId, life: LifeId) -> Self {
+        Self(fingerprint(&[b"life", &device.0.to_le_bytes(), &life.0.to_le_bytes()]))
+    }
+}
+
+/// Eighty bits: a hundred million writers collide with odds of four in a billion.
+pub(crate) fn fingerprint(parts: &[&[u8]]) -> [u8; 10] {
+    let digest = parts.iter().fold(Sha256::new(), Digest::chain_update).finalize();
+    std::array::from_fn(|index| digest[index])
+}
+
+/// The name of a group: its writer, and its place among that writer's groups, counted from 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Dot {
+    /// Who committed the group.
+    pub writer: WriterId,
+    /// How many groups that writer had committed, this one included.
+    pub sequence: u64,
+}
+
+/// The log that one server appends to between a start and a stop.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LaneId {
+    /// The server that opened it.
+    pub server: ServerId,
+    /// Drawn at random at every start, so that an old disk never reuses a [`Position`].
+    #[serde(with = "postcard::fixint::le")]
+    pub nonce: u64,
+}
+
+/// The name of a batch, and of the cut that consists of that batch and all its causes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The lane that the batch is in.
+    pub lane: LaneId,
+    /// Its place in that lane, counted from 1.
+    pub number: u64,
+}
+
+/// What a device is allowed to do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Reads, writes, claims and spends.
+    Member,
+    /// May also create items and change their stock.
+    Operator,
+}
+
+/// What a device's certificate says of it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Which device it is.
+    pub device: DeviceId,
+    /// What people call it.
+    pub name: String,
+    /// The scope whose hosts it syncs through.
+    pub home: Scope,
+    /// What it may do.
+    pub role: Role,
+}
+
+fn write_hex(bytes: &[u8; 10], f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    let number = bytes.iter().fold(0u128, |number, &byte| number << 8 | u128::from(byte));
+    write!(f, "{number:020x}")
+}
+
+impl fmt::Display for WriterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_hex(&self.0, f)
+    }
+}
+
+impl fmt::Debug for WriterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_hex(&self.0, f)
+    }
+}
+
+impl fmt::Display for HolderId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_hex(&self.0, f)
+    }
+}
+
+impl fmt::Debug for HolderId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_hex(&self.0, f)
+    }
+}
+
+impl fmt::Display for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for DeviceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for Dot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.writer, self.sequence)
+    }
+}
+
+impl fmt::Display for LaneId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.server, self.nonce)
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.lane, self.number)
+    }
+}

@@ -1,0 +1,27 @@
+//! Seamline's vocabulary, shared by devices and servers. Nothing here does I/O or reads a clock.
+//!
+//! A [`Group`] of [`Edit`]s is merged into [`Row`]s, which live under keys in a [`Scope`].
+//! The [`rights`] module adds what stock limits need, and [`protocol`] is what devices and servers say
+//! to each other.
+
+pub mod codec;
+mod group;
+mod id;
+pub mod key;
+pub mod limits;
+mod moment;
+pub mod protocol;
+pub mod rights;
+mod row;
+mod scope;
+mod topology;
+mod units;
+
+pub use bytes::Bytes;
+pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
+pub use id::{DeviceId, Dot, HolderId, Identity, LaneId, LifeId, Position, Role, RunId, ServerId, WriterId};
+pub use moment::Moment;
+pub use row::{Row, Usage, Version};
+pub use scope::{InvalidScope, Scope, Shape};
+pub use topology::{InvalidTopology, ServerInfo, Topology};
+pub use units::Units;

@@ -1,0 +1,38 @@
+//! Every bound that a device and a server must agree on.
+
+use std::time::Duration;
+
+/// The longest key.
+pub const KEY_BYTES_MAX: usize = 512;
+/// The largest value of a register.
+pub const VALUE_BYTES_MAX: usize = 128 << 10;
+/// The largest group that a device may commit, as encoded.
+pub const GROUP_BYTES_MAX: usize = 512 << 10;
+/// The largest frame that a device may send.
+pub const UPLOAD_FRAME_BYTES_MAX: usize = 2 << 20;
+/// The largest frame that a server may send.
+pub const FRAME_BYTES_MAX: usize = 32 << 20;
+
+/// How many groups a device may have uploaded on one connection without a receipt.
+pub const UPLOAD_WINDOW_GROUPS: usize = 256;
+/// The same window in encoded bytes of edits. One group of the largest size always fits.
+pub const UPLOAD_WINDOW_BYTES: usize = 1 << 20;
+/// How many shapes a device may watch, its own rights included.
+pub const SHAPES_MAX: usize = 256;
+/// How many runs a device may upload on one connection. With more in its outbox, it reconnects.
+pub const RUNS_MAX: usize = 1024;
+/// How many detached reads a device may have under way.
+pub const READS_MAX: usize = 64;
+/// How many keys and prefixes one detached read may name.
+pub const READ_TARGETS_MAX: usize = 1024;
+/// How many claims a device may have under way.
+pub const CLAIMS_MAX: usize = 1024;
+/// How many changes one stock request may carry.
+pub const STOCK_CHANGES_MAX: usize = 2000;
+/// The most seats in one item. A larger venue is one item per section.
+pub const SEATS_MAX: usize = 10_000;
+
+/// A server with nothing to tell a device says so this often, so that silence means failure.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// A device with nothing to tell its server says so this often.
+pub const DEVICE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);

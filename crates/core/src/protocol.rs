@@ -1,0 +1,225 @@
+//! What a device and its server say to each other, over one ordered connection.
+//!
+//! ```text
+//! device                                     server
+//!   Hello {last cut shown, shapes}  ──▶      waits until its own cut includes that one
+//!                                   ◀──      Welcome
+//!   Upload {groups}                 ──▶      into its lane, and onto a second disk
+//!                                   ◀──      Receipt
+//!                                   ◀──      Stage … Stage      (only if the device is far behind)
+//!                                   ◀──      Cut {rows, marks}
+//!   Applied                         ──▶
+//! ```
+//!
+//! The one position in `Hello` is a device's whole causal context. Every later cut comes from this same
+//! server, so uploads carry no position at all. For that to hold, a device must ignore whatever still
+//! arrives from an earlier connection once it has said `Hello` on a new one.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rights::{Claim, ClaimId, Refusal, StockError, StockRequest};
+use crate::{Dot, Edit, LifeId, Position, Row, RunId, Scope, Shape, Topology};
+
+/// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToServer {
+    /// The first message.
+    Hello(Hello),
+    /// Groups from the outbox. Each connection starts from the oldest group that no cut has covered,
+    /// received or not, and goes on in order, within the upload window of [`crate::limits`].
+    Upload(Upload),
+    /// Starts to watch a shape. It is held from the first cut that lists it.
+    Watch(ShapeId, Shape),
+    /// Stops watching a shape.
+    Unwatch(ShapeId),
+    /// The device has stored this many `Stage` and `Cut` messages on this connection, in all. The server
+    /// keeps only a few in flight, which is how a slow device comes to get fewer, larger cuts.
+    Applied(u64),
+    /// A detached read.
+    Read(RequestId, Read),
+    /// Requests for rights. Sending one again is harmless, and is how a lost one is made good.
+    Claims(Vec<Claim>),
+    /// An operator's change to stock. Sending it again is harmless.
+    Stock(StockRequest),
+    /// Nothing to say.
+    Heartbeat,
+}
+
+/// A message from a server.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToDevice {
+    /// The server has not yet applied all that the device has seen. Repeated in place of `Heartbeat`.
+    Waiting,
+    /// The server is ready for uploads. A first cut follows, even if nothing has changed.
+    Welcome,
+    /// The cluster's layout, when it is newer than the device's.
+    Topology(Topology),
+    /// This group, and all that were uploaded before it, are on two servers' disks with their causes.
+    Receipt(Dot),
+    /// Part of a long catch-up, to be stored out of sight until a cut lists its shape.
+    Stage(Stage),
+    /// The next state to show.
+    Cut(Cut),
+    /// The answer to a detached read. It is sent after a cut that includes the one it was read at, so
+    /// whatever the device does next comes after what it read.
+    Read(RequestId, Result<Page, ReadError>),
+    /// Claims that got nothing. Those that succeed are answered by a right, in a cut.
+    Refused(Vec<(ClaimId, Refusal)>),
+    /// The outcome of a change to stock.
+    Stock(RequestId, Result<(), StockError>),
+    /// Nothing to say.
+    Heartbeat,
+    /// The last message: the device should try another host.
+    Goodbye(Goodbye),
+}
+
+/// Pairs an answer with its request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// A device's number for one of its shapes. Never reused, so that late rows of a dropped shape are ignored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShapeId(pub u32);
+
+/// Where a device left off.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The last cut that it was shown, by any server.
+    pub shown: Option<Bookmark>,
+    /// What it watches.
+    pub shapes: Vec<Watched>,
+    /// The runs that it will upload on this connection. Cuts report their marks.
+    pub runs: Vec<RunId>,
+    /// Names the holder that its claims are for.
+    pub life: LifeId,
+    /// The version of the topology that it knows.
+    pub topology_version: u64,
+}
+
+/// The name of a cut, with enough to resume from it on any host.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// The cut.
+    pub position: Position,
+    /// For each other host of the device's home, a cut of that host which this one includes.
+    pub includes: Vec<Position>,
+}
+
+/// One shape, and how much of it the device has.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watched {
+    /// The device's number for it.
+    pub id: ShapeId,
+    /// The shape.
+    pub shape: Shape,
+    /// Whether the device has all its rows as of [`Hello::shown`].
+    pub held: bool,
+    /// From the last [`Stage`] of this shape, if the device still has its staged rows.
+    pub staged: Option<Progress>,
+}
+
+/// Consecutive groups of one run.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// The run that committed them.
+    pub run: RunId,
+    /// The sequence number of the first.
+    pub first: u64,
+    /// The edits of each.
+    pub groups: Vec<Vec<Edit>>,
+}
+
+/// A key and its merged value. An empty row means that the key is gone.
+///
+/// Shared, because one change goes to every device that watches it.
+pub type KeyedRow = Arc<(String, Row)>;
+
+/// Rows of one shape to set aside. They overwrite any staged before under the same keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    /// The shape.
+    pub shape: ShapeId,
+    /// If set, the device first discards what it has staged of this shape. And when a cut lists the shape,
+    /// the staged rows will replace all of its rows, instead of being laid over them.
+    pub from_scratch: bool,
+    /// The rows.
+    pub rows: Vec<KeyedRow>,
+    /// To be stored with the rows, and sent back in the next `Hello`.
+    pub progress: Progress,
+}
+
+/// How far a pass over a shape's keys has come. Only servers look inside.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last key passed.
+    pub through: String,
+    /// The device's rows up to `through` are no older than this cut.
+    pub began: Bookmark,
+    /// Its rows after `through` are no older than this one, or it has none.
+    pub since: Option<Bookmark>,
+    /// None of its rows is newer than this one.
+    pub latest: Position,
+}
+
+/// A consistent state of all the device's held shapes, as a difference. It is applied in one step.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Its name.
+    pub bookmark: Bookmark,
+    /// The last group that it includes of each of the device's runs, where that is news. The device
+    /// drops those groups, and the run's earlier ones, from its outbox in the same step.
+    pub marks: Vec<Dot>,
+    /// The shapes with news. For each, the device switches to what it has staged, then applies these rows.
+    /// Held shapes that are not listed are unchanged.
+    pub shapes: Vec<(ShapeId, Vec<KeyedRow>)>,
+}
+
+/// A read of rows that the device need not watch, answered by a host of their scope from one cut.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    /// The scope.
+    pub scope: Scope,
+    /// Single keys to read.
+    pub keys: Vec<String>,
+    /// Prefixes to read in full.
+    pub prefixes: Vec<String>,
+    /// Only keys after this one, to go on from an earlier page.
+    pub after: Option<String>,
+}
+
+/// The rows that a detached read found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The rows that are not empty, in key order.
+    pub rows: Vec<KeyedRow>,
+    /// If the answer was too large, the key at which it stops. The next page may come from a later cut.
+    pub stopped_at: Option<String>,
+}
+
+/// Why a detached read has no answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum ReadError {
+    #[error("the cluster has no scope named {0}")]
+    UnknownScope(Scope),
+    #[error("no host of scope {0} answered: try again later")]
+    Unavailable(Scope),
+}
+
+/// Why a server ends a connection.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Goodbye {
+    #[error("the server can reach no other server, so it cannot give receipts")]
+    Isolated,
+    #[error("the server has just started and is catching up")]
+    CatchingUp,
+    #[error("the server's disk is full or failing")]
+    Disk,
+    #[error("the server does not host this device's home scope")]
+    NotAHost,
+    #[error("the server rejected a message: {0}")]
+    Rejected(String),
+}

@@ -1,0 +1,99 @@
+//! Rights as a seam sees them. Only a scope's own seam writes these rows.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClaimId, Grant};
+use crate::{DeviceId, HolderId, Identity, Scope, Units};
+
+/// What the key of every [`Item`] starts with.
+pub const ITEM_PREFIX: &str = "$item/";
+/// What the key of every open [`Loan`] starts with.
+pub const OPEN_PREFIX: &str = "$open/";
+/// What the key of every closed [`Loan`] starts with.
+pub const CLOSED_PREFIX: &str = "$closed/";
+
+/// An item's stock. Each unit of it is either free or out on exactly one [`Loan`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// How many units there are: all that were added, less those withdrawn.
+    pub stock: u64,
+    /// The number that the next added unit gets.
+    pub next_unit: u64,
+    /// The units that the seam can grant.
+    pub free: Units,
+    /// Whether the item has a [`SeatMap`].
+    pub seated: bool,
+    /// How many of its loans are open.
+    pub open_loans: u64,
+    /// How many of those are for later and not yet recalled.
+    pub idle_loans: u64,
+    /// For seats, the units that are out on open loans.
+    pub open_seats: Units,
+    /// Whether a recall is under way, so that units may soon be free.
+    pub recalling: bool,
+}
+
+/// The labels of an item's units: rows of neighbouring seats, numbered from 0 in reading order.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatMap(pub Vec<Vec<String>>);
+
+/// What is still out on one grant, sold or not.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loan {
+    /// The grant.
+    pub grant: Grant,
+    /// The device that got it.
+    pub device: DeviceId,
+    /// That device's home, where the matching right is.
+    pub home: Scope,
+    /// The units that have not been returned.
+    pub out: Units,
+}
+
+/// A used enrolment token.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// What the token said.
+    pub identity: Identity,
+    /// A hash of the public key that used it. The same key may ask again; no other may.
+    pub key_hash: [u8; 32],
+}
+
+impl Item {
+    /// The key of an item's row.
+    pub fn key(item: &str) -> String {
+        format!("{ITEM_PREFIX}{item}")
+    }
+}
+
+impl SeatMap {
+    /// The key of an item's seat map.
+    pub fn key(item: &str) -> String {
+        format!("$seats/{item}")
+    }
+}
+
+/// An item's name has no spaces, so a space ends it.
+impl Loan {
+    /// The prefix of an item's open loans.
+    pub fn open_prefix(item: &str) -> String {
+        format!("{OPEN_PREFIX}{item} ")
+    }
+
+    /// The key of the open loan that answers a claim.
+    pub fn open_key(item: &str, holder: HolderId, claim: ClaimId) -> String {
+        format!("{OPEN_PREFIX}{item} {holder}/{:x}", claim.0)
+    }
+
+    /// The key of a grant's loan once it is closed.
+    pub fn closed_key(grant: &Grant) -> String {
+        format!("{CLOSED_PREFIX}{} {:x}", grant.item, grant.number)
+    }
+}
+
+impl Enrolment {
+    /// The key of a device's enrolment, in its home.
+    pub fn key(device: DeviceId) -> String {
+        format!("$device/{device}")
+    }
+}

@@ -1,0 +1,23 @@
+//! Escrow: an item's units are numbered, and each is free, held by one device, or sold.
+//!
+//! All of it is kept in ordinary rows under system keys, so it replicates like any other data.
+//!
+//! | key | in the scope of | written by | value |
+//! | --- | --- | --- | --- |
+//! | `$item/<item>` | the item | the seam | [`Item`] |
+//! | `$seats/<item>` | the item | the seam | [`SeatMap`] |
+//! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
+//! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
+//! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
+//! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`] |
+//! | `$device/<device>` | the device | the seam | [`Enrolment`] |
+
+mod claim;
+mod ledger;
+mod right;
+mod stock;
+
+pub use claim::{Claim, ClaimId, Refusal, Want};
+pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, SeatMap};
+pub use right::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
+pub use stock::{StockChange, StockError, StockRequest, Supply};

@@ -1,0 +1,106 @@
+//! Rights as a device sees them: granted, spent, and returned.
+
+use serde::{Deserialize, Serialize};
+
+use super::ClaimId;
+use crate::id::fingerprint;
+use crate::{DeviceId, Edit, HolderId, Op, Row, Scope, Units, codec};
+
+/// What the key of every [`Right`] starts with.
+pub const RIGHT_PREFIX: &str = "$right/";
+/// What the key of every [`Return`] starts with.
+pub const RETURN_PREFIX: &str = "$return/";
+
+/// Names one handing-out of units by a seam.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    /// The scope whose seam made it.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// Never used twice by that seam, even if a late copy of the claim is granted afresh.
+    pub number: u64,
+    /// Who got it.
+    pub holder: HolderId,
+    /// The claim that it answers.
+    pub claim: ClaimId,
+}
+
+/// Permission to sell some units. It is a row in the holder's home, so it reaches the device in a cut.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Right {
+    /// Where it came from.
+    pub grant: Grant,
+    /// The only device whose spends of it the servers take.
+    pub device: DeviceId,
+    /// All that was granted.
+    pub units: Units,
+    /// For seats, the label of each unit in order, and the row of the seat map that it is in.
+    pub seats: Vec<(String, u32)>,
+    /// Whether the holder may keep what it doesn't sell at once. If not, it hands that back unasked.
+    pub for_later: bool,
+    /// Whether the seam wants the unsold units back.
+    pub recalled: bool,
+}
+
+/// Units that were sold. An app keeps this with the sale: it is what a refund gives back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spend {
+    /// The grant that they came from.
+    pub grant: Grant,
+    /// The units.
+    pub units: Units,
+    /// For seats, their labels in order.
+    pub seats: Vec<String>,
+}
+
+/// Tells a seam that units can go back on sale.
+///
+/// It names their grant, and the seam frees only what is still out on that grant. So a repeated or
+/// concurrent return frees a unit once, and cannot take it from whoever has bought it since.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Return {
+    /// The grant.
+    pub grant: Grant,
+    /// Refunded or unsold units. None, when this only closes a grant that has sold in full.
+    pub units: Units,
+    /// Set by the holder when it has nothing left of the grant: all that is still out on it is sold.
+    /// This is how a seam, which sees no sales, can tell "sold out" from "held by other devices".
+    pub closes: bool,
+}
+
+impl Grant {
+    /// The key of this grant's [`Right`], in its holder's home.
+    pub fn right_key(&self) -> String {
+        format!("{RIGHT_PREFIX}{}/{}/{:x}", self.holder, self.scope, self.number)
+    }
+}
+
+impl Right {
+    /// The prefix of all of one holder's rights.
+    pub fn prefix(holder: HolderId) -> String {
+        format!("{RIGHT_PREFIX}{holder}/")
+    }
+
+    /// The right in a row, and the units of it that are neither spent nor handed back.
+    pub fn from_row(row: &Row) -> Option<(Self, Units)> {
+        let right: Self = codec::decode(row.value()?).ok()?;
+        let left =
+            row.usage.as_ref().map_or_else(|| right.units.clone(), |usage| &right.units - &usage.used());
+        Some((right, left))
+    }
+}
+
+impl Return {
+    /// Its key, in the item's scope. Different returns have different keys, so none overwrites another.
+    pub fn key(&self) -> String {
+        let [a, b, c, d, ..] = fingerprint(&[&codec::encode(&(&self.units, self.closes))]);
+        format!("{RETURN_PREFIX}{:x}/{:08x}", self.grant.number, u32::from_le_bytes([a, b, c, d]))
+    }
+
+    /// The edit that delivers it.
+    pub fn edit(&self) -> Edit {
+        let op = Op::Write { replaces: Vec::new(), value: codec::encode(self).into() };
+        Edit { scope: self.grant.scope, key: self.key(), op }
+    }
+}

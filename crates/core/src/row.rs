@@ -1,0 +1,103 @@
+//! Rows, and how an edit merges into one.
+//!
+//! Replicas converge because of two things that the delivery layer guarantees: each group is merged once,
+//! and after its causes. Given those, concurrent edits commute. A write or a removal touches only versions
+//! that its author had seen, and the other edits are sums and unions. Merging cannot fail.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Dot, Op, Units};
+
+/// The merged value of one key. An absent row and a default one are the same thing.
+///
+/// Two offline devices can give one key two types, and neither may be refused. So the parts merge side
+/// by side, and it is the device library that keeps an app from mixing them knowingly.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// As a register: every write that nothing has replaced, the winner first.
+    pub versions: Vec<Version>,
+    /// As a counter: the sum of all additions. It wraps, since saturating would depend on the order.
+    pub count: i64,
+    /// As a right: what its holder has done with it.
+    pub usage: Option<Box<Usage>>,
+}
+
+/// One write to a register.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The group that wrote it.
+    pub dot: Dot,
+    /// What it wrote.
+    pub value: Bytes,
+}
+
+/// The units of a right that its holder no longer has.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Sold.
+    pub spent: Units,
+    /// Given up unsold.
+    pub handed_back: Units,
+    /// Used more than once, which only a dishonest or doubly restored device can do. An alarm.
+    pub twice: Units,
+}
+
+impl Row {
+    /// The register's value: the greatest of its concurrent writes, compared as bytes.
+    pub fn value(&self) -> Option<&Bytes> {
+        self.versions.first().map(|version| &version.value)
+    }
+
+    /// The dots that a write or removal must name to replace all that this row shows.
+    pub fn dots(&self) -> Vec<Dot> {
+        self.versions.iter().map(|version| version.dot).collect()
+    }
+
+    /// Whether nothing is left of the row.
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty() && self.count == 0 && self.usage.is_none()
+    }
+
+    /// Merges one edit of the group named `dot`.
+    pub fn merge(&mut self, dot: Dot, op: &Op) {
+        match op {
+            Op::Write { replaces, value } => {
+                self.forget(dot, replaces);
+                let index = self.versions.partition_point(|other| (&other.value, other.dot) > (value, dot));
+                self.versions.insert(index, Version { dot, value: value.clone() });
+            }
+            Op::Remove { replaces } => self.forget(dot, replaces),
+            Op::Add(amount) => self.count = self.count.wrapping_add(*amount),
+            Op::Spend(units) => {
+                let usage = self.use_up(units);
+                usage.spent = &usage.spent | units;
+            }
+            Op::HandBack(units) => {
+                let usage = self.use_up(units);
+                usage.handed_back = &usage.handed_back | units;
+            }
+        }
+    }
+
+    /// A writer has always seen its own earlier writes, even to a key that it doesn't watch.
+    fn forget(&mut self, by: Dot, seen: &[Dot]) {
+        self.versions.retain(|version| version.dot.writer != by.writer && !seen.contains(&version.dot));
+    }
+
+    fn use_up(&mut self, units: &Units) -> &mut Usage {
+        let usage = self.usage.get_or_insert_default();
+        let again = &usage.used() & units;
+        if !again.is_empty() {
+            usage.twice = &usage.twice | &again;
+        }
+        usage
+    }
+}
+
+impl Usage {
+    /// Spent or handed back.
+    pub fn used(&self) -> Units {
+        &self.spent | &self.handed_back
+    }
+}

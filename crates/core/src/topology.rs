@@ -1,0 +1,101 @@
+//! Which servers there are, and which of them host each scope.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Scope, ServerId};
+
+/// How many servers host a scope and vote in its seam, unless the whole cluster is smaller.
+const HOSTS_PER_SCOPE: usize = 3;
+
+/// The cluster's servers and the placement of its scopes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Rises with every change, so that the newer of two can be told.
+    pub version: u64,
+    /// The one scope that every server hosts.
+    pub root: Scope,
+    /// The servers.
+    pub servers: BTreeMap<ServerId, ServerInfo>,
+    /// Every scope, the root included, with its seam's voters. Except for the root, they are also its hosts.
+    pub scopes: BTreeMap<Scope, Vec<ServerId>>,
+}
+
+/// Where a server is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerInfo {
+    /// The `host:port` at which devices and other servers reach it.
+    pub address: String,
+    /// Servers that name the same region are taken to be near each other.
+    pub region: String,
+}
+
+/// Why a topology cannot run.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum InvalidTopology {
+    #[error("a cluster needs at least one server")]
+    NoServers,
+    #[error("two servers have the address {0}")]
+    SharedAddress(String),
+    #[error("the root scope {0} is not among the scopes")]
+    NoRoot(Scope),
+    #[error("scope {0} needs exactly {1} different servers")]
+    WrongHostCount(Scope, usize),
+    #[error("scope {0} names server {1}, which is not among the servers")]
+    UnknownServer(Scope, ServerId),
+}
+
+impl Topology {
+    /// Checks that a cluster could run this way.
+    pub fn check(&self) -> Result<(), InvalidTopology> {
+        if self.servers.is_empty() {
+            return Err(InvalidTopology::NoServers);
+        }
+        let mut addresses = BTreeSet::new();
+        if let Some(server) = self.servers.values().find(|server| !addresses.insert(&server.address)) {
+            return Err(InvalidTopology::SharedAddress(server.address.clone()));
+        }
+        if !self.scopes.contains_key(&self.root) {
+            return Err(InvalidTopology::NoRoot(self.root));
+        }
+        let wanted = HOSTS_PER_SCOPE.min(self.servers.len());
+        for (&scope, voters) in &self.scopes {
+            if let Some(&unknown) = voters.iter().find(|voter| !self.servers.contains_key(voter)) {
+                return Err(InvalidTopology::UnknownServer(scope, unknown));
+            }
+            if voters.len() != wanted || voters.iter().collect::<BTreeSet<_>>().len() != wanted {
+                return Err(InvalidTopology::WrongHostCount(scope, wanted));
+            }
+        }
+        Ok(())
+    }
+
+    /// The voters of a scope's seam; none if there is no such scope.
+    pub fn voters(&self, scope: Scope) -> &[ServerId] {
+        self.scopes.get(&scope).map_or(&[], Vec::as_slice)
+    }
+
+    /// The servers that keep a scope's rows.
+    pub fn hosts(&self, scope: Scope) -> Vec<ServerId> {
+        if scope == self.root { self.servers.keys().copied().collect() } else { self.voters(scope).to_vec() }
+    }
+
+    /// Whether a server keeps a scope's rows.
+    pub fn is_host(&self, server: ServerId, scope: Scope) -> bool {
+        scope == self.root || self.voters(scope).contains(&server)
+    }
+
+    /// Whether a device of `home` can watch `scope`. Only its home and the root are sure to be on
+    /// whichever server it fails over to, wherever scopes are moved.
+    pub fn can_watch(&self, home: Scope, scope: Scope) -> bool {
+        scope == home || scope == self.root
+    }
+
+    /// Whether two servers are in one region.
+    pub fn are_near(&self, one: ServerId, other: ServerId) -> bool {
+        let region = |server| self.servers.get(&server).map(|info| &info.region);
+        region(one) == region(other)
+    }
+}
