@@ -1,0 +1,93 @@
+//! What the cluster's certificates say, and how it is read back.
+//!
+//! A server is known by a DNS name under [`SERVER_DOMAIN`]. The device issuer is constrained to names under
+//! [`DEVICE_DOMAIN`], and every chain is checked against that constraint. So nothing that it signs can pass
+//! as a server, even if its key is stolen from one.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    KeyUsagePurpose, NameConstraints, SanType,
+};
+use rustls::pki_types::CertificateDer;
+use seamline_core::{Identity, ServerId, codec};
+use webpki::EndEntityCert;
+
+/// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
+const SERVER_DOMAIN: &str = "server.seamline.invalid";
+const DEVICE_DOMAIN: &str = "device.seamline.invalid";
+/// A device's certificate carries its encoded [`Identity`] in a URI that starts with this.
+const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
+
+/// Who is at the other end of an accepted connection.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Caller {
+    /// A server of this cluster.
+    Server(ServerId),
+    /// An enrolled device.
+    Device(Identity),
+    /// Someone with no certificate, who may only ask to enrol.
+    Stranger,
+}
+
+impl Caller {
+    /// Whom a certificate names. This proves nothing until its chain has been verified.
+    pub(crate) fn named_by(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = EndEntityCert::try_from(certificate).ok()?;
+        let server = certificate
+            .valid_dns_names()
+            .find_map(|name| name.strip_suffix(SERVER_DOMAIN)?.strip_suffix('.')?.parse().ok());
+        if let Some(number) = server {
+            return Some(Self::Server(ServerId(number)));
+        }
+        let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(IDENTITY_URI_PREFIX))?;
+        codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok().map(Self::Device)
+    }
+}
+
+pub(crate) fn server_name(server: ServerId) -> String {
+    format!("{server}.{SERVER_DOMAIN}")
+}
+
+pub(crate) fn for_root() -> CertificateParams {
+    // The number lets a person tell two clusters' certificates apart.
+    for_signer(format!("Seamline cluster {:08x}", rand::random::<u32>()), 1)
+}
+
+pub(crate) fn for_device_issuer() -> CertificateParams {
+    let mut params = for_signer("Seamline device issuer".to_owned(), 0);
+    params.name_constraints = Some(NameConstraints {
+        permitted_subtrees: vec![GeneralSubtree::DnsName(DEVICE_DOMAIN.to_owned())],
+        excluded_subtrees: Vec::new(),
+    });
+    params
+}
+
+pub(crate) fn for_server(server: ServerId) -> CertificateParams {
+    let mut params = for_holder(server_name(server));
+    params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    params
+}
+
+pub(crate) fn for_device(identity: &Identity) -> CertificateParams {
+    let mut params = for_holder(format!("{}.{DEVICE_DOMAIN}", identity.device));
+    let uri = format!("{IDENTITY_URI_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(codec::encode(identity)));
+    params.subject_alt_names.push(SanType::URI(uri.try_into().expect("base64 is ASCII")));
+    params
+}
+
+fn for_signer(name: String, signers_below: u8) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(signers_below));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
+    params
+}
+
+fn for_holder(name: String) -> CertificateParams {
+    let mut params = CertificateParams::new([name.clone()]).expect("the name is ASCII");
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    params
+}

@@ -1,0 +1,170 @@
+//! How a device trades a token for a certificate.
+//!
+//! ```text
+//! device (no certificate yet)                  a host of its home
+//!   token, public key             ──▶          checks the signature and the expiry
+//!                                              has the seam bind the token to that key, unless another has it
+//!                                 ◀──          certificate, topology
+//! ```
+//!
+//! The device trusts the root in its token, so it shows the token to nobody outside the cluster. If the
+//! answer is lost it asks again, at any host, and the same key gets a certificate again.
+
+use std::time::{Duration, SystemTime};
+
+use rcgen::SubjectPublicKeyInfo;
+use seamline_core::rights::Enrolment;
+use seamline_core::{ServerId, Topology};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::time::timeout;
+
+use crate::{
+    Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
+};
+use crate::{Token, certificate};
+
+/// All that a caller without a certificate can make a server read.
+const REQUEST_BYTES_MAX: usize = 8 << 10;
+/// How long either end waits for the other's one message.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    token: Token,
+    public_key: Vec<u8>,
+}
+
+type Answer = Result<(Vec<Vec<u8>>, Topology), EnrolRefusal>;
+
+/// What a device must keep once it has joined.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolled {
+    /// What it connects with.
+    pub credentials: Credentials,
+    /// The cluster's layout.
+    pub topology: Topology,
+}
+
+/// Why a server did not enrol a device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum EnrolRefusal {
+    #[error("a caller without a certificate may only ask to enrol, with a token and a key")]
+    Malformed,
+    #[error("the token was not made by this cluster")]
+    Forged,
+    #[error("the token has expired: ask for a new one")]
+    Expired,
+    #[error("another device has already used this token: ask for a new one")]
+    Used,
+    #[error("the server cannot enrol devices just now")]
+    Unavailable,
+}
+
+/// Why [`enrol`] failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum EnrolError {
+    #[error(transparent)]
+    Refused(EnrolRefusal),
+    #[error("no server could enrol this device, so try again later: {0}")]
+    Unreachable(String),
+    #[error(transparent)]
+    Credentials(#[from] InvalidCredentials),
+}
+
+/// Joins the token's cluster, trying each of its hosts once. Only [`EnrolError::Unreachable`] is worth a retry.
+pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Result<Enrolled, EnrolError> {
+    let dialer = Dialer::trusting(token.root(), None, proxy.cloned())?;
+    let request = Request { token: token.clone(), public_key: key.public.clone() };
+    let hosts = token.hosts();
+    let first = rand::random_range(0..hosts.len().max(1));
+    let (mut failures, mut has_expired) = (Vec::new(), false);
+    for (host, address) in hosts.iter().cycle().skip(first).take(hosts.len()) {
+        match ask(&dialer, *host, address, &request).await {
+            Ok(Ok((chain, topology))) => {
+                let credentials =
+                    Credentials { root: token.root().to_vec(), chain, key: key.private.clone() };
+                return Ok(Enrolled { credentials, topology });
+            }
+            // That host's clock may be wrong, so the others get their say.
+            Ok(Err(EnrolRefusal::Expired)) => has_expired = true,
+            Ok(Err(refusal @ EnrolRefusal::Unavailable)) => failures.push(format!("{address}: {refusal}")),
+            Ok(Err(refusal)) => return Err(EnrolError::Refused(refusal)),
+            Err(error) => failures.push(format!("{address}: {error}")),
+        }
+    }
+    Err(if has_expired {
+        EnrolError::Refused(EnrolRefusal::Expired)
+    } else {
+        EnrolError::Unreachable(failures.join("; "))
+    })
+}
+
+async fn ask(dialer: &Dialer, host: ServerId, address: &str, request: &Request) -> Result<Answer, LinkError> {
+    let (mut sender, mut receiver) = dialer.connect(host, address).await?;
+    sender.send(request).await?;
+    timeout(MESSAGE_TIMEOUT, receiver.receive()).await?
+}
+
+/// The server's end of an enrolment, once the token has proved good. Whether it is unused is still open.
+pub struct Application {
+    enrolment: Enrolment,
+    chain: Vec<Vec<u8>>,
+    sender: Sender<Answer>,
+}
+
+/// The cluster's verdict on an [`Application`]: the layout for the new device, or why it may not join.
+pub type Admission = Result<Topology, EnrolRefusal>;
+
+impl Application {
+    /// Reads and checks a [`crate::Caller::Stranger`]'s request. A bad one is refused here.
+    pub async fn receive(
+        link: Link,
+        identity: &ServerIdentity,
+        now: SystemTime,
+    ) -> Result<Self, EnrolRefusal> {
+        let (mut sender, mut receiver) = link.split::<Answer, Request>(REQUEST_BYTES_MAX);
+        let examined = match timeout(MESSAGE_TIMEOUT, receiver.receive()).await {
+            Ok(Ok(request)) => examine(&request, identity, now),
+            _ => Err(EnrolRefusal::Malformed),
+        };
+        match examined {
+            Ok((enrolment, chain)) => Ok(Self { enrolment, chain, sender }),
+            Err(refusal) => {
+                sender.send(&Err(refusal)).await.ok();
+                Err(refusal)
+            }
+        }
+    }
+
+    /// What the cluster must record before the device gets its certificate.
+    pub fn enrolment(&self) -> &Enrolment {
+        &self.enrolment
+    }
+
+    /// Gives the device its certificate, or the refusal.
+    pub async fn answer(mut self, admission: Admission) -> Result<(), LinkError> {
+        self.sender.queue(&admission.map(|topology| (self.chain, topology)));
+        timeout(MESSAGE_TIMEOUT, self.sender.close()).await?
+    }
+}
+
+fn examine(
+    Request { token, public_key }: &Request,
+    server: &ServerIdentity,
+    now: SystemTime,
+) -> Result<(Enrolment, Vec<Vec<u8>>), EnrolRefusal> {
+    if !token.is_signed_by(&server.credentials().root) {
+        return Err(EnrolRefusal::Forged);
+    }
+    if token.has_expired(now) {
+        return Err(EnrolRefusal::Expired);
+    }
+    let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
+    let issuer = &server.device_issuer;
+    let chain =
+        vec![issuer.sign(&certificate::for_device(token.identity()), &key), issuer.certificate.clone()];
+    Ok((Enrolment { identity: token.identity().clone(), key_hash: Sha256::digest(public_key).into() }, chain))
+}

@@ -1,0 +1,164 @@
+//! Typed messages over a connection: each is a big-endian `u32` length, then that many encoded bytes.
+//!
+//! A length is only a claim. It is checked against the limit, and even then memory is taken only as bytes
+//! arrive, so a caller cannot make a server reserve what it never sends.
+
+use std::marker::PhantomData;
+use std::mem;
+
+use bytes::{Buf, BytesMut};
+use seamline_core::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use crate::LinkError;
+
+const HEADER_BYTES: usize = size_of::<u32>();
+/// The least room that a read is given.
+const READ_BYTES_MIN: usize = 4 << 10;
+/// A buffer that has grown past this is freed once it is empty, so that idle connections stay small.
+const IDLE_BUFFER_BYTES_MAX: usize = 64 << 10;
+
+type Stream = TlsStream<TcpStream>;
+
+/// An authenticated connection whose message types are not yet chosen.
+pub struct Link(pub(crate) Stream);
+
+impl Link {
+    /// Chooses what is sent, what is received, and how large a received frame may be.
+    pub fn split<Sent, Received>(self, frame_bytes_max: usize) -> (Sender<Sent>, Receiver<Received>) {
+        let (reading, writing) = tokio::io::split(self.0);
+        let sender = Sender {
+            stream: writing,
+            buffer: Vec::new(),
+            written: 0,
+            is_flushed: true,
+            message: PhantomData,
+        };
+        let receiver =
+            Receiver { stream: reading, buffer: BytesMut::new(), frame_bytes_max, message: PhantomData };
+        (sender, receiver)
+    }
+}
+
+/// The sending half of a connection.
+pub struct Sender<T> {
+    stream: WriteHalf<Stream>,
+    buffer: Vec<u8>,
+    /// How much of `buffer` the stream has taken.
+    written: usize,
+    is_flushed: bool,
+    message: PhantomData<fn(T)>,
+}
+
+impl<T: Serialize> Sender<T> {
+    /// Queues a message and flushes.
+    pub async fn send(&mut self, message: &T) -> Result<(), LinkError> {
+        self.queue(message);
+        self.flush().await
+    }
+
+    /// Encodes a message for the next flush, so that many can share one write. Returns its size on the wire.
+    pub fn queue(&mut self, message: &T) -> usize {
+        if self.written > self.buffer.len() / 2 {
+            self.buffer.drain(..mem::take(&mut self.written));
+        }
+        let start = self.buffer.len();
+        self.buffer.extend([0; HEADER_BYTES]);
+        self.buffer = codec::encode_onto(mem::take(&mut self.buffer), message);
+        let (header, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
+        // A length that does not fit is over every receiver's limit, which is the right answer to it.
+        header.copy_from_slice(&u32::try_from(body.len()).unwrap_or(u32::MAX).to_be_bytes());
+        self.is_flushed = false;
+        self.buffer.len() - start
+    }
+
+    /// How many queued bytes the connection has yet to take.
+    pub fn queued_bytes(&self) -> usize {
+        self.buffer.len() - self.written
+    }
+
+    /// Whether all that was queued has been handed to the operating system.
+    pub fn is_flushed(&self) -> bool {
+        self.is_flushed
+    }
+
+    /// Writes all that is queued. If this is cancelled, the next call goes on from where it stopped.
+    pub async fn flush(&mut self) -> Result<(), LinkError> {
+        while self.written < self.buffer.len() {
+            match self.stream.write(&self.buffer[self.written..]).await? {
+                0 => return Err(LinkError::Closed),
+                bytes => self.written += bytes,
+            }
+        }
+        self.written = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(IDLE_BUFFER_BYTES_MAX);
+        self.stream.flush().await?;
+        self.is_flushed = true;
+        Ok(())
+    }
+
+    /// Flushes, and tells the other end that nothing more will come.
+    pub async fn close(&mut self) -> Result<(), LinkError> {
+        self.flush().await?;
+        Ok(self.stream.shutdown().await?)
+    }
+}
+
+/// The receiving half of a connection.
+pub struct Receiver<T> {
+    stream: ReadHalf<Stream>,
+    buffer: BytesMut,
+    frame_bytes_max: usize,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// Waits for the next message. Cancelling this loses nothing. After an error, the connection is over.
+    pub async fn receive(&mut self) -> Result<T, LinkError> {
+        Ok(self.receive_sized().await?.0)
+    }
+
+    /// Like [`Self::receive`], and also returns the message's size on the wire.
+    pub async fn receive_sized(&mut self) -> Result<(T, usize), LinkError> {
+        loop {
+            if let Some(received) = self.take_frame()? {
+                return Ok(received);
+            }
+            self.buffer.reserve(READ_BYTES_MIN);
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(LinkError::Closed);
+            }
+        }
+    }
+
+    /// How many bytes have arrived of messages not yet returned. While this grows, the other end is alive.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Throws away whatever arrives until the other end closes. Closing a socket with unread input resets
+    /// the connection, which can destroy the last message sent on it.
+    pub async fn drain(&mut self) {
+        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.ok();
+    }
+
+    fn take_frame(&mut self) -> Result<Option<(T, usize)>, LinkError> {
+        let Some((header, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
+        let bytes = u32::from_be_bytes(*header) as usize;
+        if bytes > self.frame_bytes_max {
+            return Err(LinkError::FrameTooLarge { bytes, bytes_max: self.frame_bytes_max });
+        }
+        let Some(body) = rest.get(..bytes) else { return Ok(None) };
+        let message = codec::decode(body)?;
+        self.buffer.advance(HEADER_BYTES + bytes);
+        if bytes > IDLE_BUFFER_BYTES_MAX {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(Some((message, HEADER_BYTES + bytes)))
+    }
+}

@@ -1,0 +1,34 @@
+//! Who is who in a cluster, and the authenticated connections between them.
+//!
+//! ```text
+//! Authority (the operator's)  ──signs──▶  each ServerIdentity
+//!                             ──signs──▶  each Token
+//!                             ──signs──▶  the device issuer (every server has it)  ──signs──▶  devices
+//! ```
+//!
+//! A device makes a [`DeviceKey`], saves it, and trades a [`Token`] for [`Credentials`] with [`enrol`].
+//! From then on it connects with a [`Dialer`], as servers do to each other. The server's [`Acceptor`] says
+//! who the [`Caller`] is, from its certificate and never from its address. Both ends then have a
+//! [`Sender`] and a [`Receiver`] of typed frames.
+
+mod authority;
+mod certificate;
+mod credentials;
+mod enrolment;
+mod error;
+mod frame;
+mod proxy;
+#[cfg(test)]
+mod tests;
+mod tls;
+mod token;
+
+pub use authority::{Authority, ServerIdentity};
+pub use certificate::Caller;
+pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
+pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, enrol};
+pub use error::LinkError;
+pub use frame::{Link, Receiver, Sender};
+pub use proxy::{InvalidProxy, Proxy};
+pub use tls::{Acceptor, Dialer, PROTOCOL};
+pub use token::{InvalidToken, Token};

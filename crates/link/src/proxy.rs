@@ -1,0 +1,60 @@
+//! Reaching an address directly, or through a SOCKS5 proxy.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tokio::net::TcpStream;
+use tokio_socks::tcp::Socks5Stream;
+
+use crate::LinkError;
+
+/// A SOCKS5 proxy, written `socks5://[USER:PASSWORD@]HOST:PORT`. TLS runs through it, end to end.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Proxy {
+    address: String,
+    login: Option<(String, String)>,
+}
+
+/// Text that does not name a proxy.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("write a proxy as socks5://HOST:PORT or socks5://USER:PASSWORD@HOST:PORT")]
+pub struct InvalidProxy;
+
+impl FromStr for Proxy {
+    type Err = InvalidProxy;
+
+    fn from_str(url: &str) -> Result<Self, InvalidProxy> {
+        let rest = url.strip_prefix("socks5://").ok_or(InvalidProxy)?;
+        let (login, address) = match rest.rsplit_once('@') {
+            Some((login, address)) => (Some(login.split_once(':').ok_or(InvalidProxy)?), address),
+            None => (None, rest),
+        };
+        if !address
+            .rsplit_once(':')
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        {
+            return Err(InvalidProxy);
+        }
+        let login = login.map(|(user, password)| (user.to_owned(), password.to_owned()));
+        Ok(Self { address: address.to_owned(), login })
+    }
+}
+
+impl fmt::Debug for Proxy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Proxy").field("address", &self.address).finish_non_exhaustive()
+    }
+}
+
+pub(crate) async fn dial(address: &str, proxy: Option<&Proxy>) -> Result<TcpStream, LinkError> {
+    let stream = TcpStream::connect(proxy.map_or(address, |proxy| &proxy.address)).await?;
+    stream.set_nodelay(true)?;
+    let tunnel = match proxy.map(|proxy| &proxy.login) {
+        None => return Ok(stream),
+        Some(None) => Socks5Stream::connect_with_socket(stream, address).await,
+        Some(Some((user, password))) => {
+            Socks5Stream::connect_with_password_and_socket(stream, address, user, password).await
+        }
+    };
+    tunnel.map(Socks5Stream::into_inner).map_err(|error| LinkError::Proxy(error.to_string()))
+}

@@ -1,0 +1,173 @@
+//! Handshakes over loopback. They are inside the crate so that they can forge what an attacker could.
+
+use std::time::{Duration, SystemTime};
+
+use seamline_core::{Role, ServerId, ServerInfo, Topology};
+use tokio::net::TcpListener;
+
+use crate::credentials::generate_key;
+use crate::*;
+
+const SERVER: ServerId = ServerId(1);
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A cluster of one server, which takes one connection at a time.
+struct Cluster {
+    authority: Authority,
+    identity: ServerIdentity,
+    listener: TcpListener,
+    topology: Topology,
+}
+
+impl Cluster {
+    async fn new() -> Self {
+        let authority = Authority::from_pem(&Authority::generate().to_pem()).unwrap();
+        let identity = ServerIdentity::from_pem(&authority.server_identity(SERVER).to_pem()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let info = ServerInfo { address: listener.local_addr().unwrap().to_string(), region: String::new() };
+        let root = "tour".parse().unwrap();
+        let topology = Topology {
+            version: 1,
+            root,
+            servers: [(SERVER, info)].into(),
+            scopes: [(root, vec![SERVER])].into(),
+        };
+        Self { authority, identity, listener, topology }
+    }
+
+    fn address(&self) -> &str {
+        &self.topology.servers[&SERVER].address
+    }
+
+    fn token(&self) -> Token {
+        let expires = SystemTime::now() + DAY;
+        self.authority.token(&self.topology, "till", self.topology.root, Role::Member, expires).unwrap()
+    }
+
+    async fn accept(&self) -> Result<(Caller, Link), LinkError> {
+        Acceptor::new(&self.identity).unwrap().accept(self.listener.accept().await.unwrap().0).await
+    }
+
+    async fn enrol(&self, token: &Token, now: SystemTime) -> Result<Enrolled, EnrolError> {
+        let serve = async {
+            let (caller, link) = self.accept().await.unwrap();
+            assert_eq!(caller, Caller::Stranger);
+            if let Ok(application) = Application::receive(link, &self.identity, now).await {
+                application.answer(Ok(self.topology.clone())).await.unwrap();
+            }
+        };
+        let key = DeviceKey::generate();
+        tokio::join!(enrol(token, &key, None), serve).0
+    }
+
+    async fn caller_with(&self, credentials: &Credentials) -> Result<Caller, LinkError> {
+        let dialer = Dialer::new(credentials, None).unwrap();
+        Ok(tokio::join!(dialer.connect::<(), ()>(SERVER, self.address()), self.accept()).1?.0)
+    }
+
+    async fn pipe<Sent, Received>(&self, frame_bytes_max: usize) -> (Sender<Sent>, Receiver<Received>) {
+        let dialer = Dialer::new(self.identity.credentials(), None).unwrap();
+        let (dialled, accepted) =
+            tokio::join!(dialer.connect::<Sent, ()>(SERVER, self.address()), self.accept());
+        (dialled.unwrap().0, accepted.unwrap().1.split::<(), Received>(frame_bytes_max).1)
+    }
+}
+
+#[tokio::test]
+async fn callers_are_known_by_their_certificates() {
+    let cluster = Cluster::new().await;
+    let token: Token = cluster.token().to_string().parse().unwrap();
+    let device = cluster.enrol(&token, SystemTime::now()).await.unwrap().credentials;
+    assert_eq!(device.identity().as_ref(), Some(token.identity()));
+    assert_eq!(cluster.caller_with(&device).await.unwrap(), Caller::Device(token.identity().clone()));
+
+    let peer = cluster.authority.server_identity(ServerId(7));
+    assert_eq!(cluster.caller_with(peer.credentials()).await.unwrap(), Caller::Server(ServerId(7)));
+}
+
+#[tokio::test]
+async fn a_stolen_device_issuer_cannot_make_a_server() {
+    let cluster = Cluster::new().await;
+    let (issuer, key) = (&cluster.identity.device_issuer, generate_key());
+    let forged = Credentials {
+        root: cluster.identity.credentials().root.clone(),
+        chain: vec![issuer.sign(&certificate::for_server(ServerId(2)), &key), issuer.certificate.clone()],
+        key: key.serialize_der(),
+    };
+    assert!(matches!(cluster.caller_with(&forged).await, Err(LinkError::Untrusted(_))));
+}
+
+#[tokio::test]
+async fn another_clusters_certificate_is_refused() {
+    let cluster = Cluster::new().await;
+    let mut foreign = Authority::generate().server_identity(SERVER).credentials().clone();
+    foreign.root = cluster.identity.credentials().root.clone();
+    let dialer = Dialer::new(&foreign, None).unwrap();
+    let (dialled, accepted) =
+        tokio::join!(dialer.connect::<(), ()>(SERVER, cluster.address()), cluster.accept());
+    assert!(matches!(accepted, Err(LinkError::Untrusted(_))));
+    assert!(matches!(dialled.unwrap().1.receive().await, Err(LinkError::Refused)));
+}
+
+#[tokio::test]
+async fn one_server_cannot_answer_for_another() {
+    let cluster = Cluster::new().await;
+    let dialer = Dialer::new(cluster.identity.credentials(), None).unwrap();
+    let (dialled, _) =
+        tokio::join!(dialer.connect::<(), ()>(ServerId(2), cluster.address()), cluster.accept());
+    assert!(matches!(dialled, Err(LinkError::Untrusted(_))));
+}
+
+#[tokio::test]
+async fn an_expired_token_is_refused() {
+    let cluster = Cluster::new().await;
+    let late = cluster.enrol(&cluster.token(), SystemTime::now() + 2 * DAY).await;
+    assert!(matches!(late, Err(EnrolError::Refused(EnrolRefusal::Expired))));
+}
+
+#[tokio::test]
+async fn a_token_signed_by_anyone_but_the_root_is_refused() {
+    let cluster = Cluster::new().await;
+    let (identity, now) = (cluster.token().identity().clone(), SystemTime::now());
+    let root = &cluster.identity.credentials().root;
+    let forged = Token::sign(identity, &cluster.topology, now + DAY, root, &generate_key()).unwrap();
+    assert!(matches!(cluster.enrol(&forged, now).await, Err(EnrolError::Refused(EnrolRefusal::Forged))));
+}
+
+#[tokio::test]
+async fn a_mistyped_token_is_noticed() {
+    let text = Cluster::new().await.token().to_string();
+    assert_eq!(text[..text.len() - 4].parse::<Token>(), Err(InvalidToken::Damaged));
+    assert_eq!(text.replacen('1', "2", 1).parse::<Token>(), Err(InvalidToken::UnknownFormat));
+}
+
+#[tokio::test]
+async fn frames_arrive_whole_and_in_order_up_to_the_limit() {
+    let (mut sender, mut receiver) = Cluster::new().await.pipe::<String, String>(1 << 20).await;
+    let messages = [0, 1, 70_000, 5, 1_000_000, 5].map(|bytes| "x".repeat(bytes));
+    let send = async {
+        for message in &messages {
+            sender.queue(message);
+        }
+        sender.send(&"x".repeat(1 << 20)).await.ok();
+    };
+    let receive = async move {
+        let mut received = Vec::new();
+        loop {
+            match receiver.receive().await {
+                Ok(message) => received.push(message),
+                Err(error) => return (received, error),
+            }
+        }
+    };
+    let ((), (received, error)) = tokio::join!(send, receive);
+    assert_eq!(received, messages);
+    assert!(matches!(error, LinkError::FrameTooLarge { .. }));
+}
+
+#[tokio::test]
+async fn a_frame_of_the_wrong_type_is_an_error() {
+    let (mut sender, mut receiver) = Cluster::new().await.pipe::<[u8; 3], bool>(100).await;
+    sender.send(&[9, 9, 9]).await.unwrap();
+    assert!(matches!(receiver.receive().await, Err(LinkError::Malformed(_))));
+}

@@ -1,0 +1,151 @@
+//! Mutual TLS 1.3, in which each end trusts only its own cluster's root.
+//!
+//! No clock takes part. Handhelds boot in 1970 and servers drift, and neither may cut a device off from
+//! its outbox's only way out. So certificates are always checked as of one fixed date, on which all are valid.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use seamline_core::ServerId;
+use seamline_core::limits::FRAME_BYTES_MAX;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{
+    Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender, ServerIdentity,
+};
+use crate::{certificate, proxy};
+
+/// The wire format's version, agreed in the handshake (by ALPN) before any message is read.
+pub const PROTOCOL: &str = "seamline/1";
+
+/// Long enough for a bad mobile link. A caller in more of a hurry sets its own limit around the call.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(2_000_000_000)))
+    }
+}
+
+/// Makes connections to the cluster's servers.
+#[derive(Clone)]
+pub struct Dialer {
+    connector: TlsConnector,
+    proxy: Option<Proxy>,
+}
+
+impl Dialer {
+    /// A dialer that proves itself with `credentials`.
+    pub fn new(credentials: &Credentials, proxy: Option<Proxy>) -> Result<Self, InvalidCredentials> {
+        Self::trusting(&credentials.root, Some(credentials), proxy)
+    }
+
+    pub(crate) fn trusting(
+        root: &[u8],
+        credentials: Option<&Credentials>,
+        proxy: Option<Proxy>,
+    ) -> Result<Self, InvalidCredentials> {
+        let builder = ClientConfig::builder_with_details(provider(), Arc::new(FixedDate))
+            .with_protocol_versions(&[&TLS13])
+            .map_err(InvalidCredentials::because)?
+            .with_root_certificates(root_store(root)?);
+        let mut config = match credentials {
+            Some(credentials) => builder
+                .with_client_auth_cert(credentials.tls_chain(), credentials.tls_key())
+                .map_err(InvalidCredentials::because)?,
+            None => builder.with_no_client_auth(),
+        };
+        config.alpn_protocols = vec![PROTOCOL.into()];
+        config.resumption = Resumption::disabled();
+        Ok(Self { connector: Arc::new(config).into(), proxy })
+    }
+
+    /// Connects to `address`, and checks that `server` is who answers.
+    ///
+    /// The server checks the caller one flight later, so [`LinkError::Refused`] comes from the first receive.
+    pub async fn connect<Sent, Received>(
+        &self,
+        server: ServerId,
+        address: &str,
+    ) -> Result<(Sender<Sent>, Receiver<Received>), LinkError> {
+        let name = ServerName::try_from(certificate::server_name(server)).expect("it is a DNS name");
+        let handshake = async {
+            let stream = proxy::dial(address, self.proxy.as_ref()).await?;
+            agreed(self.connector.connect(name, stream).await?.into())
+        };
+        Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.split(FRAME_BYTES_MAX))
+    }
+}
+
+/// Takes a server's incoming connections.
+#[derive(Clone)]
+pub struct Acceptor(TlsAcceptor);
+
+impl Acceptor {
+    /// An acceptor that proves itself as `identity`.
+    pub fn new(identity: &ServerIdentity) -> Result<Self, InvalidCredentials> {
+        let credentials = identity.credentials();
+        let provider = provider();
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(root_store(&credentials.root)?, provider.clone())
+                .allow_unauthenticated()
+                .build()
+                .map_err(InvalidCredentials::because)?;
+        let mut config = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
+            .with_protocol_versions(&[&TLS13])
+            .map_err(InvalidCredentials::because)?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(credentials.tls_chain(), credentials.tls_key())
+            .map_err(InvalidCredentials::because)?;
+        config.alpn_protocols = vec![PROTOCOL.into()];
+        config.send_tls13_tickets = 0;
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Shakes hands, and says who called.
+    pub async fn accept(&self, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
+        stream.set_nodelay(true)?;
+        let link = agreed(timeout(HANDSHAKE_TIMEOUT, self.0.accept(stream)).await??.into())?;
+        let caller = match link.0.get_ref().1.peer_certificates() {
+            Some([certificate, ..]) => Caller::named_by(certificate)
+                .ok_or_else(|| LinkError::Untrusted("its certificate names nobody".to_owned()))?,
+            _ => Caller::Stranger,
+        };
+        Ok((caller, link))
+    }
+}
+
+/// TLS itself fails if the two ends offer different protocols, but not if one offers none.
+fn agreed(stream: TlsStream<TcpStream>) -> Result<Link, LinkError> {
+    if stream.get_ref().1.alpn_protocol() == Some(PROTOCOL.as_bytes()) {
+        Ok(Link(stream))
+    } else {
+        Err(LinkError::Version)
+    }
+}
+
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but it is small and builds for any handheld"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn root_store(root: &[u8]) -> Result<Arc<RootCertStore>, InvalidCredentials> {
+    let mut store = RootCertStore::empty();
+    store.add(root.into()).map_err(InvalidCredentials::because)?;
+    Ok(Arc::new(store))
+}
