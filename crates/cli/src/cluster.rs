@@ -1,0 +1,137 @@
+//! A cluster's configuration file, and the directory in which the operator keeps it with the secrets.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use seamline_core::{Scope, ServerId, ServerInfo, Topology};
+use seamline_link::Authority;
+use serde::{Deserialize, Serialize};
+
+/// Where `seamline up` keeps its cluster unless told otherwise.
+pub const DEFAULT_DIRECTORY: &str = ".seamline";
+
+const OWNER_ONLY: u32 = 0o600;
+const READABLE_BY_ALL: u32 = 0o644;
+
+/// The contents of `cluster.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub root: Scope,
+    #[serde(rename = "server")]
+    pub servers: Vec<ServerEntry>,
+    #[serde(rename = "scope")]
+    pub scopes: Vec<ScopeEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerEntry {
+    pub id: ServerId,
+    pub address: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub region: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScopeEntry {
+    pub name: Scope,
+    pub hosts: Vec<ServerId>,
+}
+
+impl Config {
+    /// Reads a configuration, and checks that a cluster could run that way.
+    pub fn read(path: &Path) -> Result<Self> {
+        let parse = || {
+            let config: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            config.topology()?;
+            anyhow::Ok(config)
+        };
+        parse().with_context(|| format!("cannot use the configuration {}", path.display()))
+    }
+
+    pub fn topology(&self) -> Result<Topology> {
+        let mut servers = BTreeMap::new();
+        for ServerEntry { id, address, region } in &self.servers {
+            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            ensure!(
+                port.is_some_and(|port| port != 0),
+                "server {id}'s address {address:?} must be HOST:PORT"
+            );
+            let info = ServerInfo { address: address.clone(), region: region.clone() };
+            ensure!(servers.insert(*id, info).is_none(), "two servers have the id {id}");
+        }
+        let mut scopes = BTreeMap::new();
+        for ScopeEntry { name, hosts } in &self.scopes {
+            ensure!(scopes.insert(*name, hosts.clone()).is_none(), "two scopes have the name {name}");
+        }
+        let topology = Topology { version: 1, root: self.root, servers, scopes };
+        topology.check()?;
+        Ok(topology)
+    }
+}
+
+/// What `seamline init` writes.
+pub struct ClusterDirectory<'a>(pub &'a Path);
+
+impl ClusterDirectory<'_> {
+    pub fn config_path(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    pub fn authority_path(&self) -> PathBuf {
+        self.0.join("authority.pem")
+    }
+
+    pub fn identity_path(&self, server: ServerId) -> PathBuf {
+        self.0.join(format!("server-{server}.pem"))
+    }
+
+    pub fn holds_a_cluster(&self) -> bool {
+        self.authority_path().exists()
+    }
+
+    /// Makes a new cluster. The authority is written last, so an attempt that was cut short can be repeated.
+    pub fn create(&self, config: &Config) -> Result<()> {
+        let (directory, topology) = (self.0.display(), config.topology()?);
+        ensure!(
+            !self.holds_a_cluster(),
+            "{directory} already holds a cluster, whose authority must not be lost"
+        );
+        fs::create_dir_all(self.0).with_context(|| format!("cannot create {directory}"))?;
+
+        let authority = Authority::generate();
+        write(&self.config_path(), &toml::to_string(config)?, READABLE_BY_ALL)?;
+        for &server in topology.servers.keys() {
+            write(&self.identity_path(server), &authority.server_identity(server).to_pem(), OWNER_ONLY)?;
+        }
+        write(&self.authority_path(), &authority.to_pem(), OWNER_ONLY)?;
+        Ok(File::open(self.0)?.sync_all()?)
+    }
+
+    pub fn topology(&self) -> Result<Topology> {
+        Config::read(&self.config_path())?.topology()
+    }
+
+    pub fn authority(&self) -> Result<Authority> {
+        let path = self.authority_path();
+        let read = || anyhow::Ok(Authority::from_pem(&fs::read_to_string(&path)?)?);
+        read().with_context(|| format!("cannot read {}, which `seamline init` makes", path.display()))
+    }
+}
+
+fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
+    File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(mode)
+        .open(path)
+        .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

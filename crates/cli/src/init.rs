@@ -1,0 +1,35 @@
+//! `seamline init`: makes a new cluster's secrets from its configuration.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::cluster::{ClusterDirectory, Config};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to write the configuration, the authority and the servers' identities
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The TOML file that lists the servers and the scopes
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let cluster = ClusterDirectory(&arguments.directory);
+    cluster.create(&Config::read(&arguments.config)?)?;
+    println!(
+        "Made a cluster in {directory}.
+
+Keep {authority} to yourself: it makes tokens, and no server needs it.
+Give each server cluster.toml and its own server-N.pem, and start it with:
+
+  seamline server --config cluster.toml --identity server-N.pem --data DIR --found
+
+Leave out --found on every start after the first.",
+        directory = arguments.directory.display(),
+        authority = cluster.authority_path().display(),
+    );
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! The `seamline` command. Each subcommand is one module, with an `Arguments` and a `run`.
+
+mod cluster;
+mod init;
+mod token;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// An offline-first replicated store that never oversells.
+#[derive(Parser)]
+#[command(name = "seamline", version)]
+enum Command {
+    /// Make a new cluster's authority, and an identity for each of its servers
+    Init(init::Arguments),
+    /// Make one-time tokens with which devices join
+    Token(token::Arguments),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    log_to_standard_error();
+    let outcome = match command {
+        Command::Init(arguments) => init::run(&arguments),
+        Command::Token(arguments) => token::run(&arguments),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Standard output is kept for answers, which other programs read.
+fn log_to_standard_error() {
+    let filter =
+        EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| "warn,seamline_server=info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+}

@@ -1,0 +1,52 @@
+//! `seamline token`: prints one-time tokens, one a line. It needs no running server.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use seamline_core::{Role, Scope};
+
+use crate::cluster::ClusterDirectory;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `seamline init` or `seamline up` made
+    #[arg(long, value_name = "DIR", default_value = crate::cluster::DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// The scope whose hosts the device syncs through
+    #[arg(long, value_name = "SCOPE")]
+    home: Scope,
+    /// What people call the device. Several are numbered NAME-1, NAME-2 and so on
+    #[arg(long)]
+    name: String,
+    /// How many tokens to make
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    count: u32,
+    /// What the device may do. An operator may also create items and change their stock
+    #[arg(long, default_value = "member", value_parser = role_parser())]
+    role: Role,
+    /// For how many days an unused token is good
+    #[arg(long, value_name = "N", default_value_t = 30)]
+    days: u16,
+}
+
+pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Arguments) -> Result<()> {
+    let cluster = ClusterDirectory(cluster);
+    let (authority, topology) = (cluster.authority()?, cluster.topology()?);
+    let expires = SystemTime::now() + DAY * days.into();
+    let mut output = io::stdout().lock();
+    for number in 1..=count {
+        let name = if count == 1 { name.clone() } else { format!("{name}-{number}") };
+        writeln!(output, "{}", authority.token(&topology, &name, home, role, expires)?)?;
+    }
+    Ok(())
+}
+
+fn role_parser() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["member", "operator"])
+        .map(|name| if name == "operator" { Role::Operator } else { Role::Member })
+}
