@@ -70,7 +70,20 @@ pub enum InvalidGroup {
     Reserved(String),
 }
 
+impl Edit {
+    /// The encoded size of the dots that it names.
+    pub fn metadata_bytes(&self) -> u64 {
+        let (Op::Write { replaces, .. } | Op::Remove { replaces }) = &self.op else { return 0 };
+        replaces.iter().map(|dot| codec::encoded_len(dot) as u64).sum()
+    }
+}
+
 impl Group {
+    /// The encoded size of its own dot and of those that its edits name.
+    pub fn metadata_bytes(&self) -> u64 {
+        codec::encoded_len(&self.dot) as u64 + self.edits.iter().map(Edit::metadata_bytes).sum::<u64>()
+    }
+
     /// Every scope in which the group advances a mark, each once.
     pub fn scopes(&self) -> Vec<Scope> {
         let mut scopes = vec![self.home];

@@ -1,0 +1,149 @@
+//! The cuts that go to one device.
+
+use std::collections::BTreeMap;
+
+use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
+use seamline_core::{Dot, Moment, Scope, WriterId, codec};
+
+use super::follower::{Age, Follower, Next};
+use super::watches::Watches;
+use crate::SessionId;
+use crate::disk::Result;
+use crate::event::Context;
+
+/// How many cuts and pages a device may have been sent and not yet stored.
+const IN_FLIGHT_MAX: u64 = 4;
+
+pub(super) struct Feed {
+    session: SessionId,
+    pub home: Scope,
+    pub followers: BTreeMap<ShapeId, Follower>,
+    /// The device's runs, and those of their marks that it has not been told.
+    pub writers: Vec<WriterId>,
+    pub marks: BTreeMap<WriterId, u64>,
+    /// Answers that must follow the next cut.
+    pub after_cut: Vec<ToDevice>,
+    /// Whether a cut is owed even if it is empty.
+    pub is_owed: bool,
+    sent: u64,
+    applied: u64,
+    pub cut_at: Moment,
+    /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
+    pub due_at: Option<Moment>,
+    pub is_scanning: bool,
+}
+
+/// Why a feed stopped.
+pub(super) struct Served {
+    /// It has more to send from memory.
+    pub has_more: bool,
+    /// It needs a scan.
+    pub needs_scan: bool,
+}
+
+impl Feed {
+    pub fn new(session: SessionId, home: Scope, writers: Vec<WriterId>, now: Moment) -> Self {
+        Self {
+            session,
+            home,
+            followers: BTreeMap::new(),
+            writers,
+            marks: BTreeMap::new(),
+            after_cut: Vec::new(),
+            is_owed: true,
+            sent: 0,
+            applied: 0,
+            cut_at: now,
+            due_at: None,
+            is_scanning: false,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.sent < self.applied + IN_FLIGHT_MAX
+    }
+
+    /// Returns whether that made room where there was none.
+    pub fn on_applied(&mut self, count: u64) -> bool {
+        let had_room = self.has_room();
+        self.applied = count.clamp(self.applied, self.sent);
+        !had_room && self.has_room()
+    }
+
+    /// Sends a cut if every held shape can be brought to it. A new shape that cannot joins a later one.
+    pub fn serve(
+        &mut self,
+        watches: &Watches,
+        now: &Age,
+        page_bytes: usize,
+        context: &mut Context,
+    ) -> Served {
+        let mut served = Served { has_more: false, needs_scan: false };
+        let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
+        for (&id, follower) in &mut self.followers {
+            match follower.next(watches.get(&follower.shape), now, page_bytes) {
+                Next::Ready(rows) => {
+                    ready.push((id, rows));
+                    continue;
+                }
+                Next::Stage(stage) => {
+                    served.has_more = true;
+                    stages.push(*stage);
+                }
+                Next::Scan => served.needs_scan = true,
+            }
+            is_whole &= !follower.is_held;
+        }
+        stages.into_iter().for_each(|stage| self.send_stage(stage, context));
+        if is_whole {
+            self.send_cut(ready, now, context);
+        }
+        served
+    }
+
+    /// Scans one page for the first shape that needs it. Held shapes go first, since cuts wait for them.
+    pub fn scan(
+        &mut self,
+        watches: &Watches,
+        now: &Age,
+        page_bytes: usize,
+        context: &mut Context,
+    ) -> Result<()> {
+        let behind =
+            self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
+        if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
+            && let Some(stage) = follower.scan(context.state, now, page_bytes)?
+        {
+            self.send_stage(stage, context);
+        }
+        Ok(())
+    }
+
+    fn send_stage(&mut self, stage: Stage, context: &mut Context) {
+        self.sent += 1;
+        context.output.counters.rows_sent += stage.rows.len() as u64;
+        context.tell_device(self.session, ToDevice::Stage(stage));
+    }
+
+    fn send_cut(&mut self, mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>, now: &Age, context: &mut Context) {
+        shapes.retain(|(id, rows)| {
+            let follower = self.followers.get_mut(id).expect("the shape is followed");
+            let has_news = follower.is_staged || !rows.is_empty();
+            follower.on_shown(now);
+            has_news
+        });
+        if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {
+            return;
+        }
+        let marks =
+            std::mem::take(&mut self.marks).into_iter().map(|(writer, sequence)| Dot { writer, sequence });
+        let cut = Cut { bookmark: (*now.bookmark).clone(), marks: marks.collect(), shapes };
+        let counters = &mut context.output.counters;
+        counters.cuts_sent += 1;
+        counters.cut_metadata_bytes += codec::encoded_len(&(&cut.bookmark, &cut.marks)) as u64;
+        counters.rows_sent += cut.shapes.iter().map(|(_, rows)| rows.len() as u64).sum::<u64>();
+        (self.sent, self.cut_at, self.is_owed) = (self.sent + 1, context.now, false);
+        context.tell_device(self.session, ToDevice::Cut(cut));
+        self.after_cut.drain(..).for_each(|answer| context.tell_device(self.session, answer));
+    }
+}

@@ -1,0 +1,230 @@
+//! Cuts: what devices receive.
+//!
+//! A device is sent merged rows, not groups: those in its shapes that differ between the last cut it was shown
+//! and the latest. Every cut is a state that this server was really in, so it has each group whole or not at
+//! all, and none without its causes, even when they lie in scopes that the device never sees.
+
+mod feed;
+mod follower;
+mod reads;
+mod watches;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+pub(crate) use reads::{ReadMessage, Reads};
+use seamline_core::limits::{KEY_BYTES_MAX, SHAPES_MAX};
+use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
+use seamline_core::{Moment, Scope, WriterId};
+
+use self::feed::Feed;
+use self::follower::{Age, Follower};
+use self::watches::Watches;
+use crate::disk::Result;
+use crate::event::Context;
+use crate::state::{Applied, UNWATCHABLE_PREFIXES};
+use crate::{SessionId, Tuning};
+
+/// A device whose shapes never change still gets a cut this often, so that its bookmark stays usable.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// A cut that would only empty an outbox can wait for one with rows in it.
+const MARK_DELAY: Duration = Duration::from_millis(100);
+/// How many feeds get a page of scanning in one poll. Live traffic goes in between.
+const SCANS_PER_POLL: usize = 2;
+
+pub(crate) struct Cuts {
+    feeds: BTreeMap<SessionId, Feed>,
+    watches: Watches,
+    /// Who wants each writer's mark. A device that has reconnected may briefly have two sessions.
+    listeners: HashMap<WriterId, Vec<SessionId>>,
+    schedule: BTreeSet<(Moment, SessionId)>,
+    scans: VecDeque<SessionId>,
+    /// The latest cut as devices of each home know it, made once.
+    latest: BTreeMap<Scope, Age>,
+    tuning: Tuning,
+}
+
+impl Cuts {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            feeds: BTreeMap::new(),
+            watches: Watches::default(),
+            listeners: HashMap::default(),
+            schedule: BTreeSet::new(),
+            scans: VecDeque::new(),
+            latest: BTreeMap::new(),
+            tuning,
+        }
+    }
+
+    /// Starts a device's feed. The latest cut must include all that the device has seen.
+    pub fn open(
+        &mut self,
+        session: SessionId,
+        home: Scope,
+        writers: Vec<WriterId>,
+        context: &Context,
+    ) -> Result<()> {
+        let mut feed = Feed::new(session, home, writers, context.now);
+        for &writer in &feed.writers {
+            self.listeners.entry(writer).or_default().push(session);
+            feed.marks.extend(
+                Some(context.state.mark(home, writer)?).filter(|&mark| mark > 0).map(|mark| (writer, mark)),
+            );
+        }
+        self.feeds.insert(session, feed);
+        self.serve_by(session, context.now);
+        Ok(())
+    }
+
+    pub fn close(&mut self, session: SessionId) {
+        let Some(feed) = self.feeds.remove(&session) else { return };
+        feed.followers.iter().for_each(|(&id, follower)| self.watches.remove(&follower.shape, (session, id)));
+        for writer in feed.writers {
+            self.listeners.entry(writer).or_default().retain(|&other| other != session);
+            if self.listeners[&writer].is_empty() {
+                self.listeners.remove(&writer);
+            }
+        }
+        if let Some(at) = feed.due_at {
+            self.schedule.remove(&(at, session));
+        }
+    }
+
+    /// Adds a shape to a feed, or says why the device may not watch it.
+    pub fn watch(
+        &mut self,
+        session: SessionId,
+        watched: Watched,
+        shown: Option<&Bookmark>,
+        context: &Context,
+    ) -> std::result::Result<(), String> {
+        let feed = self.feeds.get_mut(&session).expect("the session has a feed");
+        let (id, shape) = (watched.id, &watched.shape);
+        let overlaps = |prefix: &&str| shape.covers(shape.scope, prefix) || shape.prefix.starts_with(prefix);
+        if !context.topology.can_watch(feed.home, shape.scope) {
+            return Err(format!("a device of {} cannot watch scope {}", feed.home, shape.scope));
+        } else if shape.prefix.len() > KEY_BYTES_MAX || UNWATCHABLE_PREFIXES.iter().any(overlaps) {
+            return Err("that prefix cannot be watched".into());
+        } else if feed.followers.len() >= SHAPES_MAX || feed.followers.contains_key(&id) {
+            return Err(format!("a device may watch {SHAPES_MAX} shapes, each under its own number"));
+        }
+        self.watches.add(shape, (session, id), context.state.stamp());
+        feed.followers.insert(id, Follower::resume(watched, shown, context.state));
+        self.serve_by(session, context.now);
+        Ok(())
+    }
+
+    pub fn unwatch(&mut self, session: SessionId, id: ShapeId, now: Moment) {
+        if let Some(follower) = self.feeds.get_mut(&session).and_then(|feed| feed.followers.remove(&id)) {
+            self.watches.remove(&follower.shape, (session, id));
+            self.serve_by(session, now);
+        }
+    }
+
+    pub fn on_applied_by_device(&mut self, session: SessionId, count: u64, now: Moment) {
+        if self.feeds.get_mut(&session).is_some_and(|feed| feed.on_applied(count)) {
+            self.serve_by(session, now);
+        }
+    }
+
+    /// Sends a message once the device has been sent a cut no older than the latest.
+    pub fn tell_after_cut(&mut self, session: SessionId, message: ToDevice, now: Moment) {
+        if let Some(feed) = self.feeds.get_mut(&session) {
+            feed.after_cut.push(message);
+            feed.is_owed = true;
+            self.serve_by(session, now);
+        }
+    }
+
+    /// How many such messages are waiting.
+    pub fn waiting_answers(&self, session: SessionId) -> usize {
+        self.feeds.get(&session).map_or(0, |feed| feed.after_cut.len())
+    }
+
+    /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
+    pub fn on_cut(&mut self, applied: &Applied, context: &Context) {
+        self.latest.clear();
+        let (now, stamp, interval) = (context.now, context.state.stamp(), self.tuning.cut_interval);
+        let Self { feeds, watches, schedule, .. } = self;
+        let mut notify = |session, is_urgent| {
+            let feed = feeds.get_mut(&session).expect("watchers have feeds");
+            let at = if is_urgent { now } else { feed.cut_at + interval };
+            reschedule(schedule, session, feed, at.max(now));
+        };
+        for row in &applied.rows {
+            watches.record(row, stamp, self.tuning.recent_bytes, &mut notify);
+        }
+        for dot in &applied.marks {
+            for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
+                let feed = feeds.get_mut(&session).expect("listeners have feeds");
+                feed.marks.insert(dot.writer, dot.sequence);
+                reschedule(schedule, session, feed, now + MARK_DELAY);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Moment) {
+        for (&session, feed) in self.feeds.iter_mut().filter(|(_, feed)| now - feed.cut_at > REFRESH_INTERVAL)
+        {
+            feed.is_owed = true;
+            reschedule(&mut self.schedule, session, feed, now);
+        }
+    }
+
+    /// Sends what is due, and returns when more will be.
+    pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
+        let (now, page_bytes) = (context.now, self.tuning.page_bytes);
+        for _ in 0..SCANS_PER_POLL {
+            let Some(session) = self.scans.pop_front() else { break };
+            let Some(feed) = self.feeds.get_mut(&session) else { continue };
+            feed.is_scanning = false;
+            if feed.has_room() {
+                feed.scan(&self.watches, latest(&mut self.latest, feed.home, context), page_bytes, context)?;
+                reschedule(&mut self.schedule, session, feed, now);
+            }
+        }
+        while let Some(&(at, session)) = self.schedule.first()
+            && at <= now
+        {
+            self.schedule.pop_first();
+            let feed = self.feeds.get_mut(&session).expect("scheduled sessions have feeds");
+            feed.due_at = None;
+            // A feed with no room is scheduled again when its device makes some.
+            if feed.has_room() {
+                let latest = latest(&mut self.latest, feed.home, context);
+                let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
+                let served = feed.serve(&self.watches, latest, share_bytes, context);
+                if served.has_more {
+                    reschedule(&mut self.schedule, session, feed, now);
+                }
+                if served.needs_scan && !std::mem::replace(&mut feed.is_scanning, true) {
+                    self.scans.push_back(session);
+                }
+            }
+        }
+        Ok(if self.scans.is_empty() { self.schedule.first().map(|&(at, _)| at) } else { Some(now) })
+    }
+
+    fn serve_by(&mut self, session: SessionId, at: Moment) {
+        let feed = self.feeds.get_mut(&session).expect("the session has a feed");
+        reschedule(&mut self.schedule, session, feed, at);
+    }
+}
+
+/// Has a feed served by `at`, unless it is due sooner already.
+fn reschedule(schedule: &mut BTreeSet<(Moment, SessionId)>, session: SessionId, feed: &mut Feed, at: Moment) {
+    if feed.due_at.is_none_or(|due_at| at < due_at) {
+        if let Some(due_at) = feed.due_at.replace(at) {
+            schedule.remove(&(due_at, session));
+        }
+        schedule.insert((at, session));
+    }
+}
+
+fn latest<'a>(cache: &'a mut BTreeMap<Scope, Age>, home: Scope, context: &Context) -> &'a Age {
+    let bookmark = || Arc::new(context.state.bookmark(home, context.topology));
+    cache.entry(home).or_insert_with(|| Age { stamp: context.state.stamp(), bookmark: bookmark() })
+}

@@ -1,0 +1,194 @@
+//! Detached reads: rows of any scope, from one cut of one of its hosts.
+//!
+//! The host answers from a cut that includes this server's, so the answer is no older than anything the device
+//! has seen. And the device gets it only after a cut of this server that includes the host's, so whatever the
+//! device does next comes after what it read, without a second position to keep track of.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
+use seamline_core::{Moment, Position, ServerId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Cuts;
+use crate::SessionId;
+use crate::disk::Result;
+use crate::event::Context;
+use crate::state::State;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(600);
+const ATTEMPTS_MAX: usize = 6;
+/// How many other servers' reads may wait here for a cut.
+const GUESTS_MAX: usize = 4096;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ReadMessage {
+    Ask { ticket: Ticket, read: Read },
+    Answer { ticket: Ticket, page: Page, at: Position },
+}
+
+/// Names a read across servers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    /// The asking server's cut. It also keeps an answer from being taken for one to a later run's read.
+    after: Position,
+    number: u64,
+}
+
+pub(crate) struct Reads {
+    /// Reads of this server's devices that other servers must answer, by ticket number.
+    asked: BTreeMap<u64, Asked>,
+    tickets: u64,
+    /// Reads of other servers' devices, waiting for a cut here.
+    guests: Vec<Guest>,
+    page_bytes: usize,
+}
+
+struct Asked {
+    ticket: Ticket,
+    session: SessionId,
+    request: RequestId,
+    read: Read,
+    attempts: usize,
+    retry_at: Moment,
+    answer: Option<(Page, Position)>,
+}
+
+struct Guest {
+    from: ServerId,
+    ticket: Ticket,
+    read: Read,
+    until: Moment,
+}
+
+impl Reads {
+    pub fn new(page_bytes: usize) -> Self {
+        Self { asked: BTreeMap::new(), tickets: 0, guests: Vec::new(), page_bytes }
+    }
+
+    pub fn under_way(&self, session: SessionId) -> usize {
+        self.asked.values().filter(|asked| asked.session == session).count()
+    }
+
+    pub fn start(
+        &mut self,
+        (session, request): (SessionId, RequestId),
+        read: Read,
+        cuts: &mut Cuts,
+        context: &mut Context,
+    ) -> Result<()> {
+        if context.state.hosts(read.scope) {
+            let page = answer(&read, context.state, self.page_bytes)?;
+            cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), context.now);
+        } else if !context.topology.scopes.contains_key(&read.scope) {
+            context.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
+        } else {
+            self.tickets += 1;
+            let after = context.state.position().expect("devices are served only once there is a cut");
+            let ticket = Ticket { after, number: self.tickets };
+            let asked =
+                Asked { ticket, session, request, read, attempts: 0, retry_at: context.now, answer: None };
+            self.asked.insert(ticket.number, asked);
+        }
+        Ok(())
+    }
+
+    pub fn on_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
+        match message {
+            ReadMessage::Ask { ticket, read } if self.guests.len() < GUESTS_MAX => {
+                self.guests.push(Guest { from, ticket, read, until: now + RETRY_INTERVAL * 2 });
+            }
+            ReadMessage::Ask { .. } => {}
+            ReadMessage::Answer { ticket, page, at } => {
+                if let Some(asked) = self.asked.get_mut(&ticket.number).filter(|asked| asked.ticket == ticket)
+                {
+                    asked.answer = Some((page, at));
+                }
+            }
+        }
+    }
+
+    /// Moves every read along as far as it can go. Hosts that are present get asked first.
+    pub fn poll(
+        &mut self,
+        is_present: impl Fn(ServerId) -> bool,
+        cuts: &mut Cuts,
+        context: &mut Context,
+    ) -> Result<()> {
+        let (now, state) = (context.now, context.state);
+        self.guests.retain(|guest| now < guest.until && state.hosts(guest.read.scope));
+        if let Some(at) = state.position() {
+            let ready: Vec<_> =
+                self.guests.extract_if(.., |guest| context.await_position(guest.ticket.after)).collect();
+            for Guest { from, ticket, read, .. } in ready {
+                let page = answer(&read, state, self.page_bytes)?;
+                context.tell_peer(from, ReadMessage::Answer { ticket, page, at }.into());
+            }
+        }
+        self.asked.retain(|_, asked| {
+            let Asked { session, request, ticket, .. } = *asked;
+            if let Some((page, _)) = asked.answer.take_if(|(_, at)| context.await_position(*at)) {
+                cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), now);
+                return false;
+            }
+            if now < asked.retry_at {
+                return true;
+            }
+            if asked.attempts == ATTEMPTS_MAX {
+                context.tell_device(
+                    session,
+                    ToDevice::Read(request, Err(ReadError::Unavailable(asked.read.scope))),
+                );
+                return false;
+            }
+            let mut hosts = context.topology.hosts(asked.read.scope);
+            hosts.retain(|&host| host != context.me && is_present(host));
+            if let Some(&host) = hosts.get((ticket.number as usize + asked.attempts) % hosts.len().max(1)) {
+                context.tell_peer(host, ReadMessage::Ask { ticket, read: asked.read.clone() }.into());
+            }
+            (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
+            true
+        });
+        Ok(())
+    }
+}
+
+/// Reads in key order until the page is full, so that the next page can start where this one stops.
+fn answer(read: &Read, state: &State, page_bytes: usize) -> Result<Page> {
+    let keys = read.keys.iter().map(|key| (key.as_str(), false));
+    let mut targets: Vec<_> =
+        keys.chain(read.prefixes.iter().map(|prefix| (prefix.as_str(), true))).collect();
+    targets.sort_unstable();
+
+    // Targets may overlap, so the page ends at the lowest key at which any of them was cut short.
+    let mut rows = BTreeMap::new();
+    let mut limit: Option<String> = None;
+    let mut bytes = 0;
+    for (target, is_prefix) in targets {
+        if limit.as_deref().is_some_and(|limit| target > limit) {
+            break;
+        }
+        let mut add = |key: &str, row: seamline_core::Row| {
+            bytes += key.len() + codec::encoded_len(&row);
+            if !row.is_empty() {
+                rows.insert(key.to_owned(), row);
+            }
+            if bytes >= page_bytes && limit.as_deref().is_none_or(|limit| key < limit) {
+                limit = Some(key.to_owned());
+            }
+            if bytes >= page_bytes { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        if is_prefix {
+            state.scan(read.scope, target, read.after.as_deref(), |stored| {
+                Ok(add(stored.key, stored.decode()?))
+            })?;
+        } else if read.after.as_deref().is_none_or(|after| target > after) {
+            let _ = add(target, state.row(read.scope, target)?);
+        }
+    }
+    let rows = rows.into_iter().take_while(|(key, _)| limit.as_ref().is_none_or(|limit| key <= limit));
+    Ok(Page { rows: rows.map(Arc::new).collect(), stopped_at: limit })
+}

@@ -1,0 +1,170 @@
+//! This server's own lane: when to seal a batch, and what it comes after.
+//!
+//! Other lanes' batches are never applied on their own. They queue here in log order until an own batch names
+//! them as causes, and are applied with it once a peer has acknowledged it. So every cut is one own batch and
+//! exactly its past, all of it on two disks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use seamline_core::{Group, LaneId, Moment, Position};
+
+use super::{Batch, Frontier};
+use crate::Tuning;
+
+/// How much a server seals that no peer has acknowledged. Beyond it, groups stay in their devices' outboxes.
+const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
+const UNACKNOWLEDGED_BYTES_MAX: usize = 4 << 20;
+/// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
+const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
+/// What a batch counts for against [`Tuning::causes_bytes`], besides its groups.
+const CAUSE_OVERHEAD_BYTES: usize = 64;
+
+/// A batch of another lane, in the log and not yet applied.
+#[derive(Clone, Copy)]
+pub(super) struct Cause {
+    pub position: Position,
+    pub bytes: usize,
+    /// Whether any of its groups touches a scope that is hosted here.
+    pub is_news: bool,
+}
+
+/// An own batch that is not yet applied.
+pub(super) struct Sealed {
+    pub position: Position,
+    pub causes: Vec<Cause>,
+    pub groups: Vec<Group>,
+    pub bytes: usize,
+    pub at: Moment,
+}
+
+pub(super) struct OwnLane {
+    pub id: LaneId,
+    /// The number of the last batch sealed, and of the last that a peer has acknowledged.
+    sealed_number: u64,
+    acknowledged: u64,
+    sealed_at: Moment,
+    progress_at: Moment,
+    sealed: VecDeque<Sealed>,
+    /// The past of the last batch sealed, or before that, of the recovered state.
+    named: Frontier,
+    unnamed: VecDeque<Cause>,
+    /// The log as far as its last batch that is news, and as far as its last that has groups.
+    last_news: Option<Position>,
+    last_groups: Option<Position>,
+}
+
+impl OwnLane {
+    pub fn new(id: LaneId, applied: Frontier, now: Moment) -> Self {
+        Self {
+            id,
+            sealed_number: 0,
+            acknowledged: 0,
+            sealed_at: now,
+            progress_at: now,
+            sealed: VecDeque::new(),
+            named: applied,
+            unnamed: VecDeque::new(),
+            last_news: None,
+            last_groups: None,
+        }
+    }
+
+    /// Notes a batch that has been appended to the log.
+    pub fn add_cause(&mut self, batch: &Batch, is_news: bool) {
+        let Batch { position, contents, .. } = batch;
+        if self.named.includes(*position) {
+            return;
+        }
+        let cause = Cause {
+            position: *position,
+            bytes: CAUSE_OVERHEAD_BYTES + if is_news { contents.bytes as usize } else { 0 },
+            is_news,
+        };
+        self.last_news = cause.is_news.then_some(*position).or(self.last_news);
+        self.last_groups = (contents.groups > 0).then_some(*position).or(self.last_groups);
+        self.unnamed.push_back(cause);
+    }
+
+    /// When the next batch should be sealed, if there is a reason to.
+    ///
+    /// An empty batch of another lane is never a reason, or two quiet servers would answer each other for ever.
+    pub fn seal_at(
+        &self,
+        has_groups: bool,
+        awaited: &Frontier,
+        held: &Frontier,
+        tuning: &Tuning,
+    ) -> Option<Moment> {
+        let bytes: usize = self.sealed.iter().map(|sealed| sealed.bytes).sum();
+        if self.sealed.len() >= UNACKNOWLEDGED_BATCHES_MAX || bytes >= UNACKNOWLEDGED_BYTES_MAX {
+            return None;
+        }
+        if self.sealed_number == 0 {
+            // A damaged log may have to be refilled as far as the state before anything can come after that.
+            return held.covers(&self.named).then_some(self.sealed_at);
+        }
+        let is_unnamed = |position: Option<Position>| position.is_some_and(|last| !self.named.includes(last));
+        let is_awaited = awaited
+            .beyond(&self.named)
+            .any(|Position { lane, .. }| lane != self.id && held.number(lane) > self.named.number(lane));
+        if has_groups || is_awaited || is_unnamed(self.last_news) {
+            Some(self.sealed_at + tuning.seal_interval)
+        } else {
+            is_unnamed(self.last_groups).then_some(self.sealed_at + IDLE_SEAL_DELAY)
+        }
+    }
+
+    /// Adds a batch to the lane, and returns its position and the positions that it comes after.
+    pub fn seal(
+        &mut self,
+        groups: Vec<Group>,
+        bytes: usize,
+        now: Moment,
+        tuning: &Tuning,
+    ) -> (Position, Vec<Position>) {
+        let mut causes = Vec::new();
+        let mut causes_bytes = 0;
+        while causes_bytes < tuning.causes_bytes
+            && let Some(cause) = self.unnamed.pop_front()
+        {
+            causes_bytes += cause.bytes;
+            causes.push(cause);
+        }
+        let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
+        if self.sealed_number == 0 {
+            after.extend(self.named.positions());
+        }
+        self.named.extend(after.positions());
+        self.sealed_number += 1;
+        self.sealed_at = now;
+        let position = Position { lane: self.id, number: self.sealed_number };
+        self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
+        (position, after.positions().collect())
+    }
+
+    /// A peer holds this much of the lane on disk, with all its causes.
+    pub fn on_acknowledged(&mut self, number: u64) {
+        self.acknowledged = self.acknowledged.max(number);
+    }
+
+    /// The next batch to apply: one that is on a peer's disk and on this server's.
+    pub fn take_safe(&mut self, durable: &Frontier, now: Moment) -> Option<Sealed> {
+        let oldest = self.sealed.front()?.position;
+        if oldest.number > self.acknowledged || !durable.includes(oldest) {
+            return None;
+        }
+        self.progress_at = now;
+        self.sealed.pop_front()
+    }
+
+    /// Whether the next batch could name all that the log holds.
+    pub fn is_current(&self, tuning: &Tuning) -> bool {
+        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= tuning.causes_bytes
+    }
+
+    /// For how long sealed batches have waited without any becoming safe.
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at.max(self.progress_at))
+    }
+}

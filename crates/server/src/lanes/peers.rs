@@ -1,0 +1,95 @@
+//! What this server knows of the others, and whom it asks for what it lacks.
+//!
+//! Pushes are never sent again. Whatever is lost is found by gossip and pulled, from any peer and for any lane,
+//! so a batch outlives the server that sealed it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::{Moment, ServerId};
+
+use super::{Frontier, Gossip, LaneMessage};
+use crate::PeerStatus;
+use crate::event::Context;
+
+/// A peer that has not gossiped for this long is taken to be away.
+const SILENCE_MAX: Duration = Duration::from_millis(1000);
+const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
+
+#[derive(Default)]
+pub(super) struct Peers(BTreeMap<ServerId, Peer>);
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Option<Moment>,
+    /// What it last said that it holds.
+    held: Frontier,
+    /// What it held when it was first heard, since this server started or was last isolated.
+    goal: Option<Frontier>,
+    /// While a pull is under way, when to give up on it.
+    pull_ends_at: Option<Moment>,
+    /// Whether that pull continues an earlier one.
+    in_bulk: bool,
+}
+
+impl Peers {
+    /// Notes a peer's gossip, and pulls from it if it has had something for a while that is missing here.
+    pub fn on_gossip(&mut self, from: ServerId, gossip: Gossip, held: &Frontier, context: &mut Context) {
+        let peer = self.0.entry(from).or_default();
+        // What is only in its newest gossip is most likely on its way.
+        let overdue = if peer.goal.is_some() { &peer.held } else { &gossip.held };
+        let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
+        peer.goal.get_or_insert_with(|| gossip.held.clone());
+        peer.heard_at = Some(context.now);
+        peer.held = gossip.held;
+        if is_behind {
+            self.pull(from, held, context);
+        }
+    }
+
+    /// Asks a peer for all that it has beyond `held`, unless it or a long catch-up is already being waited for.
+    pub fn pull(&mut self, from: ServerId, held: &Frontier, context: &mut Context) {
+        let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
+        if self.0.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.in_bulk)) {
+            return;
+        }
+        let peer = self.0.entry(from).or_default();
+        peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
+        peer.in_bulk = false;
+        context.output.counters.pulls += 1;
+        context.tell_peer(from, LaneMessage::Pull(held.clone()).into());
+    }
+
+    /// Ends a pull. The first peer to answer that it has more, usually the nearest, supplies the rest alone.
+    pub fn on_supplied(&mut self, from: ServerId, more: bool, held: &Frontier, context: &mut Context) {
+        self.0.entry(from).or_default().pull_ends_at = None;
+        if more {
+            self.pull(from, held, context);
+            self.0.entry(from).or_default().in_bulk = true;
+        }
+    }
+
+    pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
+        self.0.get(&peer).and_then(|peer| peer.heard_at).is_some_and(|at| now - at < SILENCE_MAX)
+    }
+
+    /// Whether `applied` has all that the peer held when this server came back.
+    pub fn has_caught_up_with(&self, peer: ServerId, applied: &Frontier) -> bool {
+        self.0.get(&peer).and_then(|peer| peer.goal.as_ref()).is_some_and(|goal| applied.covers(goal))
+    }
+
+    pub fn forget_goals(&mut self) {
+        self.0.values_mut().for_each(|peer| peer.goal = None);
+    }
+
+    pub fn status(&self, id: ServerId, held: &Frontier, now: Moment) -> PeerStatus {
+        let peer = self.0.get(&id);
+        let missing =
+            |peer: &Peer| peer.held.beyond(held).map(|last| last.number - held.number(last.lane)).sum();
+        PeerStatus {
+            id,
+            silent_ms: peer.and_then(|peer| peer.heard_at).map(|at| (now - at).as_millis() as u64),
+            batches_missing: peer.map_or(0, missing),
+        }
+    }
+}

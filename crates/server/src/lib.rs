@@ -1,0 +1,30 @@
+//! A Seamline server.
+//!
+//! [`Server`] is a state machine: it takes [`Event`]s and the time, and gives back [`Action`]s. It reaches
+//! its disk through the traits in [`disk`] and nothing else, so the same code runs in production and under
+//! the simulator. Its parts follow a group's path:
+//!
+//! 1. `sessions` takes it from a device,
+//! 2. `lanes` gets it onto two disks and to every other server,
+//! 3. `state` merges it into rows,
+//! 4. `cuts` sends those rows to the devices that watch them.
+
+mod cuts;
+pub mod disk;
+mod event;
+mod lanes;
+mod message;
+mod records;
+mod server;
+mod sessions;
+mod settings;
+mod state;
+mod status;
+mod wire;
+
+pub use event::{Action, EnrolError, Event, SessionId};
+pub use message::PeerMessage;
+pub use server::Server;
+pub use settings::{Settings, Tuning};
+pub use status::{Condition, Counters, PeerStatus, Status};
+pub use wire::{PeerDecoder, PeerEncoder, Traffic};

@@ -1,0 +1,29 @@
+//! What servers say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cuts::ReadMessage;
+use crate::lanes::LaneMessage;
+
+/// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
+#[derive(Debug, Clone)]
+pub struct PeerMessage(pub(crate) Topic);
+
+/// The part of the server that a message is for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    Lanes(LaneMessage),
+    Reads(ReadMessage),
+}
+
+impl From<LaneMessage> for PeerMessage {
+    fn from(message: LaneMessage) -> Self {
+        Self(Topic::Lanes(message))
+    }
+}
+
+impl From<ReadMessage> for PeerMessage {
+    fn from(message: ReadMessage) -> Self {
+        Self(Topic::Reads(message))
+    }
+}

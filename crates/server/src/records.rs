@@ -1,0 +1,179 @@
+//! An append-only log of checksummed records, in numbered files.
+//!
+//! Recovery keeps the longest prefix that is intact and drops the rest. A torn tail is the usual reason, and
+//! costs nothing that was synced. A flipped bit further back makes the disk look older than it is, which
+//! every user of this log must survive anyway.
+//!
+//! A record is its length, a CRC of that length and the body, and the body. Each file opens with a record that
+//! gives the format version and the length of the file before it, so that a file which lost its tail exactly
+//! at a record's end is noticed too.
+
+use std::collections::VecDeque;
+
+use crate::Action;
+use crate::disk::{DiskError, Files, Result, Volume};
+
+const FORMAT_VERSION: u32 = 1;
+const FRAME_BYTES: usize = 8;
+
+/// Where a record is. Later records have greater places.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub file: u64,
+    offset: u32,
+    length: u32,
+}
+
+pub(crate) struct Records {
+    volume: Volume,
+    files: Box<dyn Files>,
+    /// The number and length of each file, oldest first.
+    lengths: VecDeque<(u64, u64)>,
+    /// How many records were appended since the start; how many of those are durable, or will be once the
+    /// sync under way ends.
+    appended: u64,
+    durable: u64,
+    syncing: Option<u64>,
+}
+
+impl Records {
+    /// Replays every intact record, and starts a new file. Nothing counts as durable until the first sync.
+    pub fn open(
+        volume: Volume,
+        mut files: Box<dyn Files>,
+        mut replay: impl FnMut(Place, &[u8]) -> Result<()>,
+    ) -> Result<Self> {
+        let mut lengths = VecDeque::new();
+        let numbers = files.list()?;
+        let mut torn_at = None;
+        for &file in &numbers {
+            let bytes = files.read(file, 0, usize::MAX)?;
+            let intact = replay_file(volume, file, &bytes, lengths.back().copied(), &mut replay)?;
+            if intact > 0 {
+                lengths.push_back((file, intact as u64));
+            }
+            if intact == 0 || intact < bytes.len() {
+                tracing::warn!(%volume, file, intact, "dropping the log from a torn or damaged record on");
+                torn_at = (intact > 0).then_some((file, intact as u64));
+                break;
+            }
+        }
+        for &file in numbers[lengths.len()..].iter().rev() {
+            files.remove(file)?;
+        }
+        if let Some((file, length)) = torn_at {
+            files.truncate(file, length)?;
+        }
+        let mut records = Self { volume, files, lengths, appended: 0, durable: 0, syncing: None };
+        records.start_file()?;
+        Ok(records)
+    }
+
+    /// Goes on in a new file, and returns its number.
+    pub fn start_file(&mut self) -> Result<u64> {
+        let (file, previous_length) =
+            self.lengths.back().map_or((1, 0), |&(file, length)| (file + 1, length));
+        self.files.create(file)?;
+        self.lengths.push_back((file, 0));
+        self.append(&[&FORMAT_VERSION.to_le_bytes()[..], &previous_length.to_le_bytes()].concat())?;
+        Ok(file)
+    }
+
+    pub fn append(&mut self, body: &[u8]) -> Result<Place> {
+        let (file, file_length) = self.lengths.back_mut().expect("there is always a current file");
+        let length = u32::try_from(body.len()).expect("records are far smaller than 4 GiB");
+        let offset = u32::try_from(*file_length).expect("files are far smaller than 4 GiB");
+        let framed = [&length.to_le_bytes(), &checksum(length, body).to_le_bytes(), body].concat();
+        self.files.append(*file, &framed)?;
+        *file_length += framed.len() as u64;
+        self.appended += 1;
+        Ok(Place { file: *file, offset, length })
+    }
+
+    pub fn read(&self, place: Place) -> Result<Vec<u8>> {
+        let mut bytes =
+            self.files.read(place.file, place.offset.into(), FRAME_BYTES + place.length as usize)?;
+        if unframe(&bytes).is_none_or(|body| body.len() != place.length as usize) {
+            return Err(DiskError::Damaged(self.volume, format!("bad checksum at {place:?}")));
+        }
+        bytes.drain(..FRAME_BYTES);
+        Ok(bytes)
+    }
+
+    /// Deletes the files before `file`, oldest first, so that what is left is always unbroken.
+    pub fn remove_before(&mut self, file: u64) -> Result<()> {
+        while self.lengths.len() > 1 && self.lengths[0].0 < file {
+            self.files.remove(self.lengths[0].0)?;
+            self.lengths.pop_front();
+        }
+        Ok(())
+    }
+
+    /// The number and length of the file being appended to.
+    pub fn current_file(&self) -> (u64, u64) {
+        *self.lengths.back().expect("there is always a current file")
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.lengths.iter().map(|(_, length)| length).sum()
+    }
+
+    /// A count that [`Self::durable`] reaches once all that was appended so far is synced.
+    pub fn appended(&self) -> u64 {
+        self.appended
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.durable
+    }
+
+    /// The action that starts a sync, unless one is under way or none is needed.
+    pub fn start_sync(&mut self) -> Option<Action> {
+        (self.syncing.is_none() && self.durable < self.appended).then(|| {
+            self.syncing = Some(self.appended);
+            Action::Sync(self.volume)
+        })
+    }
+
+    pub fn on_synced(&mut self) {
+        self.durable = self.syncing.take().expect("a sync was asked for");
+    }
+}
+
+/// Returns how many bytes of the file are intact: none if it does not follow on from `previous`.
+fn replay_file(
+    volume: Volume,
+    file: u64,
+    bytes: &[u8],
+    previous: Option<(u64, u64)>,
+    replay: &mut impl FnMut(Place, &[u8]) -> Result<()>,
+) -> Result<usize> {
+    let Some((version, previous_length)) = unframe(bytes).and_then(<[u8]>::split_first_chunk) else {
+        return Ok(0);
+    };
+    if u32::from_le_bytes(*version) != FORMAT_VERSION {
+        return Err(DiskError::UnknownVersion(volume, u32::from_le_bytes(*version)));
+    }
+    if previous.is_some_and(|(number, length)| number + 1 != file || previous_length != length.to_le_bytes())
+    {
+        return Ok(0);
+    }
+    let mut offset = FRAME_BYTES + version.len() + previous_length.len();
+    while let Some(body) = unframe(&bytes[offset..]) {
+        replay(Place { file, offset: offset as u32, length: body.len() as u32 }, body)?;
+        offset += FRAME_BYTES + body.len();
+    }
+    Ok(offset)
+}
+
+/// The body of the record at the front of `bytes`, if it is whole and its checksum holds.
+fn unframe(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (expected, rest) = rest.split_first_chunk()?;
+    let length = u32::from_le_bytes(*length);
+    rest.get(..length as usize).filter(|body| checksum(length, body) == u32::from_le_bytes(*expected))
+}
+
+fn checksum(length: u32, body: &[u8]) -> u32 {
+    crc32c::crc32c_append(crc32c::crc32c(&length.to_le_bytes()), body)
+}

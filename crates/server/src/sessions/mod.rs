@@ -1,0 +1,289 @@
+//! Connected devices.
+//!
+//! A session opens only once this server's cut includes the last one that its device was shown. Everything that
+//! the device uploads therefore enters the lane after its causes, and every cut that it is sent is a step
+//! forward. Until then that device waits alone: nothing of it is in any lane, so nothing can queue behind it.
+
+mod uploads;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::limits::{
+    DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READ_TARGETS_MAX, READS_MAX, RUNS_MAX,
+};
+use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Watched};
+use seamline_core::{Group, Identity, Moment, Position, ServerId, WriterId, codec};
+
+use self::uploads::Uploads;
+use crate::cuts::{Cuts, ReadMessage, Reads};
+use crate::disk::{self, DiskError};
+use crate::event::Context;
+use crate::server::TICK_INTERVAL;
+use crate::state::Applied;
+use crate::{Action, SessionId, Tuning};
+
+const SILENCE_MAX: Duration = DEVICE_HEARTBEAT_INTERVAL.saturating_mul(3);
+
+pub(crate) struct Sessions {
+    sessions: BTreeMap<SessionId, Session>,
+    waiting: BTreeSet<SessionId>,
+    uploads: Uploads,
+    cuts: Cuts,
+    reads: Reads,
+}
+
+struct Session {
+    identity: Identity,
+    phase: Phase,
+    heard_at: Moment,
+    told_at: Moment,
+}
+
+enum Phase {
+    Connected,
+    /// For a cut that includes all that the device has seen.
+    Waiting(Box<Hello>),
+    Open,
+}
+
+/// What can go wrong with a device's message.
+enum Trouble {
+    /// The device broke the protocol. Its session ends, and nothing else is affected.
+    Rejected(String),
+    Disk(DiskError),
+}
+
+impl From<DiskError> for Trouble {
+    fn from(error: DiskError) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl From<String> for Trouble {
+    fn from(reason: String) -> Self {
+        Self::Rejected(reason)
+    }
+}
+
+impl From<&str> for Trouble {
+    fn from(reason: &str) -> Self {
+        Self::Rejected(reason.into())
+    }
+}
+
+impl Sessions {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            sessions: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            uploads: Uploads::default(),
+            cuts: Cuts::new(tuning.clone()),
+            reads: Reads::new(tuning.page_bytes),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn on_connected(&mut self, id: SessionId, identity: Identity, context: &mut Context) {
+        let is_host = context.state.hosts(identity.home);
+        let now = context.now;
+        self.sessions.insert(id, Session { identity, phase: Phase::Connected, heard_at: now, told_at: now });
+        if !is_host {
+            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+            self.dismiss(id, Goodbye::NotAHost, context);
+        }
+    }
+
+    pub fn forget(&mut self, id: SessionId) {
+        self.sessions.remove(&id);
+        self.waiting.remove(&id);
+        self.uploads.close(id);
+        self.cuts.close(id);
+    }
+
+    pub fn dismiss(&mut self, id: SessionId, reason: Goodbye, context: &mut Context) {
+        self.forget(id);
+        context.tell_device(id, ToDevice::Goodbye(reason));
+        context.output.actions.push(Action::Close(id));
+    }
+
+    pub fn dismiss_all(&mut self, reason: &Goodbye, context: &mut Context) {
+        while let Some((&id, _)) = self.sessions.first_key_value() {
+            self.dismiss(id, reason.clone(), context);
+        }
+    }
+
+    pub fn on_message(
+        &mut self,
+        id: SessionId,
+        message: ToServer,
+        context: &mut Context,
+    ) -> disk::Result<()> {
+        let outcome = self.dispatch(id, message, context);
+        self.settle(id, outcome, context)
+    }
+
+    fn settle(
+        &mut self,
+        id: SessionId,
+        outcome: Result<(), Trouble>,
+        context: &mut Context,
+    ) -> disk::Result<()> {
+        match outcome {
+            Ok(()) => {}
+            Err(Trouble::Disk(error)) => return Err(error),
+            Err(Trouble::Rejected(reason)) => {
+                tracing::warn!(device = %self.sessions[&id].identity.device, reason, "rejected a device's message");
+                self.dismiss(id, Goodbye::Rejected(reason), context);
+            }
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self, id: SessionId, message: ToServer, context: &mut Context) -> Result<(), Trouble> {
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        session.heard_at = context.now;
+        match (&session.phase, message) {
+            (_, ToServer::Heartbeat) => {}
+            (Phase::Connected, ToServer::Hello(hello)) => {
+                session.phase = Phase::Waiting(Box::new(hello));
+                self.waiting.insert(id);
+                self.try_to_open(id, context)?;
+            }
+            (Phase::Connected | Phase::Waiting(_), _) => {
+                return Err("a device must wait for its welcome".into());
+            }
+            (Phase::Open, ToServer::Hello(_)) => return Err("a device says hello only once".into()),
+            (Phase::Open, ToServer::Upload(upload)) => {
+                self.uploads.admit(id, &session.identity, upload, context)?
+            }
+            (Phase::Open, ToServer::Watch(shape_id, shape)) => {
+                self.cuts.watch(
+                    id,
+                    Watched { id: shape_id, shape, held: false, staged: None },
+                    None,
+                    context,
+                )?;
+            }
+            (Phase::Open, ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, context.now),
+            (Phase::Open, ToServer::Applied(count)) => self.cuts.on_applied_by_device(id, count, context.now),
+            (Phase::Open, ToServer::Read(request, read)) => {
+                let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
+                if under_way >= READS_MAX || read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX {
+                    return Err("too many detached reads, or too many keys in one".into());
+                }
+                self.reads.start((id, request), read, &mut self.cuts, context)?;
+            }
+            (Phase::Open, ToServer::Claims(_) | ToServer::Stock(_)) => {
+                return Err("this server has no seam".into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Welcomes a waiting device if the latest cut includes all that it has seen, staged rows too.
+    fn try_to_open(&mut self, id: SessionId, context: &mut Context) -> Result<(), Trouble> {
+        let session = self.sessions.get_mut(&id).expect("waiting sessions exist");
+        let Phase::Waiting(hello) = &session.phase else { unreachable!("the session is waiting") };
+        let staged = hello.shapes.iter().filter_map(|watched| Some(watched.staged.as_ref()?.latest));
+        let mut seen = hello.shown.iter().map(|shown| shown.position).chain(staged);
+        if !seen.all(|position| context.await_position(position)) {
+            return Ok(());
+        }
+        let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, Phase::Open) else {
+            unreachable!()
+        };
+        self.waiting.remove(&id);
+        if hello.runs.len() > RUNS_MAX {
+            return Err(format!("a device may upload {RUNS_MAX} runs on one connection").into());
+        }
+        context.output.counters.uploaded_metadata_bytes +=
+            codec::encoded_len(&(&hello.shown, &hello.runs)) as u64;
+        if hello.topology_version < context.topology.version {
+            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+        }
+        context.tell_device(id, ToDevice::Welcome);
+        let Identity { device, home, .. } = session.identity;
+        let writers: Vec<_> = hello.runs.iter().map(|&run| WriterId::of_run(device, run)).collect();
+        self.uploads.open(id, &writers);
+        self.cuts.open(id, home, writers, context)?;
+        for watched in hello.shapes {
+            self.cuts.watch(id, watched, hello.shown.as_ref(), context)?;
+        }
+        Ok(())
+    }
+
+    pub fn on_read_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
+        self.reads.on_message(from, message, now);
+    }
+
+    pub fn has_groups(&self) -> bool {
+        self.uploads.has_groups()
+    }
+
+    /// Groups for the next batch. [`Self::on_sealed`] must follow.
+    pub fn take_groups(&mut self, bytes_max: usize) -> Vec<Group> {
+        self.uploads.take(bytes_max)
+    }
+
+    pub fn on_sealed(&mut self, position: Position) {
+        self.uploads.on_sealed(position);
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {
+        self.uploads.on_cut(context);
+        self.cuts.on_cut(applied, context);
+        self.open_waiting(context)
+    }
+
+    fn open_waiting(&mut self, context: &mut Context) -> disk::Result<()> {
+        for id in self.waiting.clone() {
+            let outcome = self.try_to_open(id, context);
+            self.settle(id, outcome, context)?;
+        }
+        Ok(())
+    }
+
+    /// Sends cuts and answers. Returns when it next wants to be called.
+    pub fn poll(
+        &mut self,
+        is_present: impl Fn(ServerId) -> bool,
+        context: &mut Context,
+    ) -> disk::Result<Option<Moment>> {
+        self.reads.poll(is_present, &mut self.cuts, context)?;
+        self.cuts.poll(context)
+    }
+
+    /// Notes what is going out, since any message does for a heartbeat.
+    pub fn on_sent(&mut self, actions: &[Action], now: Moment) {
+        for action in actions {
+            if let Action::Device(id, _) = action
+                && let Some(session) = self.sessions.get_mut(id)
+            {
+                session.told_at = now;
+            }
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) -> disk::Result<()> {
+        let now = context.now;
+        let mut silent = Vec::new();
+        for (&id, session) in &self.sessions {
+            if now - session.heard_at > SILENCE_MAX {
+                silent.push(id);
+            } else if now - session.told_at + TICK_INTERVAL > HEARTBEAT_INTERVAL {
+                let is_waiting = matches!(session.phase, Phase::Waiting(_));
+                context.tell_device(id, if is_waiting { ToDevice::Waiting } else { ToDevice::Heartbeat });
+            }
+        }
+        for id in silent {
+            self.forget(id);
+            context.output.actions.push(Action::Close(id));
+        }
+        self.cuts.tick(now);
+        self.open_waiting(context)
+    }
+}

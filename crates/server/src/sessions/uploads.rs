@@ -1,0 +1,155 @@
+//! Groups on their way from devices into this server's lane.
+//!
+//! Each device has its own short queue, and batches are filled from the queues in turn. A device that has just
+//! made one sale goes first, so a site that drains hours of backlog delays it by one batch at most.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
+use seamline_core::protocol::{ToDevice, Upload};
+use seamline_core::rights::Right;
+use seamline_core::{Dot, Edit, Group, Identity, Op, Position, WriterId, check_edits, codec};
+
+use super::Trouble;
+use crate::SessionId;
+use crate::event::Context;
+
+/// How many groups a device with a backlog gets into a batch at each turn.
+const GROUPS_PER_TURN: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Uploads {
+    queues: BTreeMap<SessionId, Queue>,
+    /// Sessions with groups to seal: those that had none until just now, and the rest.
+    fresh: VecDeque<SessionId>,
+    backlogged: VecDeque<SessionId>,
+    /// What was taken for the batch being sealed, and then for each sealed batch that is not yet applied.
+    taken: Vec<Owed>,
+    sealed: VecDeque<(Position, Vec<Owed>)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    groups: VecDeque<(Group, usize)>,
+    /// For each of the device's runs, the last group known to be in this lane or its past.
+    admitted: BTreeMap<WriterId, u64>,
+    /// Uploaded and not yet given a receipt.
+    window_groups: usize,
+    window_bytes: usize,
+}
+
+/// A receipt that is owed, and how much of the window it frees.
+struct Owed {
+    session: SessionId,
+    dot: Dot,
+    groups: usize,
+    bytes: usize,
+}
+
+impl Uploads {
+    pub fn open(&mut self, session: SessionId, writers: &[WriterId]) {
+        let admitted = writers.iter().map(|&writer| (writer, 0)).collect();
+        self.queues.insert(session, Queue { admitted, ..Queue::default() });
+    }
+
+    /// Drops what is not yet sealed. The device still has it.
+    pub fn close(&mut self, session: SessionId) {
+        self.queues.remove(&session);
+    }
+
+    pub fn admit(
+        &mut self,
+        session: SessionId,
+        identity: &Identity,
+        upload: Upload,
+        context: &mut Context,
+    ) -> Result<(), Trouble> {
+        let queue = self.queues.get_mut(&session).expect("the session has a queue");
+        let (writer, home) = (WriterId::of_run(identity.device, upload.run), identity.home);
+        let admitted = queue.admitted.get_mut(&writer).ok_or("the run was not named in the greeting")?;
+        let mark = context.state.mark(home, writer)?;
+        // Marks only work if no group can overtake an earlier one of its writer.
+        if !(1..=mark.max(*admitted) + 1).contains(&upload.first) {
+            return Err(
+                format!("group {} of run {writer} came before the one it follows", upload.first).into()
+            );
+        }
+        let counters = &mut context.output.counters;
+        counters.uploaded_groups += upload.groups.len() as u64;
+        counters.uploaded_metadata_bytes += codec::encoded_len(&(upload.run, upload.first)) as u64;
+
+        let mut groups = Vec::with_capacity(upload.groups.len());
+        for (edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
+            let bytes = check_edits(&edits, home, context.topology).map_err(|error| error.to_string())?;
+            edits.iter().try_for_each(|edit| check_use(edit, identity, context))?;
+            context.output.counters.uploaded_metadata_bytes +=
+                edits.iter().map(Edit::metadata_bytes).sum::<u64>();
+            (queue.window_groups, queue.window_bytes) = (queue.window_groups + 1, queue.window_bytes + bytes);
+            if queue.window_groups > UPLOAD_WINDOW_GROUPS || queue.window_bytes > UPLOAD_WINDOW_BYTES {
+                return Err("too much was uploaded without waiting for receipts".into());
+            }
+            *admitted = sequence.max(*admitted);
+            groups.push((Group { dot: Dot { writer, sequence }, home, edits }, bytes));
+        }
+        if queue.groups.is_empty() && !groups.is_empty() {
+            let is_fresh = queue.window_groups <= GROUPS_PER_TURN;
+            if is_fresh { &mut self.fresh } else { &mut self.backlogged }.push_back(session);
+        }
+        queue.groups.extend(groups);
+        Ok(())
+    }
+
+    pub fn has_groups(&self) -> bool {
+        !self.fresh.is_empty() || !self.backlogged.is_empty()
+    }
+
+    /// Groups for the next batch. [`Self::on_sealed`] must follow.
+    pub fn take(&mut self, bytes_max: usize) -> Vec<Group> {
+        let (mut groups, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max
+            && let Some(session) = self.fresh.pop_front().or_else(|| self.backlogged.pop_front())
+        {
+            let Some(queue) = self.queues.get_mut(&session) else { continue };
+            let turn: Vec<_> = queue.groups.drain(..queue.groups.len().min(GROUPS_PER_TURN)).collect();
+            let (last, _) = turn.last().expect("a session waits for its turn only with groups");
+            let turn_bytes = turn.iter().map(|(_, bytes)| bytes).sum();
+            self.taken.push(Owed { session, dot: last.dot, groups: turn.len(), bytes: turn_bytes });
+            bytes += turn_bytes;
+            groups.extend(turn.into_iter().map(|(group, _)| group));
+            if !queue.groups.is_empty() {
+                self.backlogged.push_back(session);
+            }
+        }
+        groups
+    }
+
+    pub fn on_sealed(&mut self, position: Position) {
+        self.sealed.push_back((position, std::mem::take(&mut self.taken)));
+    }
+
+    /// Gives receipts for the batches in the latest cut, which are on two disks.
+    pub fn on_cut(&mut self, context: &mut Context) {
+        let mut receipts = BTreeMap::new();
+        while self.sealed.front().is_some_and(|(position, _)| context.state.includes(*position)) {
+            for owed in self.sealed.pop_front().into_iter().flat_map(|(_, owed)| owed) {
+                if let Some(queue) = self.queues.get_mut(&owed.session) {
+                    queue.window_groups -= owed.groups;
+                    queue.window_bytes -= owed.bytes;
+                    receipts.insert(owed.session, owed.dot);
+                }
+            }
+        }
+        receipts.into_iter().for_each(|(session, dot)| context.tell_device(session, ToDevice::Receipt(dot)));
+    }
+}
+
+/// A device may use only units that were granted to it. Its rights came in a cut that this server's includes.
+///
+/// Using them *twice* is not refused. Both sales have been made, so both are kept, and an alarm is raised.
+fn check_use(edit: &Edit, identity: &Identity, context: &Context) -> Result<(), Trouble> {
+    let (Op::Spend(units) | Op::HandBack(units)) = &edit.op else { return Ok(()) };
+    match context.state.system_value::<Right>(edit.scope, &edit.key)? {
+        Some(right) if right.device == identity.device && units.is_subset(&right.units) => Ok(()),
+        _ => Err(format!("these units of {} were never granted to this device", edit.key).into()),
+    }
+}

@@ -1,0 +1,59 @@
+//! What a server is told when it starts.
+
+use std::time::Duration;
+
+use seamline_core::{ServerId, Topology};
+
+/// Who a server is and where.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// Which server it is.
+    pub id: ServerId,
+    /// The cluster, as configured.
+    pub topology: Topology,
+    /// Whether this is the first start of a new cluster. An empty disk alone never founds one.
+    pub found: bool,
+    /// Fresh randomness at every start. It names the new lane, so it must never repeat.
+    pub seed: u64,
+    /// Pacing and sizes.
+    pub tuning: Tuning,
+}
+
+/// Trades between latency, space and work. No value here can break a promise.
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// The least time between two batches of a lane.
+    pub seal_interval: Duration,
+    /// A batch takes no more groups once it is this large.
+    pub batch_bytes: usize,
+    /// A batch names no more new causes than this, so that a healed backlog doesn't hold up fresh groups.
+    pub causes_bytes: usize,
+    /// The least time between two cuts to one device, unless the second brings a right.
+    pub cut_interval: Duration,
+    /// How much goes into one message of a catch-up, between servers or to a device.
+    pub page_bytes: usize,
+    /// How much of a shape's latest changes is kept in memory. A device further behind costs a scan.
+    pub recent_bytes: usize,
+    /// How many removals each scope remembers. A device that has missed more is sent its shapes afresh.
+    pub tombstones: u64,
+    /// The size at which a log goes on in a new file.
+    pub segment_bytes: u64,
+    /// How often the state is made durable. A restart replays the log from there.
+    pub checkpoint_interval: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            seal_interval: Duration::from_millis(4),
+            batch_bytes: 256 << 10,
+            causes_bytes: 1 << 20,
+            cut_interval: Duration::from_millis(25),
+            page_bytes: 256 << 10,
+            recent_bytes: 16 << 20,
+            tombstones: 100_000,
+            segment_bytes: 8 << 20,
+            checkpoint_interval: Duration::from_secs(15),
+        }
+    }
+}

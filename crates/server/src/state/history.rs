@@ -1,0 +1,56 @@
+//! Which cut the state is at, and how its earlier cuts were named.
+//!
+//! Every row carries the *stamp* of the cut that last changed it, so "what changed since that cut?" is a
+//! comparison. Stamps count this disk's cuts and mean nothing elsewhere; devices know only positions.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use seamline_core::{LaneId, Position, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::lanes::Frontier;
+
+/// A device whose bookmark is more restarts old than this is sent its shapes afresh.
+const OWN_LANES_MAX: usize = 16;
+
+/// The count of a cut among all that led to this server's state.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp(pub u64);
+
+/// Written with every cut, so it stays small.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct History {
+    pub stamp: Stamp,
+    /// This server's latest lanes, oldest first: the last cut of each, and that cut's stamp.
+    own: VecDeque<(Position, Stamp)>,
+    /// The lanes that have advanced since this server started.
+    pub advanced: Frontier,
+    /// The lane of each other server that advanced last, which is most likely its live one.
+    pub latest_lanes: BTreeMap<ServerId, LaneId>,
+}
+
+impl History {
+    pub fn step(&mut self, position: Position, causes: &[Position]) {
+        self.stamp.0 += 1;
+        for &cause in causes {
+            self.advanced.advance(cause);
+            self.latest_lanes.insert(cause.lane.server, cause.lane);
+        }
+        self.advanced.advance(position);
+        if position.number > 1 {
+            self.own.pop_back();
+        } else if self.own.len() == OWN_LANES_MAX {
+            self.own.pop_front();
+        }
+        self.own.push_back((position, self.stamp));
+    }
+
+    /// The stamp of the latest cut of this disk that `position` is known to include.
+    ///
+    /// A crash may have lost the state's last cuts. Their rows were stamped again later, so the last cut of
+    /// their lane that did survive is a safe answer.
+    pub fn stamp_of(&self, position: Position) -> Option<Stamp> {
+        let (last, stamp) = self.own.iter().find(|(last, _)| last.lane == position.lane)?;
+        Some(Stamp(stamp.0 - last.number.saturating_sub(position.number)))
+    }
+}

@@ -1,0 +1,61 @@
+//! Where things are in the [`crate::disk::Store`].
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `version` | the format's version |
+//! | `cut` | the latest cut: see [`super::history`] |
+//! | `earlier` | the frontier as of this server's last start |
+//! | `/<scope>/r<key>` | a row, and the stamp of its last change |
+//! | `/<scope>/m<writer>` | a mark |
+//! | `/<scope>/t<slot>` | a tombstone that waits to be collected |
+//! | `/<scope>/g` | the scope's [`super::graveyard::Graveyard`] |
+
+use seamline_core::{Scope, WriterId, codec};
+use serde::de::DeserializeOwned;
+
+use crate::disk::{Result, Snapshot, Volume};
+
+pub(super) const FORMAT_VERSION: u32 = 1;
+
+pub(super) const VERSION: &[u8] = b"version";
+pub(super) const CUT: &[u8] = b"cut";
+pub(super) const EARLIER: &[u8] = b"earlier";
+
+/// Changes to write all at once.
+pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+fn in_scope(scope: Scope, kind: u8, rest: &[u8]) -> Vec<u8> {
+    [b"/", scope.as_str().as_bytes(), &[b'/', kind], rest].concat()
+}
+
+pub(super) fn row(scope: Scope, key: &str) -> Vec<u8> {
+    in_scope(scope, b'r', key.as_bytes())
+}
+
+/// The row's own key, within its key in the store.
+pub(super) fn row_key(scope: Scope, stored: &[u8]) -> &[u8] {
+    &stored[scope.as_str().len() + 3..]
+}
+
+/// Just past the rows with a prefix. No byte of a string is `0xff`.
+pub(super) fn rows_end(scope: Scope, prefix: &str) -> Vec<u8> {
+    let mut end = row(scope, prefix);
+    end.push(0xff);
+    end
+}
+
+pub(super) fn mark(scope: Scope, writer: WriterId) -> Vec<u8> {
+    in_scope(scope, b'm', &writer.0)
+}
+
+pub(super) fn grave(scope: Scope, slot: u64) -> Vec<u8> {
+    in_scope(scope, b't', &slot.to_be_bytes())
+}
+
+pub(super) fn graveyard(scope: Scope) -> Vec<u8> {
+    in_scope(scope, b'g', &[])
+}
+
+pub(super) fn load<T: DeserializeOwned>(store: &dyn Snapshot, key: &[u8]) -> Result<Option<T>> {
+    store.get(key)?.map(|bytes| codec::decode(&bytes).map_err(Volume::State.damaged())).transpose()
+}

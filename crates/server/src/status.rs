@@ -1,0 +1,78 @@
+//! A server's account of itself, for operators.
+
+use seamline_core::{Scope, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// How a server is doing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Status {
+    /// Which server it is.
+    pub id: ServerId,
+    /// Whether it takes devices, and if not, why.
+    pub condition: Condition,
+    /// Whether it has caught up with *every* peer since it started, and so holds again whatever it may have
+    /// acknowledged and lost.
+    pub repaired: bool,
+    /// The name of its latest cut.
+    pub cut: Option<String>,
+    /// The scopes that it hosts.
+    pub scopes: Vec<Scope>,
+    /// How many devices are connected.
+    pub sessions: usize,
+    /// The size of its lane log.
+    pub log_bytes: u64,
+    /// How it sees the other servers.
+    pub peers: Vec<PeerStatus>,
+    /// Totals since it started.
+    pub counters: Counters,
+}
+
+/// Whether a server takes devices.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It has not yet applied what its peers held when it came back.
+    CatchingUp,
+    /// It does.
+    Serving,
+    /// No peer acknowledges its batches.
+    Isolated,
+}
+
+/// How a server sees one other.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The other server.
+    pub id: ServerId,
+    /// How long ago it last gossiped, if ever.
+    pub silent_ms: Option<u64>,
+    /// How many of the batches that it then held are still missing here.
+    pub batches_missing: u64,
+}
+
+/// Totals since a server started.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Counters {
+    /// Groups that devices uploaded.
+    pub uploaded_groups: u64,
+    /// The encoded dots and positions in those uploads and in the devices' greetings.
+    pub uploaded_metadata_bytes: u64,
+    /// Batches sealed.
+    pub sealed_batches: u64,
+    /// Groups in those batches.
+    pub sealed_groups: u64,
+    /// The encoded dots in those groups, before compression. Headers are counted by [`crate::Traffic`].
+    pub sealed_metadata_bytes: u64,
+    /// Groups merged into the state, from all lanes.
+    pub applied_groups: u64,
+    /// Cuts sent to devices.
+    pub cuts_sent: u64,
+    /// The encoded dots and positions in those cuts' headers.
+    pub cut_metadata_bytes: u64,
+    /// Rows sent to devices, in cuts or staged.
+    pub rows_sent: u64,
+    /// Times that a peer was asked for missing batches.
+    pub pulls: u64,
+    /// Edits that used a unit of a right for a second time. Each is an alarm.
+    pub double_spends: u64,
+}
