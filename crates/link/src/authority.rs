@@ -3,11 +3,13 @@
 //! The root's key stays with the operator, and is needed only to make servers and tokens. Servers hold the
 //! device issuer instead, so that any host can enrol a device while the operator is away.
 
+use std::fmt;
 use std::time::SystemTime;
 
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{CertificateParams, Issuer, KeyPair, PublicKeyData};
 use seamline_core::{DeviceId, Identity, Role, Scope, ServerId, Topology};
+use sha2::{Digest, Sha256};
 
 use crate::credentials::generate_key;
 use crate::{Caller, Credentials, InvalidCredentials, InvalidToken, Token, certificate};
@@ -112,6 +114,13 @@ impl ServerIdentity {
     /// What it dials its peers with.
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
+    }
+}
+
+/// Names the cluster too, by its root, so that no two servers anywhere read the same.
+impl fmt::Display for ServerIdentity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "server {} of cluster {:.16x}", self.id, Sha256::digest(&self.credentials.root))
     }
 }
 

@@ -60,6 +60,8 @@ pub enum EnrolRefusal {
     Used,
     #[error("the server cannot enrol devices just now")]
     Unavailable,
+    #[error("the token's home scope is not in this cluster")]
+    UnknownHome,
 }
 
 /// Why [`enrol`] failed.
