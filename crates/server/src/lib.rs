@@ -8,6 +8,8 @@
 //! 2. `lanes` gets it onto two disks and to every other server,
 //! 3. `state` merges it into rows,
 //! 4. `cuts` sends those rows to the devices that watch them.
+//!
+//! Beside that path, `seam` hands out the rights that limited sales need.
 
 mod cuts;
 pub mod disk;
@@ -15,6 +17,7 @@ mod event;
 mod lanes;
 mod message;
 mod records;
+mod seam;
 mod server;
 mod sessions;
 mod settings;
@@ -24,6 +27,8 @@ mod wire;
 
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;
+pub use seam::decide::Decree;
+pub use seam::{SeamCondition, SeamStatus};
 pub use server::Server;
 pub use settings::{Settings, Tuning};
 pub use status::{Condition, Counters, PeerStatus, Status};

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cuts::ReadMessage;
 use crate::lanes::LaneMessage;
+use crate::seam::SeamMessage;
 
 /// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
 #[derive(Debug, Clone)]
@@ -14,11 +15,18 @@ pub struct PeerMessage(pub(crate) Topic);
 pub(crate) enum Topic {
     Lanes(LaneMessage),
     Reads(ReadMessage),
+    Seam(SeamMessage),
 }
 
 impl From<LaneMessage> for PeerMessage {
     fn from(message: LaneMessage) -> Self {
         Self(Topic::Lanes(message))
+    }
+}
+
+impl From<SeamMessage> for PeerMessage {
+    fn from(message: SeamMessage) -> Self {
+        Self(Topic::Seam(message))
     }
 }
 

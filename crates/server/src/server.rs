@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use seamline_core::protocol::Goodbye;
-use seamline_core::{LaneId, Moment, ServerId, Topology};
+use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
 use crate::lanes::{Frontier, Lanes};
 use crate::message::Topic;
+use crate::seam::Seams;
 use crate::sessions::Sessions;
 use crate::state::State;
-use crate::{Action, Condition, Event, Settings, Status, Tuning};
+use crate::{Action, Condition, Decree, Event, Settings, Status, Tuning};
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,6 +28,7 @@ pub struct Server {
     state: State,
     lanes: Lanes,
     sessions: Sessions,
+    seams: Seams,
     output: Output,
     tick_at: Moment,
     /// When the state is next to be made durable. None while that is under way.
@@ -49,6 +51,7 @@ macro_rules! context {
 impl Server {
     /// Recovers whatever the disk holds, and opens a new lane.
     pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
+        let seams = Seams::open(&settings, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
         let state = State::open(disk.state, id, &topology, tuning.tombstones)?;
         let lanes = Lanes::open(LaneId { server: id, nonce: seed }, disk.lanes, &state, tuning.clone(), now)?;
@@ -58,6 +61,7 @@ impl Server {
             state,
             lanes,
             sessions: Sessions::new(&tuning),
+            seams,
             output: Output::default(),
             tick_at: now,
             checkpoint_at: Some(now + tuning.checkpoint_interval),
@@ -74,16 +78,19 @@ impl Server {
                 None => self.sessions.on_connected(session, identity, context),
                 Some(reason) => self.sessions.dismiss(session, reason, context),
             },
-            Event::Device(session, message) => self.sessions.on_message(session, message, context)?,
+            Event::Device(session, message) => {
+                self.sessions.on_message(session, message, &mut self.seams, context)?
+            }
             Event::Disconnected(session) => self.sessions.forget(session),
-            Event::Enrol(session, _) => context.output.actions.push(Action::Close(session)),
+            Event::Enrol(session, enrolment) => self.seams.on_enrol(session, enrolment, context),
             Event::Peer(from, _) if !context.topology.servers.contains_key(&from) => {}
             Event::Peer(from, message) => match message.0 {
                 Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
+                Topic::Seam(message) => self.seams.on_message(from, message, context),
                 Topic::Reads(message) => self.sessions.on_read_message(from, message, now),
             },
             Event::Synced(Volume::Lanes) => self.lanes.on_synced(context),
-            Event::Synced(Volume::Seams) => {}
+            Event::Synced(Volume::Seams) => self.seams.on_synced()?,
             Event::Synced(Volume::State) => self.checkpoint_at = Some(now + self.tuning.checkpoint_interval),
         }
         Ok(())
@@ -97,8 +104,11 @@ impl Server {
             self.tick(now)?;
         }
         let cuts_at = self.sessions.poll(|peer| self.lanes.is_present(peer, now), context!(self, now))?;
+        let is_serving = self.refusal().is_none();
+        let seams_at = self.seams.poll(is_serving, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
-            let groups = self.sessions.take_groups(self.tuning.batch_bytes);
+            let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
             let position = self.lanes.seal(groups, context!(self, now))?;
             self.sessions.on_sealed(position);
         }
@@ -106,7 +116,7 @@ impl Server {
 
         let actions = std::mem::take(&mut self.output.actions);
         self.sessions.on_sent(&actions, now);
-        let wishes = [stepped.then_some(now), cuts_at, lanes_at, self.seal_at()];
+        let wishes = [stepped.then_some(now), cuts_at, Some(seams_at), lanes_at, self.seal_at()];
         Ok((actions, wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now)))
     }
 
@@ -116,12 +126,13 @@ impl Server {
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
+        self.seams.on_cut(&applied);
         self.sessions.on_cut(&applied, context!(self, now))?;
         Ok(true)
     }
 
     fn seal_at(&self) -> Option<Moment> {
-        self.lanes.seal_at(self.sessions.has_groups(), &self.output.awaited)
+        self.lanes.seal_at(self.sessions.has_groups() || self.seams.has_groups(), &self.output.awaited)
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {
@@ -147,6 +158,11 @@ impl Server {
         }
     }
 
+    /// Submits a decree to a scope's seam at the next [`Self::poll`]. It may be lost, so watch for its effect.
+    pub fn decree(&mut self, scope: Scope, decree: &Decree, now: Moment) {
+        self.seams.decree(scope, decree, context!(self, now));
+    }
+
     /// The cluster as this server knows it.
     pub fn topology(&self) -> &Topology {
         &self.topology
@@ -164,6 +180,7 @@ impl Server {
             sessions: self.sessions.len(),
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),
+            seams: self.seams.status(),
             counters: self.output.counters.clone(),
         }
     }

@@ -3,6 +3,8 @@
 use seamline_core::{Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::SeamStatus;
+
 /// How a server is doing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
@@ -23,6 +25,8 @@ pub struct Status {
     pub log_bytes: u64,
     /// How it sees the other servers.
     pub peers: Vec<PeerStatus>,
+    /// The seams that it votes in.
+    pub seams: Vec<SeamStatus>,
     /// Totals since it started.
     pub counters: Counters,
 }
@@ -73,6 +77,12 @@ pub struct Counters {
     pub rows_sent: u64,
     /// Times that a peer was asked for missing batches.
     pub pulls: u64,
+    /// Claims that devices sent.
+    pub claims: u64,
+    /// Requests forwarded to seams, each time that they were sent.
+    pub seam_requests: u64,
+    /// Decisions proposed as a seam's leader. Each is one Raft entry.
+    pub seam_entries: u64,
     /// Edits that used a unit of a right for a second time. Each is an alarm.
     pub double_spends: u64,
 }

@@ -25,12 +25,23 @@ pub struct Item {
     pub seated: bool,
     /// How many of its loans are open.
     pub open_loans: u64,
-    /// How many of those are for later and not yet recalled.
-    pub idle_loans: u64,
-    /// For seats, the units that are out on open loans.
-    pub open_seats: Units,
+    /// What is out on those loans. The seam sees no sales, so some of it may be sold.
+    pub open: Lent,
+    /// The part of that which is out on [`Terms::ForLater`].
+    pub idle: Lent,
+    /// The part of it which is out on [`Terms::Recalled`].
+    pub recalled: Lent,
     /// Whether a recall is under way, so that units may soon be free.
     pub recalling: bool,
+}
+
+/// The units that are out on some of an item's loans.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lent {
+    /// How many.
+    pub count: u64,
+    /// For seats, which. Counted stock does without, or its row would grow with every holder.
+    pub seats: Units,
 }
 
 /// The labels of an item's units: rows of neighbouring seats, numbered from 0 in reading order.
@@ -46,8 +57,23 @@ pub struct Loan {
     pub device: DeviceId,
     /// That device's home, where the matching right is.
     pub home: Scope,
+    /// All that was granted. A recall writes the right again, in a scope that the seam may not host.
+    pub granted: Units,
     /// The units that have not been returned.
     pub out: Units,
+    /// What its holder is to do with those that it has not sold.
+    pub terms: Terms,
+}
+
+/// What a holder is to do with a loan's unsold units.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Terms {
+    /// They were for a waiting customer, so it hands them back unasked.
+    ForNow,
+    /// It may keep them.
+    ForLater,
+    /// It has been asked to hand them back.
+    Recalled,
 }
 
 /// A used enrolment token.

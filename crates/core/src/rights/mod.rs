@@ -10,6 +10,7 @@
 //! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`] |
+//! | `$stocked/<device>/<request>` | the items | the seam | nothing: that [`StockRequest`] is done |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 
 mod claim;
@@ -18,6 +19,6 @@ mod right;
 mod stock;
 
 pub use claim::{Claim, ClaimId, Refusal, Want};
-pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, SeatMap};
+pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, Terms};
 pub use right::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

@@ -13,12 +13,14 @@ use seamline_core::limits::{
     DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READ_TARGETS_MAX, READS_MAX, RUNS_MAX,
 };
 use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Watched};
-use seamline_core::{Group, Identity, Moment, Position, ServerId, WriterId, codec};
+use seamline_core::{Group, HolderId, Identity, Moment, Position, ServerId, WriterId, codec};
 
 use self::uploads::Uploads;
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
 use crate::event::Context;
+use crate::seam::Seams;
+use crate::seam::decide::Claimant;
 use crate::server::TICK_INTERVAL;
 use crate::state::Applied;
 use crate::{Action, SessionId, Tuning};
@@ -44,7 +46,8 @@ enum Phase {
     Connected,
     /// For a cut that includes all that the device has seen.
     Waiting(Box<Hello>),
-    Open,
+    /// With the holder that its claims are for.
+    Open(HolderId),
 }
 
 /// What can go wrong with a device's message.
@@ -87,6 +90,10 @@ impl Sessions {
         self.sessions.len()
     }
 
+    pub fn contains(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id)
+    }
+
     pub fn on_connected(&mut self, id: SessionId, identity: Identity, context: &mut Context) {
         let is_host = context.state.hosts(identity.home);
         let now = context.now;
@@ -120,9 +127,10 @@ impl Sessions {
         &mut self,
         id: SessionId,
         message: ToServer,
+        seams: &mut Seams,
         context: &mut Context,
     ) -> disk::Result<()> {
-        let outcome = self.dispatch(id, message, context);
+        let outcome = self.dispatch(id, message, seams, context);
         self.settle(id, outcome, context)
     }
 
@@ -143,7 +151,13 @@ impl Sessions {
         Ok(())
     }
 
-    fn dispatch(&mut self, id: SessionId, message: ToServer, context: &mut Context) -> Result<(), Trouble> {
+    fn dispatch(
+        &mut self,
+        id: SessionId,
+        message: ToServer,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<(), Trouble> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         session.heard_at = context.now;
         match (&session.phase, message) {
@@ -156,11 +170,11 @@ impl Sessions {
             (Phase::Connected | Phase::Waiting(_), _) => {
                 return Err("a device must wait for its welcome".into());
             }
-            (Phase::Open, ToServer::Hello(_)) => return Err("a device says hello only once".into()),
-            (Phase::Open, ToServer::Upload(upload)) => {
+            (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
+            (Phase::Open(_), ToServer::Upload(upload)) => {
                 self.uploads.admit(id, &session.identity, upload, context)?
             }
-            (Phase::Open, ToServer::Watch(shape_id, shape)) => {
+            (Phase::Open(_), ToServer::Watch(shape_id, shape)) => {
                 self.cuts.watch(
                     id,
                     Watched { id: shape_id, shape, held: false, staged: None },
@@ -168,17 +182,23 @@ impl Sessions {
                     context,
                 )?;
             }
-            (Phase::Open, ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, context.now),
-            (Phase::Open, ToServer::Applied(count)) => self.cuts.on_applied_by_device(id, count, context.now),
-            (Phase::Open, ToServer::Read(request, read)) => {
+            (Phase::Open(_), ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, context.now),
+            (Phase::Open(_), ToServer::Applied(count)) => {
+                self.cuts.on_applied_by_device(id, count, context.now)
+            }
+            (Phase::Open(_), ToServer::Read(request, read)) => {
                 let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
                 if under_way >= READS_MAX || read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX {
                     return Err("too many detached reads, or too many keys in one".into());
                 }
                 self.reads.start((id, request), read, &mut self.cuts, context)?;
             }
-            (Phase::Open, ToServer::Claims(_) | ToServer::Stock(_)) => {
-                return Err("this server has no seam".into());
+            (&Phase::Open(holder), ToServer::Claims(claims)) => {
+                let Identity { device, home, .. } = session.identity;
+                seams.on_claims(id, Claimant { device, holder, home }, claims, context)?;
+            }
+            (Phase::Open(_), ToServer::Stock(request)) => {
+                seams.on_stock(id, &session.identity, request, context)
             }
         }
         Ok(())
@@ -193,9 +213,8 @@ impl Sessions {
         if !seen.all(|position| context.await_position(position)) {
             return Ok(());
         }
-        let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, Phase::Open) else {
-            unreachable!()
-        };
+        let open = Phase::Open(HolderId::of_life(session.identity.device, hello.life));
+        let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, open) else { unreachable!() };
         self.waiting.remove(&id);
         if hello.runs.len() > RUNS_MAX {
             return Err(format!("a device may upload {RUNS_MAX} runs on one connection").into());

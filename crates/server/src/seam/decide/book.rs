@@ -1,0 +1,227 @@
+//! The scope's rows as its seam's leader sees them: a cut, under the decisions that it does not yet include.
+//!
+//! Only the seam writes the rows that decisions rest on, and a leader begins only once its cut includes every
+//! earlier decision. So this view is exact, however far the cut lags in other respects.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use seamline_core::rights::Item;
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, WriterId, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::recalls::Recall;
+use super::seating::{Seating, Seatings};
+
+/// A decision is closed once it has grown to this. The request that takes it there may be larger.
+const DECISION_BYTES_MAX: usize = 1 << 20;
+
+/// One scope's rows in one cut.
+pub trait Rows {
+    /// The row under a key; an empty one if there is none.
+    fn row(&self, key: &str) -> Row;
+    /// The rows under a prefix.
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
+}
+
+/// A leader's own decisions, for as long as its cut lacks them.
+pub struct Book {
+    scope: Scope,
+    /// The sequence number of the last decision.
+    sequence: u64,
+    /// For each key that they wrote, the last decision to do so, and its value unless it was a removal.
+    overlay: BTreeMap<String, (u64, Option<Bytes>)>,
+    /// The keys that each wrote, oldest first.
+    written: VecDeque<(u64, Vec<String>)>,
+    seatings: Seatings,
+}
+
+/// The next decision. It reads its own writes.
+pub struct Draft<'a> {
+    book: &'a mut Book,
+    pub(super) cut: &'a dyn Rows,
+    /// Kept decoded, so that a thousand claims on one item read and write its row once.
+    items: BTreeMap<String, Item>,
+    changed_items: BTreeSet<String>,
+    edits: BTreeMap<(Scope, String), Op>,
+    bytes: usize,
+    grants: u16,
+    pub(super) recalls: BTreeMap<String, Recall>,
+}
+
+impl Book {
+    /// Begins after the decision with this sequence number, which the cut must include.
+    pub fn new(scope: Scope, sequence: u64) -> Self {
+        let (overlay, written, seatings) = Default::default();
+        Self { scope, sequence, overlay, written, seatings }
+    }
+
+    /// The sequence number of the last decision.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// Forgets the decisions that the cut has come to include.
+    pub fn settle(&mut self, mark: u64) {
+        while let Some((sequence, keys)) = self.written.front().filter(|(sequence, _)| *sequence <= mark) {
+            for key in keys {
+                if self.overlay.get(key).is_some_and(|(last, _)| last == sequence) {
+                    self.overlay.remove(key);
+                }
+            }
+            self.written.pop_front();
+        }
+    }
+
+    /// Opens the next decision.
+    pub fn draft<'a>(&'a mut self, cut: &'a dyn Rows) -> Draft<'a> {
+        let (items, changed_items, edits, recalls) = Default::default();
+        Draft { book: self, cut, items, changed_items, edits, bytes: 0, grants: 0, recalls }
+    }
+}
+
+impl Draft<'_> {
+    /// Whether the decision should take no more requests.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= DECISION_BYTES_MAX
+    }
+
+    /// Closes the decision. If it changes nothing, there is none, and nothing to write to any disk.
+    pub fn finish(mut self) -> Option<Group> {
+        self.make_recalls();
+        for name in std::mem::take(&mut self.changed_items) {
+            let item = self.items.remove(&name).expect("changed items are kept");
+            self.write(Item::key(&name), &item);
+        }
+        if self.edits.is_empty() {
+            return None;
+        }
+        let Self { book, edits, .. } = self;
+        book.sequence += 1;
+        let mut keys = Vec::new();
+        for ((_, key), op) in edits.iter().filter(|((scope, _), _)| *scope == book.scope) {
+            book.overlay.insert(key.clone(), (book.sequence, written_value(op)));
+            keys.push(key.clone());
+        }
+        book.written.push_back((book.sequence, keys));
+        Some(Group {
+            dot: Dot { writer: WriterId::of_seam(book.scope), sequence: book.sequence },
+            home: book.scope,
+            edits: edits.into_iter().map(|((scope, key), op)| Edit { scope, key, op }).collect(),
+        })
+    }
+
+    /// An item as it stands.
+    pub fn item(&mut self, name: &str) -> Option<&Item> {
+        if !self.items.contains_key(name) {
+            let item = self.read(&Item::key(name))?;
+            self.items.insert(name.to_owned(), item);
+        }
+        self.items.get(name)
+    }
+
+    /// Whether this decision changes an item.
+    pub fn changes_item(&self, name: &str) -> bool {
+        self.changed_items.contains(name)
+    }
+
+    /// An item that is known to exist, to be changed.
+    pub(super) fn item_mut(&mut self, name: &str) -> &mut Item {
+        self.item(name).expect("items are never removed");
+        if !self.changed_items.contains(name) {
+            self.changed_items.insert(name.to_owned());
+            self.bytes += name.len() + codec::encoded_len(&self.items[name]);
+        }
+        self.items.get_mut(name).expect("just read")
+    }
+
+    pub(super) fn put_item(&mut self, name: &str, item: Item) {
+        self.bytes += name.len() + codec::encoded_len(&item);
+        self.changed_items.insert(name.to_owned());
+        self.items.insert(name.to_owned(), item);
+    }
+
+    pub(super) fn scope(&self) -> Scope {
+        self.book.scope
+    }
+
+    /// The seating of an item, if it has seats.
+    pub(super) fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
+        self.item(name)?;
+        let mut seatings = std::mem::take(&mut self.book.seatings);
+        let seating = seatings.get(name, &self.items[name], |key| self.value(key));
+        self.book.seatings = seatings;
+        seating
+    }
+
+    /// Unique without a counter of its own, because no two decisions share a sequence number.
+    pub(super) fn next_grant_number(&mut self) -> u64 {
+        self.grants = self.grants.checked_add(1).expect("a decision is full long before");
+        (self.book.sequence + 1) << u16::BITS | u64::from(self.grants)
+    }
+
+    pub(super) fn value(&self, key: &str) -> Option<Bytes> {
+        if let Some(op) = self.edits.get(&(self.book.scope, key.to_owned())) {
+            return written_value(op);
+        }
+        match self.book.overlay.get(key) {
+            Some((_, value)) => value.clone(),
+            None => self.cut.row(key).value().cloned(),
+        }
+    }
+
+    pub(super) fn read<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
+        self.value(key).map(|value| decode_own(&value))
+    }
+
+    /// Every value under a prefix. Slow where many rows have come and gone.
+    pub(super) fn read_all<T: DeserializeOwned>(&self, prefix: &str) -> Vec<T> {
+        let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, row.value().cloned()));
+        let mut values: BTreeMap<String, Option<Bytes>> = in_cut.collect();
+        let decided =
+            self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, value))| (key, value.clone()));
+        values.extend(decided.take_while(|(key, _)| key.starts_with(prefix)).map(owned_key));
+        let drafted = self.edits.range((self.book.scope, prefix.to_owned())..);
+        let drafted =
+            drafted.take_while(|((scope, key), _)| *scope == self.book.scope && key.starts_with(prefix));
+        values.extend(drafted.map(|((_, key), op)| (key.clone(), written_value(op))));
+        values.values().flatten().map(decode_own).collect()
+    }
+
+    pub(super) fn write(&mut self, key: String, value: &impl Serialize) {
+        self.put(self.book.scope, key, Some(codec::encode(value).into()));
+    }
+
+    /// Writes or removes a row that only this seam writes, so there are no other versions to name.
+    pub(super) fn put(&mut self, scope: Scope, key: String, value: Option<Bytes>) {
+        self.bytes += value.as_ref().map_or(0, Bytes::len);
+        let replaces = Vec::new();
+        let op = match value {
+            Some(value) => Op::Write { replaces, value },
+            None => Op::Remove { replaces },
+        };
+        self.edit(scope, key, op);
+    }
+
+    pub(super) fn edit(&mut self, scope: Scope, key: String, op: Op) {
+        self.bytes += key.len();
+        self.edits.insert((scope, key), op);
+    }
+}
+
+fn owned_key<T>((key, value): (&String, T)) -> (String, T) {
+    (key.clone(), value)
+}
+
+fn written_value(op: &Op) -> Option<Bytes> {
+    match op {
+        Op::Write { value, .. } => Some(value.clone()),
+        _ => None,
+    }
+}
+
+/// Taking an unreadable row for an absent one could sell its units again, so the server stops instead.
+pub(super) fn decode_own<T: DeserializeOwned>(value: &Bytes) -> T {
+    codec::decode(value).expect("a seam can read the rows that it wrote")
+}

@@ -1,0 +1,122 @@
+//! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
+
+use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Terms, Want};
+use seamline_core::{DeviceId, HolderId, Scope, Units, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Draft, Shelf, Verdict, policy};
+
+/// Who a claim is from, as its server knows from the device's certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimant {
+    /// The device.
+    pub device: DeviceId,
+    /// The life of it that will hold the right.
+    pub holder: HolderId,
+    /// Where the right is to be written.
+    pub home: Scope,
+}
+
+/// What became of a claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// It has a right, by this decision or an earlier one.
+    Granted,
+    /// Rights that could meet it have been recalled. It should be tried again when some come back.
+    Waiting,
+    /// It gets nothing.
+    Refused(Refusal),
+}
+
+impl Draft<'_> {
+    /// Decides a claim, behind customers who are waiting for `awaited` units of the same item.
+    pub fn claim(&mut self, claimant: Claimant, claim: &Claim, awaited: u64) -> Outcome {
+        if self.item(&claim.item).is_none() {
+            return Outcome::Refused(Refusal::UnknownItem);
+        }
+        if self.value(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_some() {
+            return Outcome::Granted;
+        }
+        let seating = self.seating(&claim.item);
+        let item = self.item(&claim.item).expect("just read");
+        match Shelf::judge(item, awaited, seating.as_deref(), claim) {
+            Verdict::Grant(wanted) => self.grant(claimant, claim, &wanted),
+            Verdict::Wait => {
+                let named = match (&claim.want, &seating) {
+                    (Want::Seats(labels), Some(seating)) => seating.units(labels),
+                    _ => None,
+                };
+                self.recall(&claim.item, named);
+                Outcome::Waiting
+            }
+            Verdict::Refuse(refusal) => Outcome::Refused(refusal),
+        }
+    }
+
+    fn grant(&mut self, claimant: Claimant, claim: &Claim, wanted: &Units) -> Outcome {
+        let item = self.item(&claim.item).expect("the claim was judged by it");
+        let spare = &item.free - wanted;
+        let extra = spare.lowest(policy::extra_units(item, spare.len(), claim.extra));
+        let units = wanted | &extra;
+        if units.is_empty() {
+            // What is free is being kept for waiting customers.
+            return Outcome::Refused(Refusal::HeldByOthers);
+        }
+        let Claimant { device, holder, home } = claimant;
+        let number = self.next_grant_number();
+        let grant = Grant { scope: self.scope(), item: claim.item.clone(), number, holder, claim: claim.id };
+        let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
+        let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
+
+        let item = self.item_mut(&claim.item);
+        item.free = &spare - &extra;
+        count_in(item, &loan);
+        if !claim.for_later && policy::should_recall_early(item) {
+            self.recall(&claim.item, None);
+        }
+        self.write_loan_and_right(&loan);
+        Outcome::Granted
+    }
+
+    pub(super) fn write_loan_and_right(&mut self, loan: &Loan) {
+        let Grant { item, holder, claim, .. } = &loan.grant;
+        self.write(Loan::open_key(item, *holder, *claim), loan);
+        let right = Right {
+            grant: loan.grant.clone(),
+            device: loan.device,
+            units: loan.granted.clone(),
+            seats: self.seating(item).map(|seating| seating.seats(&loan.granted)).unwrap_or_default(),
+            for_later: loan.terms != Terms::ForNow,
+            recalled: loan.terms == Terms::Recalled,
+        };
+        self.put(loan.home, loan.grant.right_key(), Some(codec::encode(&right).into()));
+    }
+}
+
+/// Adds an open loan to its item's totals.
+pub(super) fn count_in(item: &mut Item, loan: &Loan) {
+    item.open_loans += 1;
+    let seats = if item.seated { loan.out.clone() } else { Units::default() };
+    for lent in totals(item, loan.terms) {
+        lent.count += loan.out.len();
+        lent.seats = &lent.seats | &seats;
+    }
+}
+
+/// Takes an open loan out of its item's totals.
+pub(super) fn count_out(item: &mut Item, loan: &Loan) {
+    item.open_loans -= 1;
+    for lent in totals(item, loan.terms) {
+        lent.count -= loan.out.len();
+        lent.seats = &lent.seats - &loan.out;
+    }
+}
+
+fn totals(item: &mut Item, terms: Terms) -> impl Iterator<Item = &mut Lent> {
+    let part = match terms {
+        Terms::ForNow => None,
+        Terms::ForLater => Some(&mut item.idle),
+        Terms::Recalled => Some(&mut item.recalled),
+    };
+    part.into_iter().chain([&mut item.open])
+}

@@ -1,0 +1,20 @@
+//! What a seam decides: pure functions from a scope's rows and some requests to a group of edits.
+//!
+//! Nothing here knows of Raft or of servers. A [`Book`] is the rows as the leader sees them, and a [`Draft`]
+//! is the decision being written.
+
+mod book;
+mod claims;
+mod decrees;
+pub mod policy;
+mod recalls;
+mod returns;
+mod seating;
+mod stock;
+mod verdict;
+
+pub use book::{Book, Draft, Rows};
+pub use claims::{Claimant, Outcome};
+pub use decrees::Decree;
+pub use seating::Seatings;
+pub use verdict::{Shelf, Verdict, check_claim};

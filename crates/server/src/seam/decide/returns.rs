@@ -1,0 +1,64 @@
+//! Taking units back: the only way in which a unit that was granted becomes free again.
+//!
+//! A return frees what it names *and* is still out on its grant. A freed unit is never out on that grant
+//! again, so acting on a return twice, or on two that overlap, frees each unit once. A device can write any
+//! return at all; one that matches no loan is just removed.
+
+use seamline_core::rights::{Grant, Loan, Return};
+use seamline_core::{Op, codec};
+
+use super::Draft;
+use super::claims::{count_in, count_out};
+use super::stock::is_item_name;
+
+impl Draft<'_> {
+    /// Acts on every version of a return's row that is in the cut, and removes just those.
+    pub fn take_returns(&mut self, key: &str) {
+        let row = self.cut.row(key);
+        if row.versions.is_empty() {
+            return;
+        }
+        for version in &row.versions {
+            if let Ok(notice) = codec::decode::<Return>(&version.value)
+                && is_item_name(&notice.grant.item)
+            {
+                self.take_return(&notice);
+            }
+        }
+        self.edit(self.scope(), key.to_owned(), Op::Remove { replaces: row.dots() });
+    }
+
+    fn take_return(&mut self, notice: &Return) {
+        let Grant { item: name, holder, claim, .. } = &notice.grant;
+        let (open_key, closed_key) = (Loan::open_key(name, *holder, *claim), Loan::closed_key(&notice.grant));
+        let find = |key| self.read::<Loan>(key).filter(|loan| loan.grant == notice.grant);
+        let (mut loan, was_open) = match find(&open_key) {
+            Some(loan) => (loan, true),
+            None => match find(&closed_key) {
+                Some(loan) => (loan, false),
+                None => return,
+            },
+        };
+        let freed = &notice.units & &loan.out;
+        if freed.is_empty() && !(was_open && notice.closes) {
+            return;
+        }
+
+        let item = self.item_mut(name);
+        if was_open {
+            count_out(item, &loan);
+        }
+        loan.out = &loan.out - &freed;
+        item.free = &item.free | &freed;
+        let is_open = was_open && !notice.closes && !loan.out.is_empty();
+        if is_open {
+            count_in(item, &loan);
+        }
+        item.recalling &= item.recalled.count > 0;
+
+        self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
+        if !loan.out.is_empty() {
+            self.write(if is_open { open_key } else { closed_key }, &loan);
+        }
+    }
+}

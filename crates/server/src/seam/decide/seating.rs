@@ -1,0 +1,96 @@
+//! Seat maps, decoded and indexed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use seamline_core::rights::{Item, SeatMap};
+use seamline_core::{Bytes, Units};
+
+use super::book::decode_own;
+
+/// The cache is emptied when it holds this many seats.
+const CACHED_SEATS_MAX: usize = 500_000;
+
+/// Which unit is which seat.
+#[derive(Debug)]
+pub struct Seating {
+    labels: Vec<String>,
+    /// For each row, the unit after its last.
+    row_ends: Vec<u64>,
+    /// Built when a seat is first asked for by name.
+    by_label: OnceLock<BTreeMap<String, u64>>,
+}
+
+/// A cache of seat maps. A map only ever grows, so its length is its version.
+#[derive(Debug, Default)]
+pub struct Seatings {
+    by_item: BTreeMap<String, Arc<Seating>>,
+    seats: usize,
+}
+
+impl Seatings {
+    /// The seating of an item, if it has seats and `read` finds the map that goes with this version of it.
+    pub fn get(
+        &mut self,
+        name: &str,
+        item: &Item,
+        read: impl FnOnce(&str) -> Option<Bytes>,
+    ) -> Option<Arc<Seating>> {
+        if !item.seated {
+            return None;
+        }
+        let is_current = |seating: &&Arc<Seating>| seating.labels.len() as u64 == item.next_unit;
+        if self.by_item.get(name).filter(is_current).is_none() {
+            let seating = Seating::new(decode_own(&read(&SeatMap::key(name))?));
+            if self.seats >= CACHED_SEATS_MAX {
+                *self = Self::default();
+            }
+            self.seats += seating.labels.len();
+            self.by_item.insert(name.to_owned(), Arc::new(seating));
+        }
+        self.by_item.get(name).filter(is_current).cloned()
+    }
+}
+
+impl Seating {
+    pub(super) fn new(map: SeatMap) -> Self {
+        let (mut labels, mut row_ends) = (Vec::new(), Vec::new());
+        for row in map.0 {
+            labels.extend(row);
+            row_ends.push(labels.len() as u64);
+        }
+        Self { labels, row_ends, by_label: OnceLock::new() }
+    }
+
+    /// The units with these labels, if they all exist.
+    pub fn units(&self, labels: &[String]) -> Option<Units> {
+        let by_label = self.by_label.get_or_init(|| self.labels.iter().cloned().zip(0..).collect());
+        labels.iter().map(|label| by_label.get(label).copied()).collect()
+    }
+
+    /// The label and the row of each unit.
+    pub(super) fn seats(&self, units: &Units) -> Vec<(String, u32)> {
+        units.iter().map(|unit| (self.labels[unit as usize].clone(), self.row(unit) as u32)).collect()
+    }
+
+    /// The first `count` of `among` that are side by side in one row.
+    pub(super) fn together(&self, count: u64, among: &Units) -> Option<Units> {
+        let in_one_row = |run: Range<u64>| {
+            let mut start = run.start;
+            while run.end.saturating_sub(start) >= count {
+                let row_end = *self.row_ends.get(self.row(start))?;
+                if row_end - start >= count {
+                    return Some((start..start + count).into());
+                }
+                start = row_end;
+            }
+            None
+        };
+        among.ranges().find_map(in_one_row)
+    }
+
+    fn row(&self, unit: u64) -> usize {
+        self.row_ends.partition_point(|&end| end <= unit)
+    }
+}

@@ -1,0 +1,170 @@
+//! An operator's changes to stock: worked out in full on the side, and only then added to the decision.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX};
+use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest, Supply, Want};
+use seamline_core::{DeviceId, codec};
+
+use super::Draft;
+use super::seating::Seating;
+use super::verdict::Wanted;
+
+const ITEM_NAME_BYTES_MAX: usize = 128;
+const LABEL_BYTES_MAX: usize = 64;
+/// Far enough below the range of a `u64` that no sum of an item's counts can overflow.
+const UNITS_MAX: u64 = 1 << 60;
+/// How many bytes of seat maps one request may touch.
+const SEAT_MAP_BYTES_MAX: usize = 2 << 20;
+
+/// Why one change cannot be made.
+#[derive(Debug, thiserror::Error)]
+enum Problem {
+    #[error("an item's name must have 1 to {ITEM_NAME_BYTES_MAX} bytes, and no spaces or control characters")]
+    Name,
+    #[error("there is no such item: create it first")]
+    UnknownItem,
+    #[error("the item already exists with other stock: add to it or withdraw from it instead")]
+    Exists,
+    #[error("seats cannot be added to counted stock, nor a count to seats")]
+    OtherKind,
+    #[error("an item can have at most {UNITS_MAX} units")]
+    TooManyUnits,
+    #[error("an item can have at most {SEATS_MAX} seats: make each section an item")]
+    TooManySeats,
+    #[error("a seat's label must have 1 to {LABEL_BYTES_MAX} bytes")]
+    Label,
+    #[error("there are two seats labelled {0:?}")]
+    RepeatedLabel(String),
+    #[error("the item has no such seats")]
+    UnknownSeat,
+    #[error("only free units can be withdrawn, and those are sold or held by devices")]
+    NotFree,
+}
+
+/// An item as the request's changes so far would leave it.
+#[derive(Default)]
+struct Staged {
+    item: Item,
+    map: SeatMap,
+    is_changed: bool,
+    is_map_changed: bool,
+}
+
+pub(super) fn is_item_name(name: &str) -> bool {
+    (1..=ITEM_NAME_BYTES_MAX).contains(&name.len()) && !name.chars().any(|c| c == ' ' || c.is_control())
+}
+
+pub(super) fn is_label(label: &str) -> bool {
+    (1..=LABEL_BYTES_MAX).contains(&label.len())
+}
+
+impl Draft<'_> {
+    /// Makes all of a request's changes, once, or none of them.
+    pub fn change_stock(&mut self, operator: DeviceId, request: &StockRequest) -> Result<(), StockError> {
+        let done_key = format!("$stocked/{operator}/{:x}", request.id.0);
+        if self.value(&done_key).is_some() {
+            return Ok(());
+        }
+        if request.changes.len() > STOCK_CHANGES_MAX {
+            return Err(StockError::TooLarge);
+        }
+        let mut staged = BTreeMap::<&str, Option<Staged>>::new();
+        let mut map_bytes = 0;
+        for (index, (name, change)) in request.changes.iter().enumerate() {
+            let failed = |problem: Problem| StockError::Change { index, reason: problem.to_string() };
+            if !is_item_name(name) {
+                return Err(failed(Problem::Name));
+            }
+            let slot = staged.entry(name).or_insert_with(|| self.stage(name));
+            apply(slot, change).map_err(failed)?;
+            map_bytes += slot.as_ref().map_or(0, |staged| codec::encoded_len(&staged.map));
+            if map_bytes > SEAT_MAP_BYTES_MAX {
+                return Err(StockError::TooLarge);
+            }
+        }
+        if request.dry_run {
+            return Ok(());
+        }
+        for (name, staged) in staged {
+            let Some(staged) = staged.filter(|staged| staged.is_changed) else { continue };
+            if staged.is_map_changed {
+                self.write(SeatMap::key(name), &staged.map);
+            }
+            self.put_item(name, staged.item);
+        }
+        self.write(done_key, &true);
+        Ok(())
+    }
+
+    fn stage(&mut self, name: &str) -> Option<Staged> {
+        let item = self.item(name)?.clone();
+        let map = if item.seated { self.read(&SeatMap::key(name))? } else { SeatMap::default() };
+        Some(Staged { item, map, ..Staged::default() })
+    }
+}
+
+fn apply(slot: &mut Option<Staged>, change: &StockChange) -> Result<(), Problem> {
+    match (change, slot.as_mut()) {
+        (StockChange::Create(supply), None) => {
+            let item = Item { seated: matches!(supply, Supply::Seats(_)), ..Item::default() };
+            slot.insert(Staged { item, ..Staged::default() }).add(supply)
+        }
+        (StockChange::Create(supply), Some(staged)) => {
+            staged.has_just(supply).then_some(()).ok_or(Problem::Exists)
+        }
+        (StockChange::Add(supply), Some(staged)) => staged.add(supply),
+        (StockChange::Withdraw(want), Some(staged)) => staged.withdraw(want),
+        (_, None) => Err(Problem::UnknownItem),
+    }
+}
+
+impl Staged {
+    fn has_just(&self, supply: &Supply) -> bool {
+        match supply {
+            Supply::Count(count) => !self.item.seated && self.item.next_unit == *count,
+            Supply::Seats(map) => self.item.seated && self.map == *map,
+        }
+    }
+
+    fn add(&mut self, supply: &Supply) -> Result<(), Problem> {
+        let count = match (supply, self.item.seated) {
+            (Supply::Count(count), false) => *count,
+            (Supply::Seats(more), true) => self.add_seats(more)?,
+            _ => return Err(Problem::OtherKind),
+        };
+        let first = self.item.next_unit;
+        let end = first.checked_add(count).filter(|&end| end <= UNITS_MAX).ok_or(Problem::TooManyUnits)?;
+        self.item.free = &self.item.free | &(first..end).into();
+        self.item.stock += count;
+        self.item.next_unit = end;
+        self.is_changed = true;
+        Ok(())
+    }
+
+    fn add_seats(&mut self, more: &SeatMap) -> Result<u64, Problem> {
+        self.map.0.extend_from_slice(&more.0);
+        self.is_map_changed = true;
+        let mut labels = BTreeSet::new();
+        for label in self.map.0.iter().flatten() {
+            if !is_label(label) {
+                return Err(Problem::Label);
+            } else if !labels.insert(label) {
+                return Err(Problem::RepeatedLabel(label.clone()));
+            } else if labels.len() > SEATS_MAX {
+                return Err(Problem::TooManySeats);
+            }
+        }
+        Ok(labels.len() as u64 - self.item.next_unit)
+    }
+
+    fn withdraw(&mut self, want: &Want) -> Result<(), Problem> {
+        let seating = self.item.seated.then(|| Seating::new(self.map.clone()));
+        let wanted = Wanted::resolve(want, seating.as_ref()).map_err(|_| Problem::UnknownSeat)?;
+        let units = wanted.among(&self.item.free).ok_or(Problem::NotFree)?;
+        self.item.free = &self.item.free - &units;
+        self.item.stock -= units.len();
+        self.is_changed = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! What one server knows of one item in demand, and what it does with the next claim for it.
+//!
+//! A counter can only refuse or delay. Whatever it gets wrong, no unit is granted that the seam didn't grant.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use seamline_core::rights::{Claim, Item, Refusal, Want};
+use seamline_core::{Moment, codec};
+
+use crate::seam::decide::{Rows, Seatings, Shelf, Verdict};
+use crate::seam::message::Ticket;
+
+/// A hint this old is checked, by letting one claim through.
+const HINT_CHECK_AGE: Duration = Duration::from_millis(100);
+/// A hint this old is not believed.
+const HINT_AGE_MAX: Duration = Duration::from_millis(600);
+
+/// A scope that this server hosts, as of its latest cut.
+#[derive(Clone, Copy)]
+pub struct Hosted<'a> {
+    pub rows: &'a dyn Rows,
+    /// The last of the seam's decisions that the cut includes.
+    pub mark: u64,
+}
+
+/// What to do with a claim.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Triage {
+    Forward,
+    /// Others are ahead of it for all that it could get. Their answers will tell.
+    Park,
+    Refuse(Refusal),
+}
+
+#[derive(Default)]
+pub struct Counter {
+    /// The item's row, and the seam's mark when it was read. Only the seam writes it.
+    stored: Option<(u64, Option<Item>)>,
+    hint: Option<Hint>,
+    /// The claims that are with the seam: how many, for how many units, and for which seats.
+    forwarded_claims: usize,
+    forwarded_units: u128,
+    forwarded_seats: BTreeSet<String>,
+    pub parked: VecDeque<Ticket>,
+    pub used_at: Moment,
+}
+
+/// What the leader last said of the item. It is ahead of any cut, by the time that a commit takes.
+struct Hint {
+    shelf: Shelf,
+    sequence: u64,
+    heard_at: Moment,
+}
+
+impl Counter {
+    pub fn triage(
+        &mut self,
+        now: Moment,
+        claim: &Claim,
+        hosted: Option<Hosted<'_>>,
+        seatings: &mut Seatings,
+    ) -> Triage {
+        let is_news =
+            |hint: &Hint| hosted.is_none_or(|cut| cut.mark < hint.sequence || hint.shelf.awaited > 0);
+        self.hint.take_if(|hint| now - hint.heard_at >= HINT_AGE_MAX || !is_news(hint));
+        if let Some(cut) = hosted.filter(|_| self.hint.is_none())
+            && self.stored.as_ref().is_none_or(|(mark, _)| *mark != cut.mark)
+        {
+            let item =
+                cut.rows.row(&Item::key(&claim.item)).value().and_then(|value| codec::decode(value).ok());
+            self.stored = Some((cut.mark, item));
+        }
+        let (item, awaited) = match (&self.hint, &self.stored) {
+            (Some(hint), _) if now - hint.heard_at >= HINT_CHECK_AGE && self.forwarded_claims == 0 => {
+                return Triage::Forward;
+            }
+            (Some(hint), _) => (&hint.shelf.item, hint.shelf.awaited),
+            (None, Some((_, Some(item)))) if hosted.is_some() => (item, 0),
+            // The item may have been created just now, so only the leader can say that there is none.
+            (None, _) => return Triage::Forward,
+        };
+
+        let supply = item.free.len() + Shelf::recallable(item);
+        let needs_seating = item.seated && !matches!(claim.want, Want::Count(_));
+        let seating = (hosted.filter(|_| needs_seating))
+            .and_then(|cut| seatings.get(&claim.item, item, |key| cut.rows.row(key).value().cloned()));
+        if needs_seating && seating.is_none() {
+            return if supply > awaited {
+                self.within(supply, claim)
+            } else {
+                Triage::Refuse(Shelf::none_free(item, &claim.want))
+            };
+        }
+        match Shelf::judge(item, awaited, seating.as_deref(), claim) {
+            Verdict::Grant(_) | Verdict::Wait => self.within(supply, claim),
+            // A seat that was added just now, perhaps.
+            Verdict::Refuse(Refusal::UnknownSeat) if self.forwarded_claims == 0 => Triage::Forward,
+            Verdict::Refuse(refusal) => Triage::Refuse(refusal),
+        }
+    }
+
+    /// Forwards a claim only if it could succeed along with all those that are ahead of it.
+    fn within(&self, supply: u64, claim: &Claim) -> Triage {
+        let fits = self.forwarded_units + u128::from(claim.want.count()) <= u128::from(supply);
+        let is_contested = seats(claim).iter().any(|seat| self.forwarded_seats.contains(seat));
+        if self.forwarded_claims == 0 || (fits && !is_contested) { Triage::Forward } else { Triage::Park }
+    }
+
+    pub fn forwarded(&mut self, claim: &Claim) {
+        self.forwarded_claims += 1;
+        self.forwarded_units += u128::from(claim.want.count());
+        self.forwarded_seats.extend(seats(claim).iter().cloned());
+    }
+
+    pub fn answered(&mut self, claim: &Claim) {
+        self.forwarded_claims -= 1;
+        self.forwarded_units -= u128::from(claim.want.count());
+        for seat in seats(claim) {
+            self.forwarded_seats.remove(seat);
+        }
+    }
+
+    pub fn hear(&mut self, now: Moment, sequence: u64, shelf: Shelf) {
+        if self.hint.as_ref().is_none_or(|hint| hint.sequence <= sequence) {
+            self.hint = Some(Hint { shelf, sequence, heard_at: now });
+        }
+    }
+
+    /// Drops a hint from before this moment, because a request that was sent then has succeeded.
+    pub fn doubt_hint(&mut self, sent_at: Moment) {
+        self.hint.take_if(|hint| hint.heard_at <= sent_at);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.forwarded_claims == 0 && self.parked.is_empty()
+    }
+}
+
+fn seats(claim: &Claim) -> &[String] {
+    match &claim.want {
+        Want::Seats(labels) => labels,
+        Want::Count(_) | Want::Together(_) => &[],
+    }
+}

@@ -1,0 +1,312 @@
+//! Where requests for one seam are taken, at every server.
+//!
+//! The desk finds the leader, sends it requests in batches, and sends them again until they are answered.
+//! In a rush it is the filter: it refuses what it knows to be hopeless, and forwards no more claims than
+//! could succeed. So the seam's traffic grows with the seats, not with the requests.
+
+mod counter;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::limits::CLAIMS_MAX;
+use seamline_core::rights::{Claim, ClaimId, Loan, Refusal};
+use seamline_core::{HolderId, Moment, ServerId, codec};
+
+pub(super) use self::counter::Hosted;
+use self::counter::{Counter, Triage};
+use super::decide::{Claimant, Seatings, check_claim};
+use super::message::{Answer, Answers, Epoch, Request, Ticket};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const RESEND_INTERVAL: Duration = Duration::from_millis(400);
+/// Stock requests are large, and nobody is waiting at a till for them.
+const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a claim is pursued. It outlasts an election and a recall.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long an item's counter outlives its last claim.
+const COUNTER_LINGER: Duration = Duration::from_secs(1);
+/// Bounds the requests that one desk holds. Stock requests may take only half of it.
+const PENDING_BYTES_MAX: usize = 32 << 20;
+/// What holding a request costs, besides its encoded size.
+const PENDING_OVERHEAD_BYTES: usize = 256;
+const MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+/// One server's desk for one seam. `Client` says where an answer is to go.
+pub(super) struct Desk<Client> {
+    /// The last leader heard from, and its epoch and term.
+    leader: Option<(ServerId, (Epoch, u64))>,
+    next_ticket: u64,
+    pending: BTreeMap<Ticket, Pending<Client>>,
+    pending_bytes: usize,
+    claims: BTreeMap<HolderId, BTreeMap<ClaimId, Ticket>>,
+    counters: BTreeMap<String, Counter>,
+    /// The items that have parked claims.
+    crowded: BTreeSet<String>,
+    /// The seam's mark when those were last looked at, unless there have been answers since.
+    reviewed_mark: Option<u64>,
+    seatings: Seatings,
+    /// Stock requests that are done, each with the decision that this server's cut must include first.
+    settling: Vec<(u64, Client, Answer)>,
+    swept_at: Moment,
+    unsent: Vec<Ticket>,
+    /// Whether the leader has left something unanswered, so that it may be the wrong one.
+    is_leader_in_doubt: bool,
+    replies: Vec<(Client, Option<Answer>)>,
+}
+
+struct Pending<Client> {
+    client: Client,
+    request: Request,
+    taken_at: Moment,
+    /// None while it is parked.
+    sent_at: Option<Moment>,
+}
+
+impl<Client> Desk<Client> {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            leader: None,
+            next_ticket: seed >> 1,
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            claims: BTreeMap::new(),
+            counters: BTreeMap::new(),
+            crowded: BTreeSet::new(),
+            reviewed_mark: None,
+            seatings: Seatings::default(),
+            settling: Vec::new(),
+            swept_at: Moment::default(),
+            unsent: Vec::new(),
+            is_leader_in_doubt: false,
+            replies: Vec::new(),
+        }
+    }
+
+    pub fn claim(
+        &mut self,
+        now: Moment,
+        client: Client,
+        claimant: Claimant,
+        claim: Claim,
+        hosted: Option<Hosted<'_>>,
+    ) {
+        let holders_claims = self.claims.get(&claimant.holder);
+        if let Some(pending) = holders_claims.and_then(|claims| self.pending.get_mut(claims.get(&claim.id)?))
+        {
+            // A retry, perhaps on a new connection.
+            pending.client = client;
+            return;
+        }
+        if let Err(refusal) = check_claim(&claim) {
+            return self.replies.push((client, Some(Answer::Refused(refusal))));
+        }
+        if self.pending_bytes >= PENDING_BYTES_MAX
+            || holders_claims.is_some_and(|claims| claims.len() >= CLAIMS_MAX)
+        {
+            return self.replies.push((client, None));
+        }
+        let counter = self.counters.entry(claim.item.clone()).or_default();
+        counter.used_at = now;
+        let (ticket, mut sent_at) = (Ticket(self.next_ticket), None);
+        match counter.triage(now, &claim, hosted, &mut self.seatings) {
+            Triage::Refuse(refusal) => {
+                return self.replies.push((client, Some(refuse(claimant, &claim, hosted, refusal))));
+            }
+            Triage::Park => {
+                counter.parked.push_back(ticket);
+                self.crowded.insert(claim.item.clone());
+            }
+            Triage::Forward => {
+                counter.forwarded(&claim);
+                sent_at = Some(now);
+            }
+        }
+        self.claims.entry(claimant.holder).or_default().insert(claim.id, ticket);
+        self.hold(Pending { client, request: Request::Claim(claimant, claim), taken_at: now, sent_at });
+    }
+
+    /// Takes a stock request or an enrolment.
+    pub fn request(&mut self, now: Moment, client: Client, request: Request) {
+        let share =
+            if matches!(request, Request::Stock(..)) { PENDING_BYTES_MAX / 2 } else { PENDING_BYTES_MAX };
+        if self.pending_bytes >= share {
+            return self.replies.push((client, None));
+        }
+        self.hold(Pending { client, request, taken_at: now, sent_at: Some(now) });
+    }
+
+    /// A number for a request that will not be followed up.
+    pub fn take_ticket(&mut self) -> Ticket {
+        self.next_ticket += 1;
+        Ticket(self.next_ticket - 1)
+    }
+
+    pub fn receive(&mut self, now: Moment, from: ServerId, answers: Answers) {
+        if self.leader.is_none_or(|(_, reign)| reign < answers.reign) {
+            self.leader = Some((from, answers.reign));
+            self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
+            self.resend(now, |_| Duration::ZERO);
+        }
+        for (ticket, answer) in answers.answers {
+            let Some(Pending { client, request, sent_at, .. }) = self.release(ticket) else { continue };
+            match (&request, &answer) {
+                (Request::Stock(..), _) => {
+                    self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
+                    self.settling.push((answers.settled, client, answer));
+                    continue;
+                }
+                (Request::Claim(_, claim), Answer::Granted) => {
+                    self.counter(&claim.item).doubt_hint(sent_at.unwrap_or(now));
+                }
+                _ => {}
+            }
+            self.replies.push((client, Some(answer)));
+        }
+        if self.leader == Some((from, answers.reign)) {
+            for (item, shelf) in answers.shelves {
+                self.counter(&item).hear(now, answers.decided, shelf);
+            }
+        }
+        self.reviewed_mark = None;
+    }
+
+    /// Does what the time and the cut call for.
+    pub fn advance(&mut self, now: Moment, hosted: Option<Hosted<'_>>) {
+        if now >= self.swept_at + SWEEP_INTERVAL {
+            self.sweep(now);
+        }
+        let mark = hosted.map_or(u64::MAX, |cut| cut.mark);
+        if self.reviewed_mark.replace(mark) != Some(mark) {
+            for item in std::mem::take(&mut self.crowded) {
+                self.review_parked(now, item, hosted);
+            }
+        }
+        let settled = self.settling.extract_if(.., |(sequence, ..)| *sequence <= mark);
+        self.replies.extend(settled.map(|(_, client, answer)| (client, Some(answer))));
+    }
+
+    /// Whether the desk has nothing to look after.
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+            && self.counters.is_empty()
+            && self.settling.is_empty()
+            && self.replies.is_empty()
+    }
+
+    /// The requests to send, in batches, and whom to: the leader, or if that is in doubt, every voter.
+    pub fn take_requests(&mut self) -> (Option<ServerId>, Vec<Vec<(Ticket, Request)>>) {
+        let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+        self.unsent.sort_unstable();
+        self.unsent.dedup();
+        for ticket in self.unsent.drain(..) {
+            let Some(Pending { request, .. }) = self.pending.get(&ticket) else { continue };
+            match batches.last_mut().filter(|_| bytes < MESSAGE_BYTES_MAX) {
+                Some(batch) => batch.push((ticket, request.clone())),
+                None => {
+                    batches.push(vec![(ticket, request.clone())]);
+                    bytes = 0;
+                }
+            }
+            bytes += codec::encoded_len(request);
+        }
+        let is_in_doubt = std::mem::take(&mut self.is_leader_in_doubt);
+        (self.leader.filter(|_| !is_in_doubt).map(|(leader, _)| leader), batches)
+    }
+
+    /// What to tell clients. No answer means that the desk is full or has given up.
+    pub fn take_replies(&mut self) -> Vec<(Client, Option<Answer>)> {
+        std::mem::take(&mut self.replies)
+    }
+
+    fn review_parked(&mut self, now: Moment, item: String, hosted: Option<Hosted<'_>>) {
+        for ticket in std::mem::take(&mut self.counter(&item).parked) {
+            let (Some(pending), Some(counter)) =
+                (self.pending.get_mut(&ticket), self.counters.get_mut(&item))
+            else {
+                continue;
+            };
+            let Request::Claim(claimant, claim) = &pending.request else { continue };
+            match counter.triage(now, claim, hosted, &mut self.seatings) {
+                Triage::Park => counter.parked.push_back(ticket),
+                Triage::Forward => {
+                    counter.forwarded(claim);
+                    pending.sent_at = Some(now);
+                    self.unsent.push(ticket);
+                }
+                Triage::Refuse(refusal) => {
+                    let answer = refuse(*claimant, claim, hosted, refusal);
+                    let released = self.release(ticket);
+                    self.replies.extend(released.map(|pending| (pending.client, Some(answer))));
+                }
+            }
+        }
+        if !self.counter(&item).parked.is_empty() {
+            self.crowded.insert(item);
+        }
+    }
+
+    fn sweep(&mut self, now: Moment) {
+        (self.swept_at, self.reviewed_mark) = (now, None);
+        let patience =
+            |request: &Request| if matches!(request, Request::Claim(..)) { CLAIM_PATIENCE } else { PATIENCE };
+        let expired =
+            self.pending.iter().filter(|(_, pending)| now - pending.taken_at >= patience(&pending.request));
+        for ticket in expired.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
+            let released = self.release(ticket);
+            self.replies.extend(released.map(|pending| (pending.client, None)));
+        }
+        self.is_leader_in_doubt |= self.resend(now, |request| match request {
+            Request::Stock(..) => STOCK_RESEND_INTERVAL,
+            _ => RESEND_INTERVAL,
+        });
+        self.counters.retain(|_, counter| !counter.is_idle() || now - counter.used_at < COUNTER_LINGER);
+    }
+
+    /// Sends again whatever has been unanswered for so long, and says whether there was anything.
+    fn resend(&mut self, now: Moment, interval: impl Fn(&Request) -> Duration) -> bool {
+        let before = self.unsent.len();
+        for (&ticket, pending) in &mut self.pending {
+            if pending.sent_at.is_some_and(|sent_at| now - sent_at >= interval(&pending.request)) {
+                pending.sent_at = Some(now);
+                self.unsent.push(ticket);
+            }
+        }
+        self.unsent.len() > before
+    }
+
+    fn counter(&mut self, item: &str) -> &mut Counter {
+        self.counters.entry(item.to_owned()).or_default()
+    }
+
+    fn hold(&mut self, pending: Pending<Client>) {
+        let ticket = self.take_ticket();
+        self.unsent.extend(pending.sent_at.map(|_| ticket));
+        self.pending_bytes += PENDING_OVERHEAD_BYTES + codec::encoded_len(&pending.request);
+        self.pending.insert(ticket, pending);
+    }
+
+    fn release(&mut self, ticket: Ticket) -> Option<Pending<Client>> {
+        let pending = self.pending.remove(&ticket)?;
+        self.pending_bytes -= PENDING_OVERHEAD_BYTES + codec::encoded_len(&pending.request);
+        if let Request::Claim(Claimant { holder, .. }, claim) = &pending.request {
+            let claims = self.claims.entry(*holder).or_default();
+            claims.remove(&claim.id);
+            if claims.is_empty() {
+                self.claims.remove(holder);
+            }
+            if pending.sent_at.is_some() {
+                self.counter(&claim.item).answered(claim);
+            }
+        }
+        Some(pending)
+    }
+}
+
+/// A claim that is sent again may itself have taken the last units. Its right is then on its way.
+fn refuse(claimant: Claimant, claim: &Claim, hosted: Option<Hosted<'_>>, refusal: Refusal) -> Answer {
+    let has_loan =
+        |cut: Hosted<'_>| !cut.rows.row(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_empty();
+    if hosted.is_some_and(has_loan) { Answer::Granted } else { Answer::Refused(refusal) }
+}

@@ -1,0 +1,277 @@
+//! A leader at work: it gathers requests, turns many at a time into one decision, and answers.
+//!
+//! Refusals change nothing, so they are sent at once. Every other answer is held until the decisions that it
+//! rests on are committed and in the leader's cut. All of this is dropped with the leadership, and the desks
+//! ask again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use seamline_core::rights::{RETURN_PREFIX, Refusal};
+use seamline_core::{Group, Moment, Scope, ServerId, codec};
+
+use super::decide::{Book, Draft, Outcome, Rows, Shelf};
+use super::message::{Answer, Answers, Epoch, Request, Ticket};
+
+/// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
+const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
+/// The same, when there are only returns and claims for later.
+const LEISURELY_INTERVAL: Duration = Duration::from_millis(40);
+/// How long customers wait for recalled rights before they are refused.
+const RECALL_WAIT: Duration = Duration::from_millis(1500);
+/// Requests beyond this, in each of the two queues, are dropped. Their desks send them again.
+const QUEUED_BYTES_MAX: usize = 16 << 20;
+/// How many claims may wait for one item's recall.
+const WAITING_CLAIMS_MAX: usize = 10_000;
+/// Bounds the time that one decision takes, even if it only refuses.
+const REQUESTS_PER_DECISION_MAX: usize = 4096;
+
+/// The desk that a request came from, and its ticket there.
+type Sender = (ServerId, Ticket);
+
+/// One spell of leadership.
+pub(super) struct Leader {
+    book: Book,
+    requests: Requests,
+    decided_at: Option<Moment>,
+}
+
+#[derive(Default)]
+struct Requests {
+    reign: (Epoch, u64),
+    settled: u64,
+    /// Every request that is queued, waiting or held, so that one sent again is not taken twice.
+    unanswered: BTreeSet<Sender>,
+    /// Stock requests are large, and have a queue of their own so as not to hold up the tills.
+    stock: Queue,
+    others: Queue,
+    /// The keys of returns that are in the cut and have not been acted on.
+    returns: BTreeSet<String>,
+    is_anyone_waiting: bool,
+    /// By item.
+    recalls: BTreeMap<String, RecallWait>,
+    /// Answers from the decision being drafted.
+    drafted: Vec<(Sender, Answer)>,
+    /// Answers, each with the decision that it waits for.
+    held: VecDeque<(u64, Sender, Answer)>,
+    /// For each desk, the items of which the decision being drafted refused it something.
+    refused_items: BTreeMap<ServerId, BTreeSet<String>>,
+    outbox: BTreeMap<ServerId, Answers>,
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: VecDeque<(Sender, Request)>,
+    bytes: usize,
+}
+
+/// The customers who are waiting for one item's recall.
+struct RecallWait {
+    ends_at: Moment,
+    /// Oldest first, each with the time at which it is refused.
+    claims: VecDeque<(Moment, Sender, Request)>,
+    units: u64,
+}
+
+impl Leader {
+    /// Takes over. `cut` must include every decision that was ever committed, the last being `sequence`.
+    pub fn new(scope: Scope, reign: (Epoch, u64), sequence: u64, cut: &dyn Rows) -> Self {
+        let returns = cut.scan(RETURN_PREFIX).into_iter().map(|(key, _)| key).collect();
+        let requests = Requests { reign, settled: sequence, returns, ..Requests::default() };
+        Self { book: Book::new(scope, sequence), requests, decided_at: None }
+    }
+
+    /// The epoch and the term in which it leads.
+    pub fn reign(&self) -> (Epoch, u64) {
+        self.requests.reign
+    }
+
+    /// The last decision that is known to be committed and in the cut.
+    pub fn settled(&self) -> u64 {
+        self.requests.settled
+    }
+
+    pub fn take_request(&mut self, desk: ServerId, ticket: Ticket, request: Request) {
+        let requests = &mut self.requests;
+        let queue =
+            if matches!(request, Request::Stock(..)) { &mut requests.stock } else { &mut requests.others };
+        if queue.bytes < QUEUED_BYTES_MAX && requests.unanswered.insert((desk, ticket)) {
+            requests.is_anyone_waiting |= !matches!(&request, Request::Claim(_, claim) if claim.for_later);
+            queue.bytes += codec::encoded_len(&request);
+            queue.requests.push_back(((desk, ticket), request));
+        }
+    }
+
+    /// Notes that a return has come into the cut.
+    pub fn take_return(&mut self, key: &str) {
+        self.requests.returns.insert(key.to_owned());
+    }
+
+    /// Says that the cut includes this leader's decisions up to `mark`.
+    pub fn settle(&mut self, mark: u64) {
+        self.book.settle(mark);
+        let requests = &mut self.requests;
+        requests.settled = mark;
+        while let Some((_, sender, answer)) = requests.held.front().filter(|held| held.0 <= mark).cloned() {
+            requests.held.pop_front();
+            requests.send(sender, answer);
+        }
+    }
+
+    /// When [`Self::decide`] next has something to do.
+    pub fn due_at(&self) -> Option<Moment> {
+        let requests = &self.requests;
+        let is_prompt = requests.is_anyone_waiting || requests.recalls.values().any(|wait| wait.units > 0);
+        let interval = if is_prompt { PROMPT_INTERVAL } else { LEISURELY_INTERVAL };
+        let next_turn = self.decided_at.map_or(Moment::default(), |at| at + interval);
+        if requests.has_work() {
+            return Some(next_turn);
+        }
+        requests.recalls.values().map(RecallWait::due_at).min().map(|at| at.max(next_turn))
+    }
+
+    /// Deals with the requests that have gathered, and returns the decision if they call for one.
+    pub fn decide(&mut self, now: Moment, cut: &dyn Rows) -> Option<Group> {
+        let requests = &mut self.requests;
+        let mut draft = self.book.draft(cut);
+        // Returns come first, then those who have waited for them, then newcomers.
+        for _ in 0..REQUESTS_PER_DECISION_MAX / 2 {
+            let Some(key) = requests.returns.pop_first() else { break };
+            draft.take_returns(&key);
+        }
+        requests.review_recalls(now, &mut draft);
+        for _ in 0..REQUESTS_PER_DECISION_MAX {
+            let Some((sender, request)) = requests.next(&draft) else { break };
+            requests.decide(now, now + RECALL_WAIT, &mut draft, sender, request);
+        }
+        requests.is_anyone_waiting &= requests.has_work();
+        for item in draft.recalled_items() {
+            requests.wait_for(item, now).ends_at = now + RECALL_WAIT;
+        }
+        requests.add_shelves(&mut draft);
+
+        let decision = draft.finish();
+        let sequence = self.book.sequence();
+        requests.held.extend(requests.drafted.drain(..).map(|(sender, answer)| (sequence, sender, answer)));
+        self.decided_at = decision.as_ref().map(|_| now).or(self.decided_at);
+        self.settle(self.settled());
+        decision
+    }
+
+    /// The answers that are ready, for each desk.
+    pub fn take_answers(&mut self) -> impl Iterator<Item = (ServerId, Answers)> + use<> {
+        let (reign, settled, decided) = (self.reign(), self.settled(), self.book.sequence());
+        let outbox = std::mem::take(&mut self.requests.outbox).into_iter();
+        outbox.map(move |(desk, answers)| (desk, Answers { reign, settled, decided, ..answers }))
+    }
+}
+
+impl Requests {
+    fn has_work(&self) -> bool {
+        !(self.others.requests.is_empty() && self.stock.requests.is_empty() && self.returns.is_empty())
+    }
+
+    fn next(&mut self, draft: &Draft<'_>) -> Option<(Sender, Request)> {
+        if draft.is_full() {
+            return None;
+        }
+        let queue = if self.others.requests.is_empty() { &mut self.stock } else { &mut self.others };
+        let (sender, request) = queue.requests.pop_front()?;
+        queue.bytes -= codec::encoded_len(&request);
+        Some((sender, request))
+    }
+
+    fn decide(
+        &mut self,
+        now: Moment,
+        until: Moment,
+        draft: &mut Draft<'_>,
+        sender: Sender,
+        request: Request,
+    ) {
+        let answer = match request {
+            Request::Claim(claimant, claim) => {
+                let (awaited, waiting) =
+                    self.recalls.get(&claim.item).map_or((0, 0), |wait| (wait.units, wait.claims.len()));
+                let outcome = draft.claim(claimant, &claim, awaited);
+                // The recall may be an earlier leader's, and its end is now this one's business.
+                if draft.item(&claim.item).is_some_and(|item| item.recalling) {
+                    self.wait_for(&claim.item, now);
+                }
+                match outcome {
+                    Outcome::Granted => Answer::Granted,
+                    Outcome::Waiting if now < until && waiting < WAITING_CLAIMS_MAX => {
+                        let wait = self.wait_for(&claim.item, now);
+                        wait.units += claim.want.count();
+                        return wait.claims.push_back((until, sender, Request::Claim(claimant, claim)));
+                    }
+                    Outcome::Waiting => return self.refuse(sender, claim.item, Refusal::HeldByOthers),
+                    Outcome::Refused(refusal) => return self.refuse(sender, claim.item, refusal),
+                }
+            }
+            Request::Stock(operator, request) => Answer::Stock(draft.change_stock(operator, &request)),
+            Request::Enrol(enrolment) => Answer::Enrolled(draft.enrol(&enrolment)),
+            Request::Decree(decree) => {
+                self.unanswered.remove(&sender);
+                return draft.decree(decree);
+            }
+        };
+        self.drafted.push((sender, answer));
+    }
+
+    /// Tries waiting claims again if their item has changed or their time is up.
+    fn review_recalls(&mut self, now: Moment, draft: &mut Draft<'_>) {
+        let is_due = |item: &str, wait: &RecallWait| wait.due_at() <= now || draft.changes_item(item);
+        let due: Vec<String> = self
+            .recalls
+            .iter()
+            .filter(|(item, wait)| is_due(item, wait))
+            .map(|(item, _)| item.clone())
+            .collect();
+        for item in due {
+            let wait = self.wait_for(&item, now);
+            let claims = std::mem::take(&mut wait.claims);
+            wait.units = 0;
+            if wait.ends_at <= now {
+                draft.end_recall(&item);
+            }
+            if !draft.item(&item).is_some_and(|item| item.recalling) {
+                self.recalls.remove(&item);
+            }
+            for (until, sender, request) in claims {
+                self.decide(now, until, draft, sender, request);
+            }
+        }
+    }
+
+    fn wait_for(&mut self, item: &str, now: Moment) -> &mut RecallWait {
+        let begin = || RecallWait { ends_at: now + RECALL_WAIT, claims: VecDeque::new(), units: 0 };
+        self.recalls.entry(item.to_owned()).or_insert_with(begin)
+    }
+
+    fn refuse(&mut self, sender: Sender, item: String, refusal: Refusal) {
+        self.refused_items.entry(sender.0).or_default().insert(item);
+        self.send(sender, Answer::Refused(refusal));
+    }
+
+    fn add_shelves(&mut self, draft: &mut Draft<'_>) {
+        for (desk, names) in std::mem::take(&mut self.refused_items) {
+            for name in names {
+                let Some(item) = draft.item(&name).cloned() else { continue };
+                let awaited = self.recalls.get(&name).map_or(0, |wait| wait.units);
+                self.outbox.entry(desk).or_default().shelves.push((name, Shelf { item, awaited }));
+            }
+        }
+    }
+
+    fn send(&mut self, sender: Sender, answer: Answer) {
+        self.unanswered.remove(&sender);
+        self.outbox.entry(sender.0).or_default().answers.push((sender.1, answer));
+    }
+}
+
+impl RecallWait {
+    fn due_at(&self) -> Moment {
+        self.claims.front().map_or(self.ends_at, |(until, ..)| self.ends_at.min(*until))
+    }
+}

@@ -1,0 +1,77 @@
+//! What servers say to each other about a seam. Any of it may be lost, repeated or reordered.
+
+use seamline_core::rights::{Claim, Enrolment, Refusal, StockError, StockRequest};
+use seamline_core::{DeviceId, Scope};
+use serde::{Deserialize, Serialize};
+
+use super::decide::{Claimant, Decree, Shelf};
+use super::raft::{RaftMessage, Recollection};
+
+/// Counts a seam's sets of voters. Each has a Raft group of its own, and ignores the others' messages.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+/// One message about one scope's seam.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeamMessage {
+    pub(super) scope: Scope,
+    pub(super) body: Body,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Between voters.
+    Voter(Epoch, VoterMessage),
+    /// From a desk. Only a leader that is ready takes notice.
+    Requests(Vec<(Ticket, Request)>),
+    /// From a leader to a desk. A new leader sends every desk one with no answers, to say where it is.
+    Answers(Answers),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum VoterMessage {
+    /// "What could I have promised?"
+    Ask(StartId),
+    /// The answer for that start.
+    Tell(StartId, Recollection),
+    Raft(RaftMessage),
+}
+
+/// Drawn at random each time a voter starts, so that it cannot take an old answer for a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StartId(pub u64);
+
+/// A desk's number for a request. Each start of a server counts on from a random one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Ticket(pub u64);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Request {
+    Claim(Claimant, Claim),
+    Stock(DeviceId, StockRequest),
+    Enrol(Enrolment),
+    /// Never answered.
+    Decree(Decree),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Answer {
+    Granted,
+    Refused(Refusal),
+    Stock(Result<(), StockError>),
+    /// Whether the token is this key's.
+    Enrolled(bool),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Answers {
+    /// The sender's epoch and term, which tell the later of two leaders.
+    pub reign: (Epoch, u64),
+    /// Every answer but a refusal rests on committed decisions up to this one.
+    pub settled: u64,
+    pub answers: Vec<(Ticket, Answer)>,
+    /// The decision after which `shelves` stood so. It may not be committed yet.
+    pub decided: u64,
+    /// Items of which claims were refused, so that the desk can refuse the next ones itself.
+    pub shelves: Vec<(String, Shelf)>,
+}

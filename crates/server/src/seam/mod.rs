@@ -1,0 +1,294 @@
+//! The seams: the only coordination in Seamline. Each scope has one, which hands out its items' units.
+//!
+//! A seam keeps no state of its own. Its books are rows of its scope, and its decisions are groups that go
+//! through the lanes like any others. A claim's way is:
+//!
+//! 1. the `desk` of the device's server, which refuses it or forwards it to
+//! 2. the `leader`, which uses `decide` to make one decision of many requests;
+//! 3. `raft` puts the decision in order, and
+//! 4. the `voter` that leads emits it into its lane. The right reaches the device in a cut.
+
+pub(crate) mod decide;
+mod desk;
+mod leader;
+mod message;
+mod raft;
+mod status;
+mod storage;
+mod voter;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) use message::SeamMessage;
+use seamline_core::protocol::{RequestId, ToDevice};
+use seamline_core::rights::{Claim, ClaimId, Enrolment, RETURN_PREFIX, Refusal, StockError, StockRequest};
+use seamline_core::{Group, Identity, Moment, Role, Scope, ServerId, WriterId};
+pub use status::{SeamCondition, SeamStatus};
+
+use self::decide::{Claimant, Decree};
+use self::desk::{Desk, Hosted};
+use self::message::{Answer, Body, Epoch, Request, StartId};
+use self::raft::{Recollection, TICK};
+use self::storage::{SeamLog, with_rows};
+use self::voter::Voter;
+use crate::disk::{Files, Result};
+use crate::event::Context;
+use crate::state::{Applied, State};
+use crate::{Action, EnrolError, SessionId, Settings};
+
+/// This server's part in every seam.
+pub(crate) struct Seams {
+    log: SeamLog,
+    voters: BTreeMap<Scope, Voter>,
+    /// Opened on first use.
+    desks: BTreeMap<Scope, Desk<Client>>,
+    seed: u64,
+    tick_at: Moment,
+    post: Post,
+}
+
+/// Who is waiting for an answer.
+enum Client {
+    Claim(SessionId, ClaimId),
+    Stock(SessionId, RequestId),
+    Enrol(SessionId),
+}
+
+/// What the seams' parts have to pass on.
+#[derive(Default)]
+struct Post {
+    /// To any server, this one included.
+    messages: Vec<(ServerId, SeamMessage)>,
+    /// Decisions for this server's lane, in order, with their sizes. A leader's window bounds them.
+    groups: VecDeque<(Group, usize)>,
+}
+
+impl Post {
+    fn send(&mut self, to: ServerId, scope: Scope, body: Body) {
+        self.messages.push((to, SeamMessage { scope, body }));
+    }
+}
+
+impl Seams {
+    pub fn open(settings: &Settings, files: Box<dyn Files>, now: Moment) -> Result<Self> {
+        let &Settings { id, seed, found, .. } = settings;
+        let (log, mut memories) = SeamLog::open(files, settings.tuning.segment_bytes)?;
+        let scopes = settings.topology.scopes.iter().filter(|(_, voters)| voters.contains(&id));
+        let voters = scopes.map(|(&scope, voters)| {
+            let group = (scope, Epoch::default());
+            let own = Recollection { memory: memories.remove(&group), founding: found };
+            (scope, Voter::new(group, voters, id, own, StartId(seed)))
+        });
+        let (desks, post) = Default::default();
+        Ok(Self { log, voters: voters.collect(), desks, seed, tick_at: now, post })
+    }
+
+    pub fn on_claims(
+        &mut self,
+        session: SessionId,
+        claimant: Claimant,
+        claims: Vec<Claim>,
+        context: &mut Context,
+    ) -> Result<()> {
+        let now = context.now;
+        context.output.counters.claims += claims.len() as u64;
+        for claim in claims {
+            let (scope, client) = (claim.scope, Client::Claim(session, claim.id));
+            match self.desk(scope, context) {
+                Some(desk) => {
+                    with_cut(context.state, scope, |cut| desk.claim(now, client, claimant, claim, cut))?;
+                }
+                None => {
+                    context.tell_device(session, ToDevice::Refused(vec![(claim.id, Refusal::UnknownItem)]))
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn on_stock(
+        &mut self,
+        session: SessionId,
+        identity: &Identity,
+        request: StockRequest,
+        context: &mut Context,
+    ) {
+        let id = request.id;
+        let error = match self.desk(request.scope, context) {
+            _ if identity.role != Role::Operator => StockError::NotAnOperator,
+            None => StockError::UnknownScope(request.scope),
+            Some(desk) => {
+                let request = Request::Stock(identity.device, request);
+                return desk.request(context.now, Client::Stock(session, id), request);
+            }
+        };
+        context.tell_device(session, ToDevice::Stock(id, Err(error)));
+    }
+
+    pub fn on_enrol(&mut self, session: SessionId, enrolment: Enrolment, context: &mut Context) {
+        match self.desk(enrolment.identity.home, context) {
+            Some(desk) => desk.request(context.now, Client::Enrol(session), Request::Enrol(enrolment)),
+            None => context.output.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
+        }
+    }
+
+    /// Submits a decree to a scope's seam. It may be lost: watch the rows, and submit it again.
+    pub fn decree(&mut self, scope: Scope, decree: &Decree, context: &mut Context) {
+        let Some(ticket) = self.desk(scope, context).map(Desk::take_ticket) else { return };
+        for &voter in context.topology.voters(scope) {
+            self.post.send(voter, scope, Body::Requests(vec![(ticket, Request::Decree(decree.clone()))]));
+        }
+    }
+
+    pub fn on_message(&mut self, from: ServerId, message: SeamMessage, context: &Context) {
+        let voter = self.voters.get_mut(&message.scope);
+        match message.body {
+            Body::Voter(epoch, message) => {
+                if let Some(voter) = voter {
+                    voter.receive(from, epoch, message, &mut self.post);
+                }
+            }
+            Body::Requests(requests) => {
+                if let Some(leader) = voter.and_then(|voter| voter.leader.as_mut()) {
+                    requests
+                        .into_iter()
+                        .for_each(|(ticket, request)| leader.take_request(from, ticket, request));
+                }
+            }
+            Body::Answers(answers) => {
+                if let Some(desk) = self.desk(message.scope, context) {
+                    desk.receive(context.now, from, answers);
+                }
+            }
+        }
+    }
+
+    pub fn on_synced(&mut self) -> Result<()> {
+        let write = self.log.on_synced()?;
+        self.voters.values_mut().for_each(|voter| voter.on_synced(write));
+        Ok(())
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied) {
+        for (scope, keyed) in &applied.rows {
+            let (key, row) = &**keyed;
+            if key.starts_with(RETURN_PREFIX)
+                && !row.is_empty()
+                && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
+            {
+                leader.take_return(key);
+            }
+        }
+    }
+
+    /// Does what is due, and returns when to be called again. `is_serving` says whether the lane is moving.
+    pub fn poll(
+        &mut self,
+        is_serving: bool,
+        is_open: impl Fn(SessionId) -> bool,
+        context: &mut Context,
+    ) -> Result<Moment> {
+        if self.tick_at <= context.now {
+            self.tick_at = context.now + TICK;
+            for (&scope, voter) in &mut self.voters {
+                voter.tick(is_serving && context.state.hosts(scope), &mut self.post, context)?;
+            }
+        }
+        let mut due_at = self.tick_at;
+        for (&scope, desk) in self.desks.iter_mut().filter(|(_, desk)| !desk.is_idle()) {
+            with_cut(context.state, scope, |cut| desk.advance(context.now, cut))?;
+            let (leader, batches) = desk.take_requests();
+            for &to in leader.as_ref().map_or(context.topology.voters(scope), std::slice::from_ref) {
+                for batch in &batches {
+                    context.output.counters.seam_requests += batch.len() as u64;
+                    self.post.send(to, scope, Body::Requests(batch.clone()));
+                }
+            }
+            reply(desk.take_replies(), &is_open, context);
+        }
+        self.deliver(context);
+        for voter in self.voters.values_mut() {
+            due_at = voter.poll(&mut self.log, &mut self.post, context)?.map_or(due_at, |at| at.min(due_at));
+        }
+        if self.deliver(context) {
+            due_at = context.now;
+        }
+        let memories = self.voters.values().filter_map(|voter| Some((voter.group(), voter.memory()?)));
+        context.output.actions.extend(self.log.poll(memories)?);
+        Ok(due_at)
+    }
+
+    /// Whether decisions are waiting for the next batch.
+    pub fn has_groups(&self) -> bool {
+        !self.post.groups.is_empty()
+    }
+
+    /// Decisions for the next batch. They must go into the lane in this order.
+    pub fn take_groups(&mut self, bytes_max: usize) -> Vec<Group> {
+        let (mut groups, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max
+            && let Some((group, group_bytes)) = self.post.groups.pop_front()
+        {
+            groups.push(group);
+            bytes += group_bytes;
+        }
+        groups
+    }
+
+    pub fn status(&self) -> Vec<SeamStatus> {
+        self.voters.values().map(Voter::status).collect()
+    }
+
+    /// Sends what is in the post, and says whether any of it was for this server.
+    fn deliver(&mut self, context: &mut Context) -> bool {
+        let mut was_local = false;
+        for (to, message) in std::mem::take(&mut self.post.messages) {
+            if to == context.me {
+                self.on_message(to, message, context);
+                was_local = true;
+            } else {
+                context.tell_peer(to, message.into());
+            }
+        }
+        was_local
+    }
+
+    fn desk(&mut self, scope: Scope, context: &Context) -> Option<&mut Desk<Client>> {
+        let exists = context.topology.scopes.contains_key(&scope);
+        exists.then(|| self.desks.entry(scope).or_insert_with(|| Desk::new(self.seed)))
+    }
+}
+
+fn with_cut<T>(state: &State, scope: Scope, read: impl FnOnce(Option<Hosted<'_>>) -> T) -> Result<T> {
+    if !state.hosts(scope) {
+        return Ok(read(None));
+    }
+    let mark = state.mark(scope, WriterId::of_seam(scope))?;
+    with_rows(state, scope, |rows| read(Some(Hosted { rows, mark })))
+}
+
+fn reply(replies: Vec<(Client, Option<Answer>)>, is_open: impl Fn(SessionId) -> bool, context: &mut Context) {
+    let mut refusals = BTreeMap::<SessionId, Vec<_>>::new();
+    for reply in replies {
+        match reply {
+            (Client::Claim(session, id), Some(Answer::Refused(refusal))) => {
+                refusals.entry(session).or_default().push((id, refusal));
+            }
+            (Client::Claim(session, id), None) => {
+                refusals.entry(session).or_default().push((id, Refusal::Unavailable));
+            }
+            (Client::Stock(session, id), Some(Answer::Stock(outcome))) if is_open(session) => {
+                context.tell_device(session, ToDevice::Stock(id, outcome));
+            }
+            (Client::Enrol(session), Some(Answer::Enrolled(is_theirs))) => {
+                let outcome = if is_theirs { Ok(()) } else { Err(EnrolError::TokenUsed) };
+                context.output.actions.push(Action::Enrolled(session, outcome));
+            }
+            // A grant is answered by its right. Whatever else is left unanswered is safe to ask again.
+            _ => {}
+        }
+    }
+    for (session, refused) in refusals.into_iter().filter(|(session, _)| is_open(*session)) {
+        context.tell_device(session, ToDevice::Refused(refused));
+    }
+}

@@ -1,0 +1,123 @@
+//! What a voter must remember: a term, and the decisions that no cut is yet known to include.
+//!
+//! There is no state machine to snapshot, because a decision's effects are rows in the cuts. Once a cut
+//! includes a decision, all that Raft still needs of it is its place: the [`Base`].
+
+use std::collections::VecDeque;
+
+use seamline_core::{Bytes, codec};
+use serde::{Deserialize, Serialize};
+
+/// One entry of the log: a decision, or the empty entry with which a leader begins its term.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// The term of the leader that proposed it.
+    pub term: u64,
+    /// The decision's sequence number, then the decision.
+    pub data: Bytes,
+}
+
+/// Stands in for all the entries that have been dropped from the front of a log. They are committed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Base {
+    /// The index of the last of them.
+    pub index: u64,
+    /// Its term.
+    pub term: u64,
+    /// The sequence number of the last decision among them.
+    pub sequence: u64,
+}
+
+/// A Raft log.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Log {
+    /// What has been dropped.
+    pub base: Base,
+    /// The entries after that.
+    pub entries: VecDeque<Entry>,
+}
+
+/// All that a voter keeps on disk. Its vote is not among it: after a start, a voter never votes in a term
+/// that it remembers or is told of.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Memory {
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// Its log.
+    pub log: Log,
+}
+
+/// A change to a [`Memory`], as it is written to disk.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Replaces all of it.
+    Reset(Memory),
+    /// Raises the term.
+    Term(u64),
+    /// Replaces the entries from index `first` on, and drops those up to index `compacted`.
+    Append { compacted: u64, first: u64, entries: Vec<Entry> },
+}
+
+impl Entry {
+    /// The sequence number and the encoded decision, unless the entry is empty.
+    pub fn decision(&self) -> Option<(u64, &[u8])> {
+        codec::decode_front(&self.data).ok()
+    }
+}
+
+impl Log {
+    /// The index of the last entry.
+    pub fn last_index(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    /// Orders logs as Raft's elections do. The greater holds every committed entry of the lesser.
+    pub fn recency(&self) -> (u64, u64) {
+        (self.entries.back().map_or(self.base.term, |entry| entry.term), self.last_index())
+    }
+
+    /// The entries up to an index.
+    pub fn through(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.iter().take(index.saturating_sub(self.base.index) as usize)
+    }
+
+    /// The sequence number of the last decision at or before an index.
+    pub fn sequence_at(&self, index: u64) -> u64 {
+        self.through(index)
+            .rev()
+            .find_map(Entry::decision)
+            .map_or(self.base.sequence, |(sequence, _)| sequence)
+    }
+
+    /// Drops the committed entries whose decisions a cut includes.
+    pub fn compact(&mut self, committed_index: u64, covered_sequence: u64) {
+        while let Some(entry) = self.entries.front().filter(|_| self.base.index < committed_index) {
+            let sequence = entry.decision().map_or(self.base.sequence, |(sequence, _)| sequence);
+            if sequence > covered_sequence {
+                break;
+            }
+            self.base = Base { index: self.base.index + 1, term: entry.term, sequence };
+            self.entries.pop_front();
+        }
+    }
+}
+
+impl Memory {
+    /// Makes a change, and says whether it fitted. It doesn't if changes before it were lost.
+    #[must_use]
+    pub fn apply(&mut self, change: Change) -> bool {
+        match change {
+            Change::Reset(memory) => *self = memory,
+            Change::Term(term) => self.term = term,
+            Change::Append { compacted, first, entries } => {
+                self.log.compact(compacted, u64::MAX);
+                if first <= self.log.base.index || first > self.log.last_index() + 1 {
+                    return false;
+                }
+                self.log.entries.truncate((first - self.log.base.index - 1) as usize);
+                self.log.entries.extend(entries);
+            }
+        }
+        true
+    }
+}

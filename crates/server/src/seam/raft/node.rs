@@ -1,0 +1,273 @@
+//! One voter that has passed the restart rule, around the `raft` crate.
+//!
+//! The caller writes each [`Change`] to disk in order, and says when it is synced. Messages that promise
+//! something are held back until then. A leader's entries go out at once, while it writes its own copy.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::{self, ConfState, HardState, MessageType};
+use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, StorageError};
+use seamline_core::{ServerId, codec};
+use serde::Serialize;
+
+use super::log::{Change, Log, Memory};
+use super::wire::{self, RaftMessage};
+
+/// How often [`Node::tick`] is due.
+pub const TICK: Duration = Duration::from_millis(50);
+const HEARTBEAT_TICKS: usize = 2;
+/// A leader that hears from no majority for this long steps down, and until then nobody votes for another.
+const LEASE_TICKS: usize = 10;
+const APPEND_BYTES_MAX: u64 = 1 << 20;
+const APPENDS_IN_FLIGHT_MAX: usize = 128;
+
+/// A voter.
+pub struct Node {
+    raw: RawNode<Store>,
+    /// Oldest first.
+    unsynced: VecDeque<Unsynced>,
+    /// The highest sequence number that some voter's cut is known to include.
+    covered_sequence: u64,
+    may_lead: bool,
+}
+
+/// What waits for the disk.
+struct Unsynced {
+    write: u64,
+    ready: u64,
+    messages: Vec<(ServerId, RaftMessage)>,
+}
+
+impl Node {
+    /// Starts from `memory`, which is on disk once `write` is synced.
+    ///
+    /// The voter stands for election when it has heard from no leader for the lease and `patience_ticks`.
+    /// The library would draw that time from an ambient generator, so it is given a range of one value.
+    pub fn new(me: ServerId, voters: &[ServerId], memory: Memory, write: u64, patience_ticks: usize) -> Self {
+        let config = raft::Config {
+            id: library_id(me),
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: LEASE_TICKS,
+            min_election_tick: LEASE_TICKS + patience_ticks,
+            max_election_tick: LEASE_TICKS + patience_ticks + 1,
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: APPEND_BYTES_MAX,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // Only the leader acts on a commit, so the others can wait for the next heartbeat.
+            skip_bcast_commit: true,
+            ..Default::default()
+        };
+        let voters =
+            ConfState { voters: voters.iter().copied().map(library_id).collect(), ..Default::default() };
+        let covered_sequence = memory.log.base.sequence;
+        let store = Store { me: config.id, voters, memory };
+        let raw = RawNode::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!()))
+            .expect("the configuration is constant and valid");
+        let unsynced = [Unsynced { write, ready: 0, messages: Vec::new() }].into();
+        Self { raw, unsynced, covered_sequence, may_lead: false }
+    }
+
+    /// All that this voter has promised, or could have been promised for.
+    pub fn memory(&self) -> &Memory {
+        &self.raw.store().memory
+    }
+
+    /// The term in which this voter leads, if it does.
+    pub fn leading_term(&self) -> Option<u64> {
+        (self.raw.raft.state == StateRole::Leader).then_some(self.raw.raft.term)
+    }
+
+    /// Whether this voter knows of a leader.
+    pub fn has_leader(&self) -> bool {
+        self.raw.raft.leader_id != raft::INVALID_ID
+    }
+
+    /// The index of the last entry known to be committed.
+    pub fn committed_index(&self) -> u64 {
+        self.raw.raft.raft_log.committed
+    }
+
+    /// Whether the log holds nothing uncommitted. For a new leader: whether it knows all that is committed.
+    pub fn is_all_committed(&self) -> bool {
+        self.committed_index() == self.raw.raft.raft_log.last_index()
+    }
+
+    /// A server that cannot emit decisions still votes and acknowledges, but leaves the leading to others.
+    pub fn set_may_lead(&mut self, may_lead: bool) {
+        self.may_lead = may_lead;
+        if !may_lead && self.leading_term().is_some() {
+            let term = self.raw.raft.term;
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    /// Lets one [`TICK`] pass.
+    pub fn tick(&mut self) {
+        if self.raw.store().voters.voters.len() > 1 {
+            self.raw.tick();
+        } else if self.may_lead && self.unsynced.is_empty() && !self.has_leader() {
+            self.raw.campaign().expect("a voter can always campaign");
+        }
+    }
+
+    /// Appends a decision to a leader's log.
+    pub fn propose(&mut self, sequence: u64, decision: &impl Serialize) {
+        let data = codec::encode(&(sequence, decision));
+        self.raw.propose(Vec::new(), data).expect("only a leader proposes, and it takes every proposal");
+    }
+
+    /// Takes a message from another voter.
+    pub fn receive(&mut self, from: ServerId, message: RaftMessage) {
+        self.covered_sequence = self.covered_sequence.max(message.base.sequence);
+        let store = self.raw.store();
+        let message = message.into_library(library_id(from), store.me, &store.voters);
+        let would_panic = match message.msg_type {
+            // A vote for an earlier life can arrive before this life has stored its candidacy.
+            MessageType::MsgRequestVoteResponse => !self.unsynced.is_empty(),
+            // Only after more disks were lost than the restart rule tolerates.
+            MessageType::MsgHeartbeat => {
+                message.term >= self.raw.raft.term && message.commit > self.raw.raft.raft_log.last_index()
+            }
+            _ => false,
+        };
+        if !would_panic && let Err(error) = self.raw.step(message) {
+            tracing::debug!(%from, %error, "ignored a Raft message");
+        }
+    }
+
+    /// Says that every write up to this one is on disk, and collects the messages that waited for that.
+    pub fn synced(&mut self, write: u64, outbox: &mut Vec<(ServerId, RaftMessage)>) {
+        while let Some(first) = self.unsynced.front_mut().filter(|first| first.write <= write) {
+            self.raw.on_persist_ready(first.ready);
+            outbox.append(&mut first.messages);
+            self.unsynced.pop_front();
+        }
+    }
+
+    /// Hands over all that there is to write and send. `write` returns a rising number for each change.
+    pub fn flush<E>(
+        &mut self,
+        mut write: impl FnMut(&Change) -> Result<u64, E>,
+        outbox: &mut Vec<(ServerId, RaftMessage)>,
+    ) -> Result<(), E> {
+        while self.raw.has_ready() {
+            let mut ready = self.raw.ready();
+            let mut last_write = self.unsynced.back().map(|unsynced| unsynced.write);
+            for change in self.changes(&mut ready) {
+                last_write = Some(write(&change)?);
+                assert!(self.raw.mut_store().memory.apply(change), "Raft appended out of place");
+            }
+            // An answer to a heartbeat promises nothing. Held back, it would let a slow disk unseat a leader.
+            let (harmless, promises): (Vec<_>, Vec<_>) = (ready.take_persisted_messages().into_iter())
+                .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+            let at_once = ready.take_messages().into_iter().chain(harmless);
+            let number = ready.number();
+            self.raw.advance_append_async(ready);
+            self.raw.advance_apply();
+
+            outbox.extend(at_once.filter_map(|message| self.address(message)));
+            let mut messages = promises.into_iter().filter_map(|message| self.address(message)).collect();
+            match last_write {
+                Some(write) => self.unsynced.push_back(Unsynced { write, ready: number, messages }),
+                None => {
+                    self.raw.on_persist_ready(number);
+                    outbox.append(&mut messages);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the decisions that a cut includes, given the seam's mark in this server's own.
+    pub fn compact(&mut self, mark: u64) {
+        self.covered_sequence = self.covered_sequence.max(mark);
+        let applied_index = self.raw.raft.raft_log.applied;
+        self.raw.mut_store().memory.log.compact(applied_index, self.covered_sequence);
+    }
+
+    fn changes(&self, ready: &mut raft::Ready) -> Vec<Change> {
+        let mut changes = Vec::new();
+        let term = self.raw.raft.term;
+        if !ready.snapshot().is_empty() {
+            let log = Log { base: wire::base_from_library(ready.snapshot()), entries: VecDeque::new() };
+            changes.push(Change::Reset(Memory { term, log }));
+        } else if term != self.memory().term {
+            changes.push(Change::Term(term));
+        }
+        if let Some(first) = ready.entries().first().map(|entry| entry.index) {
+            let entries = ready.take_entries().into_iter().map(wire::entry_from_library);
+            let compacted = self.memory().log.base.index;
+            changes.push(Change::Append { compacted, first, entries: entries.collect() });
+        }
+        changes
+    }
+
+    fn address(&mut self, message: eraftpb::Message) -> Option<(ServerId, RaftMessage)> {
+        match message.msg_type {
+            // Otherwise the leader would wait for ever on a snapshot that was lost.
+            MessageType::MsgSnapshot => self.raw.report_snapshot(message.to, SnapshotStatus::Finish),
+            MessageType::MsgRequestPreVote if !self.may_lead => return None,
+            _ => {}
+        }
+        let to = ServerId(u16::try_from(message.to - 1).expect("Raft writes only to voters"));
+        Some((to, RaftMessage::from_library(message, self.memory().log.base)?))
+    }
+}
+
+/// The library reserves zero.
+fn library_id(server: ServerId) -> u64 {
+    u64::from(server.0) + 1
+}
+
+/// The library's view of a [`Memory`].
+struct Store {
+    me: u64,
+    voters: ConfState,
+    memory: Memory,
+}
+
+impl raft::Storage for Store {
+    /// A vote for itself keeps the voter from voting again in a term in which it may have voted.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let commit = self.memory.log.base.index;
+        let hard_state = HardState { term: self.memory.term, vote: self.me, commit, ..Default::default() };
+        Ok(RaftState::new(hard_state, self.voters.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let log = &self.memory.log;
+        let skipped = low.checked_sub(log.base.index + 1).ok_or(StorageError::Compacted)?;
+        let entries = (low..high).zip(log.entries.iter().skip(skipped as usize));
+        let mut entries = entries.map(|(index, entry)| wire::library_entry(index, entry)).collect();
+        raft::util::limit_size(&mut entries, max_size.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let log = &self.memory.log;
+        match index.checked_sub(log.base.index).ok_or(StorageError::Compacted)? {
+            0 => Ok(log.base.term),
+            place => Ok(log.entries.get(place as usize - 1).ok_or(StorageError::Unavailable)?.term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.memory.log.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.memory.log.last_index())
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Ok(wire::library_snapshot(self.memory.log.base, &self.voters))
+    }
+}

@@ -1,0 +1,80 @@
+//! The restart rule: a starting voter learns from *all* the others whatever it could have promised.
+//!
+//! Raft assumes that a voter never forgets, and an old disk looks just like a normal restart. So no start
+//! trusts its disk alone. Every promise was made to another voter, who still knows of it:
+//!
+//! - A vote went to a candidate that had stored its term first. So the voter takes the highest term that
+//!   anyone reports, and does not vote in it.
+//! - An acknowledgement went to a leader that had the entry. So the voter takes the most recent log that
+//!   anyone reports. That also keeps true whatever a leader still believes this voter to hold.
+//!
+//! Answers count only if they were given after this start, which is when the last promise could have been
+//! made. Voters that are themselves starting answer from their disks, so a power cut to all of them mends
+//! itself.
+//!
+//! This tolerates any number of crashes, and any number of old or empty disks *one at a time*: from when a
+//! voter loses its disk until it has applied this rule and synced, no other voter of that seam may lose one.
+
+use std::collections::BTreeMap;
+
+use seamline_core::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::Memory;
+
+/// What one voter knows, for the benefit of one that is starting.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Recollection {
+    /// None if its disk is empty.
+    pub memory: Option<Memory>,
+    /// Whether it was told to found the seam, and has not yet seen a leader.
+    pub founding: bool,
+}
+
+/// The answers that a starting voter has gathered.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Restart {
+    own: Recollection,
+    others: BTreeMap<ServerId, Option<Recollection>>,
+}
+
+impl Restart {
+    /// Begins with what the voter found on its own disk.
+    pub fn new(own: Recollection, others: impl IntoIterator<Item = ServerId>) -> Self {
+        Self { own, others: others.into_iter().map(|voter| (voter, None)).collect() }
+    }
+
+    /// What to tell another voter that is starting too.
+    pub fn own(&self) -> &Recollection {
+        &self.own
+    }
+
+    /// Takes an answer that was given after this start.
+    pub fn hear(&mut self, voter: ServerId, answer: Recollection) {
+        if let Some(slot) = self.others.get_mut(&voter) {
+            *slot = Some(answer);
+        }
+    }
+
+    /// The voters that have not answered.
+    pub fn unheard(&self) -> Vec<ServerId> {
+        self.others.iter().filter(|(_, answer)| answer.is_none()).map(|(&voter, _)| voter).collect()
+    }
+
+    /// The memory with which the voter may take part, if there is one yet.
+    pub fn outcome(&self) -> Option<Memory> {
+        let answers = self.others.values().map(Option::as_ref).chain([Some(&self.own)]);
+        let answers: Vec<&Recollection> = answers.collect::<Option<_>>()?;
+        let memories: Vec<&Memory> = answers.iter().filter_map(|answer| answer.memory.as_ref()).collect();
+        let term = memories.iter().map(|memory| memory.term).max().unwrap_or(0);
+        let log = memories.iter().map(|memory| &memory.log).max_by_key(|log| log.recency());
+
+        // Empty disks are no reason to found a seam. Nor can one voter vouch for two that have lost theirs.
+        let empty_disks = answers.len() - memories.len();
+        let too_much_is_lost = log.is_none_or(|log| empty_disks >= 2 && log.last_index() > 0);
+        if too_much_is_lost && !answers.iter().any(|answer| answer.founding) {
+            return None;
+        }
+        Some(Memory { term, log: log.cloned().unwrap_or_default() })
+    }
+}

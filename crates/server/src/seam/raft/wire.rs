@@ -1,0 +1,109 @@
+//! Raft's messages in Seamline's own encoding, so that the library's protobuf never parses network input.
+
+use raft::eraftpb::{self, MessageType};
+use seamline_core::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::log::{Base, Entry};
+
+/// What one voter says to another. It cannot express the library's local commands or membership changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    kind: Kind,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    /// If the message is a rejection, where the sender's log might match.
+    reject_hint: Option<u64>,
+    entries: Vec<Entry>,
+    /// The sender's base. In a snapshot message, that is the whole snapshot.
+    pub(super) base: Base,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Append,
+    Appended,
+    Heartbeat,
+    HeartbeatHeard,
+    PreVote,
+    PreVoted,
+    Vote,
+    Voted,
+    Snapshot,
+}
+
+/// In the order of [`Kind`].
+const KINDS: [(Kind, MessageType); 9] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::Appended, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::HeartbeatHeard, MessageType::MsgHeartbeatResponse),
+    (Kind::PreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVoted, MessageType::MsgRequestPreVoteResponse),
+    (Kind::Vote, MessageType::MsgRequestVote),
+    (Kind::Voted, MessageType::MsgRequestVoteResponse),
+    (Kind::Snapshot, MessageType::MsgSnapshot),
+];
+
+impl RaftMessage {
+    pub(super) fn from_library(message: eraftpb::Message, base: Base) -> Option<Self> {
+        let &(kind, _) = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
+        let base = message.snapshot.as_ref().map_or(base, base_from_library);
+        Some(Self {
+            kind,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject_hint: message.reject.then_some(message.reject_hint),
+            entries: message.entries.into_iter().map(entry_from_library).collect(),
+            base,
+        })
+    }
+
+    pub(super) fn into_library(self, from: u64, to: u64, voters: &eraftpb::ConfState) -> eraftpb::Message {
+        let entries = (self.index + 1..).zip(&self.entries).map(|(index, entry)| library_entry(index, entry));
+        eraftpb::Message {
+            msg_type: KINDS[self.kind as usize].1,
+            from,
+            to,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            entries: entries.collect(),
+            snapshot: (self.kind == Kind::Snapshot).then(|| library_snapshot(self.base, voters)).into(),
+            ..Default::default()
+        }
+    }
+}
+
+pub(super) fn entry_from_library(entry: eraftpb::Entry) -> Entry {
+    Entry { term: entry.term, data: entry.data }
+}
+
+pub(super) fn library_entry(index: u64, entry: &Entry) -> eraftpb::Entry {
+    eraftpb::Entry { index, term: entry.term, data: entry.data.clone(), ..Default::default() }
+}
+
+pub(super) fn library_snapshot(base: Base, voters: &eraftpb::ConfState) -> eraftpb::Snapshot {
+    let data = Bytes::copy_from_slice(&base.sequence.to_le_bytes());
+    let mut snapshot = eraftpb::Snapshot { data, ..Default::default() };
+    let metadata = snapshot.mut_metadata();
+    (metadata.index, metadata.term) = (base.index, base.term);
+    metadata.set_conf_state(voters.clone());
+    snapshot
+}
+
+pub(super) fn base_from_library(snapshot: &eraftpb::Snapshot) -> Base {
+    let sequence = snapshot.data[..].try_into().expect("every snapshot is made by `library_snapshot`");
+    let metadata = snapshot.get_metadata();
+    Base { index: metadata.index, term: metadata.term, sequence: u64::from_le_bytes(sequence) }
+}

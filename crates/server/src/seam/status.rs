@@ -1,0 +1,37 @@
+//! A voter's account of itself, for operators.
+
+use seamline_core::{Scope, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// How a server is doing in one of the seams that it votes in.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SeamStatus {
+    /// The seam's scope.
+    pub scope: Scope,
+    /// What the voter is doing.
+    pub condition: SeamCondition,
+    /// The voters that must answer before this one can take part.
+    pub waiting_for: Vec<ServerId>,
+    /// Its Raft term.
+    pub term: u64,
+    /// How many Raft entries the seam has had, as far as this voter knows.
+    pub entries: u64,
+}
+
+/// What a voter is doing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeamCondition {
+    /// Learning from the other voters what it may have promised before it started.
+    Starting,
+    /// All have answered, but too many of their disks are empty, and none was told to found the seam.
+    Unfounded,
+    /// It knows of no leader.
+    Electing,
+    /// Another voter leads.
+    Following,
+    /// Elected, and waiting for its cut to include every earlier decision.
+    TakingOver,
+    /// It makes the seam's decisions.
+    Leading,
+}

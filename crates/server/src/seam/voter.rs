@@ -1,0 +1,247 @@
+//! This server's part in one seam: starting, following, or leading.
+//!
+//! A decision is a group, and Raft only fixes which group has each sequence number. The leader then *emits* it
+//! into its own lane, from where it spreads like any other. Three rules make that safe:
+//!
+//! - Only committed decisions are emitted, so whoever emits a sequence number emits the same group. The seam's
+//!   marks then skip any second copy.
+//! - A decision is emitted only after the one before it, and once the cut includes the one that it was made at.
+//!   So it comes after the returns that it used, whichever server's lane it ends up in.
+//! - A new leader decides nothing until its cut includes every decision in its log.
+
+use seamline_core::{Group, Moment, Position, Scope, ServerId, WriterId, codec};
+
+use super::leader::Leader;
+use super::message::{Answers, Body, Epoch, StartId, VoterMessage};
+use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart};
+use super::storage::{GroupId, SeamLog, with_rows};
+use super::{Post, SeamCondition, SeamStatus};
+use crate::disk::{Result, Volume};
+use crate::event::Context;
+
+/// A leader pauses while its cut lacks this many of its decisions, or this many bytes of them.
+const DECISIONS_IN_FLIGHT_MAX: usize = 128;
+const BYTES_IN_FLIGHT_MAX: usize = 6 << 20;
+/// How many ticks a starting voter waits before it asks again.
+const ASK_INTERVAL_TICKS: u32 = 3;
+
+pub(super) struct Voter {
+    scope: Scope,
+    epoch: Epoch,
+    writer: WriterId,
+    voters: Vec<ServerId>,
+    start: StartId,
+    /// Whether it was told to found the seam, and has not yet seen a leader.
+    founding: bool,
+    phase: Phase,
+    /// Present while it leads and is ready to decide.
+    pub leader: Option<Leader>,
+    /// The last decision that it has handed to this server's lane.
+    emitted: u64,
+    outbox: Vec<(ServerId, RaftMessage)>,
+}
+
+enum Phase {
+    Starting { restart: Restart, ticks: u32 },
+    Running(Box<Node>),
+}
+
+impl Voter {
+    pub fn new(group: GroupId, voters: &[ServerId], me: ServerId, own: Recollection, start: StartId) -> Self {
+        let (scope, epoch) = group;
+        let founding = own.founding;
+        let restart = Restart::new(own, voters.iter().copied().filter(|&voter| voter != me));
+        Self {
+            scope,
+            epoch,
+            writer: WriterId::of_seam(scope),
+            voters: voters.to_vec(),
+            start,
+            founding,
+            phase: Phase::Starting { restart, ticks: 0 },
+            leader: None,
+            emitted: 0,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn group(&self) -> GroupId {
+        (self.scope, self.epoch)
+    }
+
+    pub fn memory(&self) -> Option<&Memory> {
+        match &self.phase {
+            Phase::Starting { restart, .. } => restart.own().memory.as_ref(),
+            Phase::Running(node) => Some(node.memory()),
+        }
+    }
+
+    pub fn receive(&mut self, from: ServerId, epoch: Epoch, message: VoterMessage, post: &mut Post) {
+        if epoch != self.epoch || !self.voters.contains(&from) {
+            return;
+        }
+        match (message, &mut self.phase) {
+            (VoterMessage::Ask(start), _) => {
+                let answer = Recollection { memory: self.memory().cloned(), founding: self.founding };
+                self.send(from, VoterMessage::Tell(start, answer), post);
+            }
+            (VoterMessage::Tell(start, answer), Phase::Starting { restart, .. }) if start == self.start => {
+                restart.hear(from, answer);
+            }
+            (VoterMessage::Raft(message), Phase::Running(node)) => node.receive(from, message),
+            (VoterMessage::Tell(..) | VoterMessage::Raft(_), _) => {}
+        }
+    }
+
+    pub fn on_synced(&mut self, write: u64) {
+        if let Phase::Running(node) = &mut self.phase {
+            node.synced(write, &mut self.outbox);
+        }
+    }
+
+    /// Lets one Raft tick pass. `may_lead` says whether this server is fit to put groups in its lane.
+    pub fn tick(&mut self, may_lead: bool, post: &mut Post, context: &Context) -> Result<()> {
+        match &mut self.phase {
+            Phase::Starting { restart, ticks } => {
+                let is_due = ticks.is_multiple_of(ASK_INTERVAL_TICKS);
+                *ticks = ticks.wrapping_add(1);
+                // If all have answered and that was not enough, they may know more by now.
+                let unheard = Some(restart.unheard()).filter(|unheard| !unheard.is_empty());
+                for voter in unheard.unwrap_or_else(|| self.voters.clone()) {
+                    if is_due && voter != context.me {
+                        self.send(voter, VoterMessage::Ask(self.start), post);
+                    }
+                }
+            }
+            Phase::Running(node) => {
+                node.set_may_lead(may_lead);
+                node.tick();
+                node.compact(context.state.mark(self.scope, self.writer)?);
+                self.founding &= !node.has_leader();
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what is due, and returns when a leader will next have something to decide.
+    pub fn poll(
+        &mut self,
+        log: &mut SeamLog,
+        post: &mut Post,
+        context: &mut Context,
+    ) -> Result<Option<Moment>> {
+        self.try_to_resume(log, context)?;
+        self.flush(log)?;
+        let due_at = self.lead(post, context)?;
+        self.flush(log)?;
+        for (to, message) in std::mem::take(&mut self.outbox) {
+            self.send(to, VoterMessage::Raft(message), post);
+        }
+        Ok(due_at)
+    }
+
+    pub fn status(&self) -> SeamStatus {
+        let (condition, waiting_for) = match &self.phase {
+            Phase::Starting { restart, .. } if restart.unheard().is_empty() => {
+                (SeamCondition::Unfounded, vec![])
+            }
+            Phase::Starting { restart, .. } => (SeamCondition::Starting, restart.unheard()),
+            Phase::Running(_) if self.leader.is_some() => (SeamCondition::Leading, vec![]),
+            Phase::Running(node) if node.leading_term().is_some() => (SeamCondition::TakingOver, vec![]),
+            Phase::Running(node) if node.has_leader() => (SeamCondition::Following, vec![]),
+            Phase::Running(_) => (SeamCondition::Electing, vec![]),
+        };
+        let (term, entries) = self.memory().map_or((0, 0), |memory| (memory.term, memory.log.last_index()));
+        SeamStatus { scope: self.scope, condition, waiting_for, term, entries }
+    }
+
+    fn try_to_resume(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
+        let Phase::Starting { restart, .. } = &self.phase else { return Ok(()) };
+        let Some(memory) = restart.outcome() else { return Ok(()) };
+        let write = log.write(self.group(), &Change::Reset(memory.clone()))?;
+        let node = Node::new(context.me, &self.voters, memory, write, self.patience_ticks(context));
+        self.phase = Phase::Running(Box::new(node));
+        Ok(())
+    }
+
+    /// No two voters of a seam are equally patient, so they seldom split a vote. The least patient usually
+    /// wins, and that is a different one for each of the scopes that they share.
+    fn patience_ticks(&self, context: &Context) -> usize {
+        let place = self.voters.iter().filter(|&&voter| voter < context.me).count();
+        let is_shared = |voters: &Vec<ServerId>| self.voters.iter().all(|voter| voters.contains(voter));
+        let turn =
+            context.topology.scopes.range(..self.scope).filter(|(_, voters)| is_shared(voters)).count();
+        1 + 2 * ((place + turn) % self.voters.len()) + usize::from(self.start.0.is_multiple_of(2))
+    }
+
+    fn flush(&mut self, log: &mut SeamLog) -> Result<()> {
+        let group = self.group();
+        match &mut self.phase {
+            Phase::Starting { .. } => Ok(()),
+            Phase::Running(node) => node.flush(|change| log.write(group, change), &mut self.outbox),
+        }
+    }
+
+    fn lead(&mut self, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
+        let Phase::Running(node) = &mut self.phase else { return Ok(None) };
+        let (Some(term), Some(position)) = (node.leading_term(), context.state.position()) else {
+            self.leader = None;
+            return Ok(None);
+        };
+        let (scope, reign) = (self.scope, (self.epoch, term));
+        let mark = context.state.mark(scope, self.writer)?;
+        node.compact(mark);
+        self.emitted = emit(node, self.emitted.max(mark), post, context)?;
+
+        // A decision in the cut that this leader has not committed is a successor's.
+        let committed = node.memory().log.sequence_at(node.committed_index());
+        self.leader.take_if(|leader| leader.reign() != reign || mark > committed.max(leader.settled()));
+        if self.leader.is_none() && node.is_all_committed() && mark >= committed {
+            tracing::info!(%scope, term, "leading the seam");
+            self.leader =
+                Some(with_rows(context.state, scope, |rows| Leader::new(scope, reign, mark, rows))?);
+            for &server in context.topology.servers.keys() {
+                post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
+            }
+        }
+        let Some(leader) = &mut self.leader else { return Ok(None) };
+
+        leader.settle(mark);
+        let in_flight = &node.memory().log.entries;
+        let has_room = in_flight.len() < DECISIONS_IN_FLIGHT_MAX
+            && in_flight.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_IN_FLIGHT_MAX;
+        if has_room
+            && leader.due_at().is_some_and(|at| at <= context.now)
+            && let Some(group) = with_rows(context.state, scope, |rows| leader.decide(context.now, rows))?
+        {
+            node.propose(group.dot.sequence, &(position, &group));
+            context.output.counters.seam_entries += 1;
+        }
+        for (desk, answers) in leader.take_answers() {
+            post.send(desk, scope, Body::Answers(answers));
+        }
+        Ok(leader.due_at().filter(|_| has_room))
+    }
+
+    fn send(&self, to: ServerId, message: VoterMessage, post: &mut Post) {
+        post.send(to, self.scope, Body::Voter(self.epoch, message));
+    }
+}
+
+/// Hands the lane the committed decisions that follow `emitted` and may go now. Returns the last one.
+fn emit(node: &Node, mut emitted: u64, post: &mut Post, context: &mut Context) -> Result<u64> {
+    let committed = node.memory().log.through(node.committed_index());
+    for (sequence, decision) in committed.filter_map(|entry| entry.decision()) {
+        if sequence == emitted + 1 {
+            let (made_at, group) =
+                codec::decode_front::<Position>(decision).map_err(Volume::Seams.damaged())?;
+            if !context.await_position(made_at) {
+                break;
+            }
+            post.groups
+                .push_back((codec::decode::<Group>(group).map_err(Volume::Seams.damaged())?, group.len()));
+            emitted = sequence;
+        }
+    }
+    Ok(emitted)
+}
