@@ -10,6 +10,7 @@
 //! 4. `cuts` sends those rows to the devices that watch them.
 //!
 //! Beside that path, `seam` hands out the rights that limited sales need.
+//! `shell` makes a real process of it, with `storage`, `net` and `admin` doing the I/O.
 
 mod cuts;
 pub mod disk;
@@ -24,6 +25,15 @@ mod settings;
 mod state;
 mod status;
 mod wire;
+
+#[cfg(feature = "shell")]
+mod admin;
+#[cfg(feature = "shell")]
+mod net;
+#[cfg(feature = "shell")]
+pub mod shell;
+#[cfg(feature = "shell")]
+mod storage;
 
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;

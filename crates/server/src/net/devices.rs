@@ -1,0 +1,105 @@
+//! One device's connection, and one newcomer's enrolment.
+//!
+//! A device must get every message or lose its connection. One that falls too far behind is cut off, and
+//! resumes from its last cut when it calls again.
+
+use std::convert::Infallible;
+use std::time::{Duration, SystemTime};
+
+use seamline_core::Identity;
+use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::protocol::{Goodbye, ToDevice, ToServer};
+use seamline_link::{
+    Admission, Application, EnrolRefusal, Link, LinkError, Receiver, Sender, ServerIdentity,
+};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::outlet;
+use crate::shell::{Inbox, Input};
+use crate::{Event, SessionId};
+
+/// The state machine keeps only a few messages in flight to a device, so this is a backstop.
+const QUEUED_BYTES_MAX: usize = FRAME_BYTES_MAX;
+/// How long a closing connection gets to deliver its last messages.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Long enough for a seam to elect a leader. After it, the newcomer is told to try another host.
+const ENROL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Where a session's answers go. Dropping it ends the session.
+pub(crate) enum Reply {
+    Device(mpsc::Sender<ToDevice>),
+    Newcomer(oneshot::Sender<Admission>),
+}
+
+pub(super) async fn serve(session: SessionId, identity: Identity, link: Link, inbox: &Inbox) {
+    let device = identity.device;
+    let (mut sender, mut receiver) = link.split(UPLOAD_FRAME_BYTES_MAX);
+    let (reply, channel) = outlet::channel();
+    inbox
+        .post_from_caller(
+            Input::Opened(session, Reply::Device(reply), Event::Connected(session, identity)),
+            0,
+        )
+        .await;
+    let outcome = tokio::select! {
+        outcome = write(channel, &mut sender) => outcome,
+        Err(error) = read(session, &mut receiver, inbox) => Err(error),
+    };
+    inbox.post_from_caller(Input::Ended(session), 0).await;
+
+    match outcome {
+        Ok(()) => {}
+        Err(error @ (LinkError::Malformed(_) | LinkError::FrameTooLarge { .. })) => {
+            tracing::warn!(%device, %error, "rejected a device's frame");
+            sender.queue(&ToDevice::Goodbye(Goodbye::Rejected(error.to_string())));
+        }
+        Err(error) => return tracing::debug!(%device, %error, "a device's connection ended"),
+    }
+    timeout(FAREWELL_TIMEOUT, async { tokio::join!(sender.close(), receiver.drain()) }).await.ok();
+}
+
+async fn read(
+    session: SessionId,
+    receiver: &mut Receiver<ToServer>,
+    inbox: &Inbox,
+) -> Result<Infallible, LinkError> {
+    loop {
+        let (message, bytes) = receiver.receive_sized().await?;
+        inbox.post_from_caller(Input::Event(Event::Device(session, message)), bytes).await;
+    }
+}
+
+/// Returns once the state machine has closed the session.
+async fn write(
+    mut channel: mpsc::Receiver<ToDevice>,
+    sender: &mut Sender<ToDevice>,
+) -> Result<(), LinkError> {
+    while let Some(messages) = outlet::next_messages(&mut channel, sender).await? {
+        for message in messages {
+            if sender.queued_bytes() > QUEUED_BYTES_MAX {
+                return Err(LinkError::TimedOut);
+            }
+            sender.queue(&message);
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn enrol(session: SessionId, link: Link, identity: &ServerIdentity, inbox: &Inbox) {
+    #[allow(clippy::disallowed_methods, reason = "a token's expiry is a date")]
+    let application = match Application::receive(link, identity, SystemTime::now()).await {
+        Ok(application) => application,
+        Err(refusal) => return tracing::info!(%refusal, "refused to enrol a caller"),
+    };
+    let (reply, admission) = oneshot::channel();
+    let event = Event::Enrol(session, application.enrolment().clone());
+    inbox.post_from_caller(Input::Opened(session, Reply::Newcomer(reply), event), 0).await;
+    let admission = match timeout(ENROL_TIMEOUT, admission).await {
+        Ok(Ok(admission)) => admission,
+        Ok(Err(_)) | Err(_) => Err(EnrolRefusal::Unavailable),
+    };
+    inbox.post_from_caller(Input::Ended(session), 0).await;
+    // If the answer is lost, the device asks again.
+    application.answer(admission).await.ok();
+}

@@ -1,0 +1,202 @@
+//! Links between servers. Each dials every other, and sends only on the link that it dialled.
+//!
+//! The protocol survives lost messages, so nothing here ever waits for a peer: what cannot be sent is dropped.
+//!
+//! A link that has been cut off looks just like an idle one, and after a long cut TCP may take minutes to try
+//! again. So the receiving end sends back a pulse, and a sender that misses it dials afresh.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_core::limits::FRAME_BYTES_MAX;
+use seamline_core::{ServerId, Topology};
+use seamline_link::{Dialer, Link, LinkError, Receiver, Sender};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::outlet;
+use crate::shell::Inbox;
+use crate::{PeerDecoder, PeerEncoder, PeerMessage, Traffic};
+
+/// Beyond this, a message would arrive too late to be of use, and would delay those after it.
+const QUEUED_BYTES_MAX: usize = 4 << 20;
+const PULSE_INTERVAL: Duration = Duration::from_millis(250);
+const PULSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Peers gossip many times a second, so an incoming link that is silent for this long was given up.
+const ABANDONED_AFTER: Duration = Duration::from_secs(30);
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// While a dial gets no answer, another starts beside it this often. A link that heals is then found soon,
+/// and a slow one still gets its time.
+const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(500);
+
+/// This server's outgoing links.
+pub(crate) struct PeerLinks {
+    me: ServerId,
+    dialer: Dialer,
+    runtime: Handle,
+    topology_version: Option<u64>,
+    links: BTreeMap<ServerId, (String, mpsc::Sender<PeerMessage>)>,
+    traffic: SharedTraffic,
+}
+
+#[derive(Clone, Default)]
+struct SharedTraffic(Arc<Mutex<Traffic>>);
+
+impl SharedTraffic {
+    fn lock(&self) -> MutexGuard<'_, Traffic> {
+        self.0.lock().expect("nothing panics while it holds the totals")
+    }
+}
+
+impl PeerLinks {
+    pub fn new(me: ServerId, dialer: Dialer, runtime: Handle) -> Self {
+        Self {
+            me,
+            dialer,
+            runtime,
+            topology_version: None,
+            links: BTreeMap::new(),
+            traffic: SharedTraffic::default(),
+        }
+    }
+
+    /// Keeps one link to each other server of the topology.
+    pub fn follow(&mut self, topology: &Topology) {
+        if self.topology_version.replace(topology.version) == Some(topology.version) {
+            return;
+        }
+        self.links.retain(|peer, (address, _)| {
+            topology.servers.get(peer).is_some_and(|info| info.address == *address)
+        });
+        for (&peer, info) in topology.servers.iter().filter(|(peer, _)| **peer != self.me) {
+            self.links.entry(peer).or_insert_with(|| {
+                let (link, channel) = outlet::channel();
+                let (address, dialer, traffic) =
+                    (info.address.clone(), self.dialer.clone(), self.traffic.clone());
+                self.runtime
+                    .spawn(Outgoing { peer, address, dialer, channel, traffic, last_failure: None }.run());
+                (info.address.clone(), link)
+            });
+        }
+    }
+
+    pub fn send(&self, peer: ServerId, message: PeerMessage) {
+        if let Some((_, link)) = self.links.get(&peer) {
+            link.try_send(message).ok();
+        }
+    }
+
+    /// What was sent on all links since the start.
+    pub fn traffic(&self) -> Traffic {
+        *self.traffic.lock()
+    }
+}
+
+/// The task behind one outgoing link. It ends when its channel is closed.
+struct Outgoing {
+    peer: ServerId,
+    address: String,
+    dialer: Dialer,
+    channel: mpsc::Receiver<PeerMessage>,
+    traffic: SharedTraffic,
+    last_failure: Option<String>,
+}
+
+impl Outgoing {
+    async fn run(mut self) {
+        while let Some((mut sender, mut pulses)) = self.dial().await {
+            let mut was_heard = false;
+            let outcome = tokio::select! {
+                outcome = self.write(&mut sender) => outcome,
+                Err(error) = hear_pulses(&mut pulses, &mut was_heard) => Err(error),
+            };
+            let Err(error) = outcome else { return };
+            self.last_failure.take_if(|_| was_heard);
+            self.report(&error);
+            sleep(REDIAL_DELAY).await;
+        }
+    }
+
+    async fn dial(&mut self) -> Option<(Sender<Bytes>, Receiver<()>)> {
+        let mut attempts = JoinSet::new();
+        let mut next_at = Instant::now();
+        loop {
+            tokio::select! {
+                dropped = self.channel.recv() => drop(dropped?),
+                () = sleep_until(next_at) => {
+                    let (dialer, peer, address) = (self.dialer.clone(), self.peer, self.address.clone());
+                    attempts.spawn(async move { dialer.connect(peer, &address).await });
+                    next_at = Instant::now() + DIAL_OVERLAP_INTERVAL;
+                }
+                Some(Ok(attempt)) = attempts.join_next() => {
+                    match attempt {
+                        Ok(link) => return Some(link),
+                        Err(error) => self.report(&error),
+                    }
+                    if attempts.is_empty() {
+                        next_at = Instant::now() + REDIAL_DELAY;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn write(&mut self, sender: &mut Sender<Bytes>) -> Result<(), LinkError> {
+        let mut encoder = PeerEncoder::default();
+        while let Some(messages) = outlet::next_messages(&mut self.channel, sender).await? {
+            for message in messages {
+                if sender.queued_bytes() <= QUEUED_BYTES_MAX {
+                    sender.queue(&encoder.encode(&message).into());
+                }
+            }
+            *self.traffic.lock() += encoder.take_traffic();
+        }
+        Ok(())
+    }
+
+    /// Logs a failure, unless it is the same as the one before.
+    fn report(&mut self, error: &LinkError) {
+        let failure = Some(error.to_string());
+        if self.last_failure != failure {
+            tracing::info!(peer = %self.peer, address = self.address, %error, "no link to a peer; still dialling");
+            self.last_failure = failure;
+        }
+    }
+}
+
+async fn hear_pulses(pulses: &mut Receiver<()>, was_heard: &mut bool) -> Result<Infallible, LinkError> {
+    loop {
+        timeout(PULSE_TIMEOUT, pulses.receive()).await??;
+        *was_heard = true;
+    }
+}
+
+/// Serves a link that a peer dialled, until it fails.
+pub(super) async fn receive(peer: ServerId, link: Link, inbox: &Inbox) -> Result<Infallible, LinkError> {
+    let (mut pulses, mut frames) = link.split::<(), Bytes>(FRAME_BYTES_MAX);
+    let pulse = async {
+        loop {
+            pulses.send(&()).await?;
+            sleep(PULSE_INTERVAL).await;
+        }
+    };
+    let read = async {
+        let mut decoder = PeerDecoder::default();
+        loop {
+            let frame = timeout(ABANDONED_AFTER, frames.receive()).await??;
+            let message = decoder
+                .decode(&frame)
+                .inspect_err(|error| tracing::warn!(%peer, %error, "rejected a peer's frame"))?;
+            inbox.post_from_peer(peer, message, frame.len()).await;
+        }
+    };
+    tokio::select! {
+        failure = pulse => failure,
+        failure = read => failure,
+    }
+}

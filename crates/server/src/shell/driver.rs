@@ -1,0 +1,117 @@
+//! The one thread that owns the [`Server`]: it feeds it inputs, polls it, and passes its actions on.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::mpsc;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use seamline_core::Moment;
+use seamline_core::protocol::ToDevice;
+use seamline_link::EnrolRefusal;
+
+use super::inbox::{Input, Inputs};
+use crate::admin::Report;
+use crate::disk::{Result, Volume};
+use crate::net::{PeerLinks, Reply};
+use crate::{Action, Condition, EnrolError, Event, Server, SessionId};
+
+/// The process's monotonic clock.
+#[derive(Clone, Copy)]
+pub(super) struct Clock(Instant);
+
+impl Clock {
+    #[allow(clippy::disallowed_methods, reason = "this is where the state machine's time comes from")]
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn now(self) -> Moment {
+        Moment(self.0.elapsed())
+    }
+}
+
+pub(super) struct Driver {
+    pub server: Server,
+    pub clock: Clock,
+    pub peers: PeerLinks,
+    pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
+    pub replies: HashMap<SessionId, Reply>,
+}
+
+impl Driver {
+    /// Runs until it is told to stop, or the disk fails.
+    pub fn run(mut self, inputs: &Inputs, on_serving: impl FnOnce()) -> Result<()> {
+        let mut on_serving = Some(on_serving);
+        loop {
+            let (actions, wake_at) = self.server.poll(self.clock.now())?;
+            self.peers.follow(self.server.topology());
+            for action in actions {
+                self.carry_out(action);
+            }
+            if let Some(announce) = on_serving.take_if(|_| self.report().serving) {
+                announce();
+            }
+            let turn = inputs.take(wake_at - self.clock.now());
+            let now = self.clock.now();
+            for input in turn {
+                if self.take_in(input, now)?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn take_in(&mut self, input: Input, now: Moment) -> Result<ControlFlow<()>> {
+        match input {
+            Input::Event(event) => self.server.handle(event, now)?,
+            Input::Opened(session, reply, event) => {
+                self.replies.insert(session, reply);
+                self.server.handle(event, now)?;
+            }
+            Input::Ended(session) => {
+                self.replies.remove(&session);
+                self.server.handle(Event::Disconnected(session), now)?;
+            }
+            Input::Report(reply) => drop(reply.send(self.report())),
+            Input::Stop(outcome) => return outcome.map(ControlFlow::Break),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Device(session, message) => self.tell_device(session, message),
+            Action::Close(session) => drop(self.replies.remove(&session)),
+            Action::Enrolled(session, verdict) => self.tell_newcomer(session, verdict),
+            Action::Peer(peer, message) => self.peers.send(peer, message),
+            // If its thread has ended, the failure that ended it is already in the inbox.
+            Action::Sync(volume) => drop(self.syncs[&volume].send(())),
+        }
+    }
+
+    /// A device never misses one message and gets the next: if its channel is full, its session ends.
+    fn tell_device(&mut self, session: SessionId, message: ToDevice) {
+        if let Some(Reply::Device(channel)) = self.replies.get(&session)
+            && channel.try_send(message).is_err()
+        {
+            self.replies.remove(&session);
+        }
+    }
+
+    fn tell_newcomer(&mut self, session: SessionId, verdict: std::result::Result<(), EnrolError>) {
+        let admission = match verdict {
+            Ok(()) => Ok(self.server.topology().clone()),
+            Err(EnrolError::TokenUsed) => Err(EnrolRefusal::Used),
+            Err(EnrolError::UnknownHome) => Err(EnrolRefusal::UnknownHome),
+        };
+        if let Some(Reply::Newcomer(reply)) = self.replies.remove(&session) {
+            reply.send(admission).ok();
+        }
+    }
+
+    fn report(&self) -> Report {
+        let status = self.server.status(self.clock.now());
+        Report { serving: status.condition == Condition::Serving, status, traffic: self.peers.traffic() }
+    }
+}

@@ -1,0 +1,152 @@
+//! The way in to the state machine's thread.
+//!
+//! There are two queues. Syncs and peers' messages finish work that is under way, so they go first and are
+//! taken in full. Devices bring new work, so each turn takes only a helping of theirs. Each kind of caller has a
+//! budget of bytes; when it is spent their connections stop reading, and TCP passes the wait back to them.
+
+use std::sync::{Arc, mpsc};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::admin::Report;
+use crate::disk::DiskError;
+use crate::net::Reply;
+use crate::{Event, PeerMessage, SessionId};
+
+/// What a message costs besides its bytes, so that tiny ones are bounded too.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
+const DEVICE_BUDGET_BYTES: usize = UPLOAD_FRAME_BYTES_MAX;
+const PEER_BUDGET_BYTES: usize = FRAME_BYTES_MAX;
+const DEVICE_BYTES_PER_TURN: usize = 128 << 10;
+
+pub(crate) enum Input {
+    Event(Event),
+    /// A session's first event, and where its answers go.
+    Opened(SessionId, Reply, Event),
+    Ended(SessionId),
+    Report(oneshot::Sender<Report>),
+    Stop(Result<(), DiskError>),
+}
+
+/// An input, and its share of a budget.
+type Queued = (Input, Option<OwnedSemaphorePermit>);
+
+/// The sending side. Whatever is sent after the server has stopped is dropped.
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    urgent: mpsc::Sender<Queued>,
+    devices: mpsc::Sender<Queued>,
+    peer_budget: Budget,
+    device_budget: Budget,
+    reader: Thread,
+}
+
+/// The receiving side, which belongs to the thread that made it.
+pub(super) struct Inputs {
+    urgent: mpsc::Receiver<Queued>,
+    devices: mpsc::Receiver<Queued>,
+}
+
+pub(super) fn open() -> (Inbox, Inputs) {
+    let (urgent, devices) = (mpsc::channel(), mpsc::channel());
+    let inbox = Inbox {
+        urgent: urgent.0,
+        devices: devices.0,
+        peer_budget: Budget::new(PEER_BUDGET_BYTES),
+        device_budget: Budget::new(DEVICE_BUDGET_BYTES),
+        reader: thread::current(),
+    };
+    (inbox, Inputs { urgent: urgent.1, devices: devices.1 })
+}
+
+impl Inbox {
+    /// For the shell's own inputs, of which only a few can be outstanding.
+    pub fn post(&self, input: Input) {
+        self.push(&self.urgent, (input, None));
+    }
+
+    pub async fn post_from_peer(&self, peer: ServerId, message: PeerMessage, bytes: usize) {
+        let share = self.peer_budget.take(bytes).await;
+        self.push(&self.urgent, (Input::Event(Event::Peer(peer, message)), Some(share)));
+    }
+
+    /// Callers wait their turn in order, so one that floods gets no more turns than any other.
+    pub async fn post_from_caller(&self, input: Input, bytes: usize) {
+        let share = self.device_budget.take(bytes).await;
+        self.push(&self.devices, (input, Some(share)));
+    }
+
+    fn push(&self, queue: &mpsc::Sender<Queued>, queued: Queued) {
+        queue.send(queued).ok();
+        self.reader.unpark();
+    }
+}
+
+impl Inputs {
+    /// One turn's inputs. Waits at most `patience` for any.
+    pub fn take(&self, patience: Duration) -> Vec<Input> {
+        let inputs = self.take_queued();
+        if !inputs.is_empty() || patience.is_zero() {
+            return inputs;
+        }
+        thread::park_timeout(patience);
+        self.take_queued()
+    }
+
+    fn take_queued(&self) -> Vec<Input> {
+        // Shares are given back only at the end, so the budget bounds this turn too.
+        let mut taken: Vec<_> = self.urgent.try_iter().collect();
+        let mut bytes = 0;
+        while bytes < DEVICE_BYTES_PER_TURN
+            && let Ok(queued) = self.devices.try_recv()
+        {
+            bytes += queued.1.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+            taken.push(queued);
+        }
+        taken.into_iter().map(|(input, _share)| input).collect()
+    }
+}
+
+#[derive(Clone)]
+struct Budget {
+    free_bytes: Arc<Semaphore>,
+    total_bytes: usize,
+}
+
+impl Budget {
+    fn new(total_bytes: usize) -> Self {
+        Self { free_bytes: Arc::new(Semaphore::new(total_bytes)), total_bytes }
+    }
+
+    async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let bytes =
+            u32::try_from(self.total_bytes.min(bytes + MESSAGE_OVERHEAD_BYTES)).expect("budgets are small");
+        self.free_bytes.clone().acquire_many_owned(bytes).await.expect("a budget is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Volume;
+
+    #[tokio::test]
+    async fn a_flood_from_devices_is_held_back_and_overtaken() {
+        let (inbox, inputs) = open();
+        let flood = || {
+            inbox.post_from_caller(Input::Ended(SessionId(1)), DEVICE_BYTES_PER_TURN - MESSAGE_OVERHEAD_BYTES)
+        };
+        for _ in 0..DEVICE_BUDGET_BYTES / DEVICE_BYTES_PER_TURN {
+            flood().await;
+        }
+        assert!(tokio::time::timeout(Duration::from_millis(10), flood()).await.is_err());
+
+        inbox.post(Input::Event(Event::Synced(Volume::Lanes)));
+        assert!(matches!(inputs.take(Duration::ZERO)[..], [Input::Event(Event::Synced(_)), Input::Ended(_)]));
+        flood().await;
+    }
+}

@@ -1,0 +1,174 @@
+//! A real server: the state machine, with a disk, a network and a clock around it.
+//!
+//! ```text
+//! net, admin (tokio) ──┐                               ┌──▶ net: a channel for each connection
+//!                      ├──▶ inbox ──▶ driver(Server) ──┤
+//! a thread per volume ─┘                               └──▶ a thread per volume, which syncs it
+//! ```
+//!
+//! Nothing here knows the protocol, and the driver never waits for a sync or a socket.
+
+mod driver;
+mod inbox;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread::{self, Scope};
+
+use seamline_core::{ServerId, Topology};
+use seamline_link::{Acceptor, Dialer, InvalidCredentials, Proxy, ServerIdentity};
+use tokio::net::TcpSocket;
+use tokio::runtime::{self, Runtime};
+
+use self::driver::{Clock, Driver};
+pub(crate) use self::inbox::{Inbox, Input};
+pub use crate::admin::Report;
+use crate::disk::{DiskError, Volume};
+use crate::net::{self, PeerLinks, Reception};
+pub use crate::storage::DirectoryError;
+use crate::storage::{DataDirectory, Syncer};
+use crate::{Event, Server, Settings, Tuning, admin};
+
+/// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.
+const NETWORK_THREADS: usize = 2;
+
+/// How to run a server.
+pub struct Options {
+    /// Which server it is.
+    pub identity: ServerIdentity,
+    /// The cluster, as configured.
+    pub topology: Topology,
+    /// Where it keeps its data.
+    pub data: PathBuf,
+    /// See [`Settings::found`].
+    pub found: bool,
+    /// Where to listen, if not at its address in the topology.
+    pub listen: Option<SocketAddr>,
+    /// Where to answer `GET /status`.
+    pub admin: Option<SocketAddr>,
+    /// Carries all its outgoing connections.
+    pub proxy: Option<Proxy>,
+}
+
+/// Where a server listens.
+#[derive(Debug, Clone, Copy)]
+pub struct Addresses {
+    /// For devices and peers.
+    pub listen: SocketAddr,
+    /// For operators.
+    pub admin: Option<SocketAddr>,
+}
+
+/// Why a server could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Error {
+    #[error("the identity is that of server {0}, for which the configuration has no address")]
+    NotConfigured(ServerId),
+    #[error(transparent)]
+    Identity(#[from] InvalidCredentials),
+    #[error("cannot use the data directory {0}: {1}")]
+    Directory(PathBuf, DirectoryError),
+    #[error("cannot listen at {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
+
+/// Runs a server on this thread, until `stop` ends or its disk fails. Calls `on_serving` when it first serves.
+///
+/// Stopping is only a courtesy: killing the process loses nothing that was promised.
+pub fn run(
+    options: Options,
+    stop: impl Future<Output = ()> + Send + 'static,
+    on_serving: impl FnOnce(Addresses),
+) -> Result<(), Error> {
+    let Options { identity, topology, data, found, listen, admin, proxy } = options;
+    let id = identity.id();
+    let listen = listen_address(id, &topology, listen)?;
+    let (acceptor, dialer) = (Acceptor::new(&identity)?, Dialer::new(identity.credentials(), proxy)?);
+    let directory = DataDirectory::lock(&data, &identity.to_string(), found)
+        .map_err(|error| Error::Directory(data, error))?;
+    let (socket, admin_socket) = (bind(listen)?, admin.map(bind).transpose()?);
+    let addresses = Addresses {
+        listen: socket.local_addr()?,
+        admin: admin_socket.as_ref().map(TcpSocket::local_addr).transpose()?,
+    };
+
+    // All that can be wrong with the options has been ruled out. Only now is anything written.
+    let (disk, syncers) = directory.open()?;
+    let clock = Clock::start();
+    #[allow(clippy::disallowed_methods, reason = "this is where the state machine's randomness comes from")]
+    let settings = Settings { id, topology, found, seed: rand::random(), tuning: Tuning::default() };
+    let server = Server::start(settings, disk, clock.now())?;
+
+    let (inbox, inputs) = inbox::open();
+    let (handshakes, network) = (start_runtime("handshakes", 1)?, start_runtime("network", NETWORK_THREADS)?);
+    let _within_network = network.enter();
+    let reception =
+        Reception { identity, acceptor, handshakes: handshakes.handle().clone(), inbox: inbox.clone() };
+    network.spawn(reception.run(net::listen(socket)?));
+    if let Some(socket) = admin_socket {
+        network.spawn(admin::serve(net::listen(socket)?, inbox.clone()));
+    }
+    network.spawn(post_when_stopped(stop, inbox.clone()));
+    tracing::info!(%id, address = %addresses.listen, "started");
+
+    thread::scope(|scope| {
+        let start = |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, &inbox)?));
+        let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
+        let peers = PeerLinks::new(id, dialer, network.handle().clone());
+        let driver = Driver { server, clock, peers, syncs, replies: Default::default() };
+        Ok(driver.run(&inputs, || on_serving(addresses))?)
+    })
+}
+
+/// A server that is known by a name listens on every interface, since the name may mean another one here.
+fn listen_address(
+    id: ServerId,
+    topology: &Topology,
+    chosen: Option<SocketAddr>,
+) -> Result<SocketAddr, Error> {
+    let known_as = &topology.servers.get(&id).ok_or(Error::NotConfigured(id))?.address;
+    let any_interface = || Some((Ipv4Addr::UNSPECIFIED, known_as.rsplit_once(':')?.1.parse().ok()?).into());
+    chosen.or_else(|| known_as.parse().ok()).or_else(any_interface).ok_or(Error::NotConfigured(id))
+}
+
+fn bind(address: SocketAddr) -> Result<TcpSocket, Error> {
+    net::bind(address).map_err(|error| Error::Listen(address, error))
+}
+
+fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
+    runtime::Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+}
+
+async fn post_when_stopped(stop: impl Future<Output = ()>, inbox: Inbox) {
+    stop.await;
+    inbox.post(Input::Stop(Ok(())));
+}
+
+/// Starts a thread that syncs a volume each time it is asked to.
+///
+/// It ends at its first failure. The system may by then have dropped the bytes that it could not write, and a
+/// second try would report success.
+fn start_syncing<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    volume: Volume,
+    sync: Syncer,
+    inbox: &'scope Inbox,
+) -> io::Result<mpsc::Sender<()>> {
+    let (requester, requests) = mpsc::channel();
+    thread::Builder::new().name(format!("sync {volume}")).spawn_scoped(scope, move || {
+        for () in requests {
+            match sync() {
+                Ok(()) => inbox.post(Input::Event(Event::Synced(volume))),
+                Err(error) => return inbox.post(Input::Stop(Err(error))),
+            }
+        }
+    })?;
+    Ok(requester)
+}

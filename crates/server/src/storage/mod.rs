@@ -1,0 +1,122 @@
+//! A server's data directory, and the real disk behind the traits of [`crate::disk`].
+//!
+//! ```text
+//! stamp     the format's version, and whose data this is
+//! lanes/    the lane log
+//! seams/    the seams' Raft logs
+//! state/    RocksDB
+//! ```
+
+mod files;
+mod store;
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use self::files::Folder;
+use self::store::Database;
+use crate::disk::{self, Disk, DiskError, Volume};
+
+const STAMP_FILE: &str = "stamp";
+/// The stamp's first line. The logs and the state each carry a version of their own as well.
+const FORMAT: &str = "seamline server data, format 1";
+
+/// Why a server will not use a directory. Nothing in it has been changed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum DirectoryError {
+    #[error("another process is using it")]
+    InUse,
+    #[error("its format is {0:?}, which this release cannot read: run the release that wrote it")]
+    UnknownFormat(String),
+    #[error("it belongs to {owner}, and this is {claimant}")]
+    WrongOwner { owner: String, claimant: String },
+    #[error("it already holds data, and --found is only for a new cluster's first start: leave it out")]
+    AlreadyFounded,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Makes all that was written to one volume durable. It blocks, so it is called on a thread of its own.
+pub(crate) type Syncer = Box<dyn Fn() -> disk::Result<()> + Send>;
+
+/// A data directory that no other process can use while this exists.
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    lock: File,
+    /// The stamp to write, if there is none yet.
+    new_stamp: Option<String>,
+}
+
+impl DataDirectory {
+    /// Takes a directory for `claimant`, if it is empty or was stamped for the same one.
+    pub fn lock(path: &Path, claimant: &str, is_founding: bool) -> Result<Self, DirectoryError> {
+        create_directory(path)?;
+        let lock = File::open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DirectoryError::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let new_stamp = match fs::read(path.join(STAMP_FILE)) {
+            Ok(stamp) => check_stamp(&String::from_utf8_lossy(&stamp), claimant).map(|()| None)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(format!("{FORMAT}\n{claimant}\n")),
+            Err(error) => return Err(error.into()),
+        };
+        // Ignoring it would let it stay in a start-up script, until the day that the disk is empty.
+        if is_founding && new_stamp.is_none() {
+            return Err(DirectoryError::AlreadyFounded);
+        }
+        Ok(Self { path: path.to_owned(), lock, new_stamp })
+    }
+
+    /// Opens the three volumes, making whichever is missing.
+    pub fn open(&self) -> disk::Result<(Disk, [(Volume, Syncer); 3])> {
+        if let Some(stamp) = &self.new_stamp {
+            self.write_stamp(stamp).map_err(failed_at(&self.path))?;
+        }
+        let lanes = Folder::open(self.path.join("lanes"))?;
+        let seams = Folder::open(self.path.join("seams"))?;
+        let state = Database::open(&self.path.join("state"))?;
+        let syncers = [
+            (Volume::Lanes, lanes.syncer()),
+            (Volume::Seams, seams.syncer()),
+            (Volume::State, state.syncer()),
+        ];
+        Ok((Disk { lanes: Box::new(lanes), seams: Box::new(seams), state: Box::new(state) }, syncers))
+    }
+
+    fn write_stamp(&self, stamp: &str) -> io::Result<()> {
+        let path = self.path.join(STAMP_FILE);
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(stamp.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        self.lock.sync_all()
+    }
+}
+
+fn check_stamp(stamp: &str, claimant: &str) -> Result<(), DirectoryError> {
+    let (format, owner) = stamp.trim_end().split_once('\n').unwrap_or((stamp.trim_end(), "nobody"));
+    if format != FORMAT {
+        return Err(DirectoryError::UnknownFormat(format.to_owned()));
+    }
+    if owner != claimant {
+        return Err(DirectoryError::WrongOwner { owner: owner.to_owned(), claimant: claimant.to_owned() });
+    }
+    Ok(())
+}
+
+/// Makes a directory and its missing parents, durably: a synced file is lost if the path to it is.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    fs::create_dir_all(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+fn failed_at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
+    move |error| DiskError::Io(format!("{}: {error}", path.display()))
+}
