@@ -2,7 +2,10 @@
 
 mod cluster;
 mod init;
+mod server;
+mod signals;
 mod token;
+mod up;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -14,8 +17,12 @@ use tracing_subscriber::EnvFilter;
 #[derive(Parser)]
 #[command(name = "seamline", version)]
 enum Command {
+    /// Start a cluster on this machine, with no set-up
+    Up(up::Arguments),
     /// Make a new cluster's authority, and an identity for each of its servers
     Init(init::Arguments),
+    /// Run one server
+    Server(server::Arguments),
     /// Make one-time tokens with which devices join
     Token(token::Arguments),
 }
@@ -24,7 +31,9 @@ fn main() -> ExitCode {
     let command = Command::parse();
     log_to_standard_error();
     let outcome = match command {
+        Command::Up(arguments) => up::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
+        Command::Server(arguments) => server::run(arguments),
         Command::Token(arguments) => token::run(&arguments),
     };
     match outcome {

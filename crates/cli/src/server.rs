@@ -1,0 +1,85 @@
+//! `seamline server`: runs one real server.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use seamline_link::{Proxy, ServerIdentity};
+use seamline_server::shell::{self, Addresses, Options};
+use tokio::sync::oneshot;
+
+use crate::cluster::Config;
+use crate::signals::stop_signal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's cluster.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// This server's server-N.pem, from `seamline init`
+    #[arg(long, value_name = "FILE")]
+    identity: PathBuf,
+    /// Where this server keeps its data
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// This is the first start of a new cluster. Never give it again, least of all after losing a disk
+    #[arg(long)]
+    found: bool,
+    /// Where to listen, if not at this server's address in the configuration
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// Where to answer `GET /status`, over plain HTTP
+    #[arg(long, value_name = "ADDR")]
+    admin: Option<SocketAddr>,
+    /// Make all outgoing connections through socks5://[USER:PASSWORD@]HOST:PORT
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Proxy>,
+    /// Also stop when standard input closes, so as never to outlive the program that started this one
+    #[arg(long)]
+    supervised: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { config, identity, data, found, listen, admin, proxy, supervised } = arguments;
+    let (topology, identity) = (Config::read(&config)?.topology()?, read_identity(&identity)?);
+    let id = identity.id();
+    allow_many_connections();
+    let announce = |Addresses { listen, admin }| {
+        let status = admin.map(|admin| format!(", status at http://{admin}/status")).unwrap_or_default();
+        // Whoever started the server may have stopped reading, which is no reason to stop serving.
+        writeln!(io::stdout(), "server {id} is serving at {listen}{status}").ok();
+    };
+    let options = Options { identity, topology, data, found, listen, admin, proxy };
+    Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
+}
+
+fn read_identity(path: &Path) -> Result<ServerIdentity> {
+    let read = || anyhow::Ok(ServerIdentity::from_pem(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use the identity {}", path.display()))
+}
+
+/// The usual soft limit of 1,024 open files is less than two sites' devices.
+fn allow_many_connections() {
+    let raised = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    if let Err(error) = raised {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+async fn until_asked_to_stop(supervised: bool) {
+    let signal = stop_signal().expect("these signals can be caught");
+    if !supervised {
+        return signal.await;
+    }
+    // A plain thread, because a runtime cannot shut down while it is reading standard input.
+    let (closed, on_closed) = oneshot::channel();
+    thread::spawn(move || closed.send(io::copy(&mut io::stdin(), &mut io::sink())));
+    tokio::select! {
+        () = signal => {}
+        _ = on_closed => {}
+    }
+}
