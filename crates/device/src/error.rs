@@ -1,0 +1,62 @@
+//! Everything that can go wrong, and what to do about it.
+
+use std::path::PathBuf;
+
+use seamline_core::codec::Malformed;
+use seamline_core::limits::SHAPES_MAX;
+use seamline_core::protocol::ReadError;
+use seamline_core::rights::StockError;
+use seamline_core::{InvalidGroup, Scope};
+
+use crate::{Kind, StorageError};
+
+/// Why a call on a device failed. Unless the message says otherwise, it changed nothing.
+///
+/// Being refused stock is not among these: that is an answer, and [`crate::Outcome`] carries it.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Error {
+    #[error("{key:?} in {scope} is not held: watch a shape that covers it, or fetch it from a server")]
+    NotHeld { scope: Scope, key: String },
+    #[error("this device can watch only its home and the root, not {0}: fetch those rows instead")]
+    CannotWatch(Scope),
+    #[error("a device can watch at most {SHAPES_MAX} shapes: drop some, or use shorter prefixes")]
+    TooManyShapes,
+    #[error("{key:?} is a {is}, and cannot be edited as a {wanted}")]
+    WrongType { key: String, is: Kind, wanted: Kind },
+    #[error("{0:?} is a counter, and counters cannot be removed: add the opposite of its count")]
+    CounterRemoved(String),
+    #[error(transparent)]
+    InvalidGroup(#[from] InvalidGroup),
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("this needs a server, and the device cannot reach one: try again when it is online")]
+    Offline,
+    #[error("no answer from a server in time: a change that was asked for may still be made")]
+    TimedOut,
+    #[error("too many requests are under way on this device: wait for some to finish")]
+    Busy,
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Stock(#[from] StockError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the device has stopped ({0}): open it again to see which of its last commits were saved")]
+    Stopped(String),
+    #[error("{} is already open, in this process or another: close that device first", .0.display())]
+    InUse(PathBuf),
+    #[error("the database has format version {found}, and this release reads version {supported}: upgrade")]
+    UnknownFormat { found: u32, supported: u32 },
+    #[error("{} holds no enrolled device: give a token to enrol one", .0.display())]
+    NotEnrolled(PathBuf),
+    #[error("could not enrol: {0}")]
+    Enrolment(String),
+}
+
+impl From<Malformed> for Error {
+    fn from(error: Malformed) -> Self {
+        Self::Storage(error.into())
+    }
+}

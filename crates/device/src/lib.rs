@@ -1,0 +1,61 @@
+//! The library that apps embed: a replica of part of the store that reads, writes and sells with no network,
+//! and syncs by itself whenever it has one.
+//!
+//! ```no_run
+//! use seamline_device::{Basket, Device, Error, Need, Options, Outcome};
+//!
+//! # async fn example(token: seamline_device::Token) -> Result<(), Error> {
+//! let device = Device::open(Options::new("till").token(token)).await?;
+//! let home = device.home();
+//!
+//! // Most edits merge freely, and are never refused.
+//! device.transact(|tx| tx.add(home, "visitors", 1)).await?;
+//!
+//! // Those with a limit spend rights, so that no two devices can sell the same unit.
+//! let basket = Basket::new([Need::seats(home, "arena", ["14C"])]);
+//! match device.spend(basket, |tx, _| tx.put(home, "order/17", "Ada")).await? {
+//!     Outcome::Confirmed(sale) => sale.received().await?,
+//!     other => println!("no sale: {other:?}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! Start at [`Device`]; `docs/app-guide.md` is the guide. Underneath is [`Replica`], which has all the logic and
+//! does no I/O of its own, so that a simulator can run it too.
+//!
+//! | folder | what is in it |
+//! | --- | --- |
+//! | `rows` | the view: shapes on disk, own edits on top, transactions, live queries |
+//! | `rights` | what the device holds, claims and prefetches |
+//! | `uplink` | choosing a host, and when to leave it |
+//! | `replica` | the state machine that joins those three |
+//! | `shell` | SQLite, the witness file, sockets, and the `async` API |
+
+mod error;
+mod replica;
+mod rights;
+mod rows;
+mod shell;
+mod storage;
+mod uplink;
+
+pub use error::Error;
+pub use replica::{
+    Committed, Event, GroupNumber, Output, Pending, PendingRow, PendingState, Replica, Setup, Signal, Status,
+    SyncFailure, WaitingFor, Witness,
+};
+pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
+pub use rows::{Changes, Entry, Kind, QueryId, QueryStep, Transaction, View};
+pub use seamline_core::protocol::{Read, ReadError};
+pub use seamline_core::rights::{Grant, Refusal, SeatMap, Spend, StockChange, StockError, Supply, Want};
+pub use seamline_core::{
+    Bytes, DeviceId, Dot, HolderId, Identity, InvalidGroup, Role, Row, Scope, ServerId, Shape, Units,
+    WriterId,
+};
+pub use seamline_link::{Proxy, Token};
+pub use shell::{
+    Basket, Commit, Device, Fetched, HolderUnits, ItemReport, LiveQuery, Options, Outcome, Sqlite, SqliteLog,
+    StockChanges,
+};
+pub use storage::{Batch, Record, Storage, StorageError};
+pub use uplink::{ConnectionId, Reply};

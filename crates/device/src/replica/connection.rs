@@ -1,0 +1,300 @@
+//! The device's side of [`seamline_core::protocol`]. There is no offline switch: a replica without a server
+//! is always looking for one.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use rand::Rng;
+use seamline_core::limits::{READ_TARGETS_MAX, STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::protocol::{Hello, Read, ReadError, RequestId, ToDevice, ToServer, Upload};
+use seamline_core::rights::{StockChange, StockError, StockRequest};
+use seamline_core::{Moment, Scope, Topology, codec};
+
+use super::{Event, GroupNumber, Output, Replica, Signal, outbox};
+use crate::storage::{Batch, Storage, Table};
+use crate::uplink::Session;
+use crate::{ConnectionId, Error, Reply};
+
+/// How many groups are read from the outbox at a time. A full window wastes at most one such read.
+const UPLOAD_READ_GROUPS: u64 = 32;
+/// Leaves room for a frame's own header.
+const MESSAGE_BYTES_MAX: usize = UPLOAD_FRAME_BYTES_MAX - 1024;
+
+impl<S: Storage> Replica<S> {
+    /// An [`Output::Connect`] has succeeded.
+    pub fn connected(&mut self, now: Moment, connection: ConnectionId) {
+        let server = self.dialer.connected(connection, &mut self.outputs).filter(|_| self.stopped.is_none());
+        let Some(server) = server else { return self.outputs.push(Output::Close(connection)) };
+        let mut session = Session::new(now, connection, server);
+        let runs;
+        (runs, session.last_named) = self.outbox.runs_for_hello(self.life.run());
+        session.announced = self.shapes.iter().map(|(id, _)| id).collect();
+        let hello = Hello {
+            shown: self.shown.clone(),
+            shapes: self.shapes.for_hello(),
+            runs,
+            life: self.life.id,
+            topology_version: self.topology.version,
+        };
+        self.outputs.push(session.send(now, ToServer::Hello(hello)));
+        self.session = Some(session);
+    }
+
+    /// A connection, or an attempt at one, has failed.
+    pub fn disconnected(&mut self, now: Moment, connection: ConnectionId, reason: &str) {
+        if self.session.as_ref().is_some_and(|session| session.connection == connection) {
+            self.leave(now, reason);
+        } else if let Some(server) = self.dialer.attempt_failed(now, connection) {
+            self.last_error = Some(format!("could not connect to server {server}: {reason}"));
+        }
+    }
+
+    /// Takes a server's message. On a slow link, report the progress of a large one as a `Heartbeat`.
+    pub fn receive(&mut self, now: Moment, connection: ConnectionId, message: ToDevice) {
+        let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) else {
+            return;
+        };
+        session.heard_at = now;
+        if session.is_welcome() {
+            self.patience.heard(now);
+        }
+        // What comes next builds on this message, so if it can't be stored the session is over.
+        if let Err(error) = self.take_message(now, message) {
+            self.leave(now, error);
+        }
+    }
+
+    /// Starts a detached read of one page.
+    pub fn request_read(&mut self, now: Moment, read: Read) -> Result<RequestId, Error> {
+        if !self.topology.scopes.contains_key(&read.scope) {
+            return Err(ReadError::UnknownScope(read.scope).into());
+        }
+        if read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX
+            || codec::encoded_len(&read) > MESSAGE_BYTES_MAX
+        {
+            let reason =
+                format!("a detached read takes at most {READ_TARGETS_MAX} keys and prefixes: split it");
+            return Err(Error::InvalidArgument(reason));
+        }
+        let id = RequestId(self.random.random());
+        self.requests.add(now, id, ToServer::Read(id, read)).map(|()| id)
+    }
+
+    /// Asks a scope's seam to make some changes to stock, all or none.
+    pub fn request_stock(
+        &mut self,
+        now: Moment,
+        scope: Scope,
+        changes: Vec<(String, StockChange)>,
+        dry_run: bool,
+    ) -> Result<RequestId, Error> {
+        let id = RequestId(self.random.random());
+        let request = StockRequest { id, scope, changes, dry_run };
+        if request.changes.len() > STOCK_CHANGES_MAX || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
+            return Err(StockError::TooLarge.into());
+        }
+        self.requests.add(now, id, ToServer::Stock(request)).map(|()| id)
+    }
+
+    /// The outcome of a request, once, when it has one.
+    pub fn take_reply(&mut self, request: RequestId) -> Option<Result<Reply, Error>> {
+        self.requests.take_answer(request)
+    }
+
+    /// Gives up on a request.
+    pub fn abandon_request(&mut self, request: RequestId) {
+        self.requests.abandon(request);
+    }
+
+    /// Whether the device has no server, and is not just changing to another.
+    pub fn is_offline(&self, now: Moment) -> bool {
+        !self.is_welcome() && self.dialer.offline_at() <= now
+    }
+
+    pub(super) fn is_welcome(&self) -> bool {
+        self.session.as_ref().is_some_and(Session::is_welcome)
+    }
+
+    /// Whether the view has caught up with the current server.
+    pub(super) fn is_up_to_date(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_cut)
+    }
+
+    pub(super) fn keep_connected(&mut self, now: Moment) {
+        if let Some(overdue) =
+            self.session.as_mut().and_then(|session| session.overdue(now, self.patience.get()))
+        {
+            self.patience.ran_out(now);
+            self.leave(now, overdue);
+        }
+        if self
+            .session
+            .as_ref()
+            .and_then(|session| session.last_named)
+            .is_some_and(|last| last <= self.outbox.covered)
+        {
+            self.leave(now, "the outbox has more runs than one connection can upload");
+        }
+        if self.session.is_none()
+            && self.durability.has_begun()
+            && let Some(server) = self.dialer.dial(now, &mut self.outputs)
+        {
+            self.last_error = Some(format!("could not connect to server {server}: no answer"));
+        }
+    }
+
+    pub(super) fn connection_wake_at(&self) -> Option<Moment> {
+        let offline_at = (!self.is_welcome() && !self.was_offline).then(|| self.dialer.offline_at());
+        let next = match &self.session {
+            Some(session) => Some(session.deadline(self.patience.get()).0.min(session.heartbeat_at())),
+            None => self.dialer.dial_at().filter(|_| self.durability.has_begun()),
+        };
+        next.into_iter().chain(offline_at).min()
+    }
+
+    /// Sends all that there is to send.
+    pub(super) fn speak(&mut self, now: Moment) {
+        if self.is_welcome() {
+            self.announce_shapes(now);
+            if let Err(error) = self.upload(now) {
+                return self.stop(now, error.to_string());
+            }
+            self.send_claims(now);
+            self.requests.take_due(now).into_iter().for_each(|request| self.send(now, request));
+        }
+        if self.session.as_ref().is_some_and(|session| session.heartbeat_at() <= now) {
+            self.send(now, ToServer::Heartbeat);
+        }
+    }
+
+    pub(super) fn leave(&mut self, now: Moment, reason: impl Display) {
+        let Some(session) = self.session.take() else { return };
+        self.last_error = Some(format!("left server {}: {reason}", session.server));
+        self.outputs.push(Output::Close(session.connection));
+        if session.is_welcome() {
+            self.outputs.push(Output::Event(Event::Server(None)));
+        }
+        self.dialer.left(now, session.server, session.welcomed_at.map(|at| now - at));
+        self.requests.connection_lost(now);
+        self.till.connection_lost();
+    }
+
+    pub(super) fn send(&mut self, now: Moment, message: ToServer) {
+        self.outputs.extend(self.session.as_mut().map(|session| session.send(now, message)));
+    }
+
+    /// A receipt, or a cut's mark, has shown that groups are on two servers.
+    pub(super) fn note_received(&mut self, through: GroupNumber) {
+        if through > self.received {
+            let dots = self.outbox.last_dots(self.received, through);
+            self.received = through;
+            self.signal(Signal::Received(through));
+            self.outputs.extend(dots.into_iter().map(|dot| Output::Event(Event::Received(dot))));
+        }
+    }
+
+    fn take_message(&mut self, now: Moment, message: ToDevice) -> Result<(), Error> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        match message {
+            ToDevice::Waiting | ToDevice::Heartbeat => {}
+            ToDevice::Welcome => {
+                session.welcomed_at = Some(now);
+                self.outputs.push(Output::Event(Event::Server(Some(session.server))));
+            }
+            ToDevice::Topology(topology) => self.take_topology(topology)?,
+            ToDevice::Receipt(dot) => {
+                if let Some(through) = session.note_receipt(now, dot) {
+                    self.note_received(through);
+                }
+            }
+            ToDevice::Stage(stage) => self.take_stage(&stage)?,
+            ToDevice::Cut(cut) => self.take_cut(now, &cut)?,
+            ToDevice::Read(id, page) => {
+                self.requests.answer(id, page.map(Reply::Page).map_err(Error::from), &mut self.outputs);
+            }
+            ToDevice::Stock(id, result) => {
+                self.requests.answer(
+                    id,
+                    result.map(|()| Reply::Done).map_err(Error::from),
+                    &mut self.outputs,
+                );
+            }
+            ToDevice::Refused(refusals) => {
+                refusals.into_iter().for_each(|(claim, reason)| self.till.claim_refused(now, claim, reason));
+            }
+            ToDevice::Goodbye(goodbye) => self.leave(now, goodbye),
+        }
+        Ok(())
+    }
+
+    fn take_topology(&mut self, topology: Topology) -> Result<(), Error> {
+        // A layout with nowhere to connect to could never be replaced by a better one.
+        let is_usable = topology.check().is_ok() && topology.scopes.contains_key(&self.identity.home);
+        if topology.version > self.topology.version && is_usable {
+            let mut batch = Batch::default();
+            batch.put(Table::Topology.key(), &topology);
+            self.write(&batch)?;
+            self.durability.want_sync();
+            self.dialer.set_hosts(&self.identity, &topology);
+            self.topology = topology;
+        }
+        Ok(())
+    }
+
+    /// Tells the server how the shapes differ from what it believes, and how much has been stored.
+    fn announce_shapes(&mut self, now: Moment) {
+        let Some(session) = &mut self.session else { return };
+        let mut messages = Vec::from_iter(session.take_applied().map(ToServer::Applied));
+        if !self.shapes.iter().map(|(id, _)| id).eq(session.announced.iter().copied()) {
+            let watched: BTreeSet<_> = self.shapes.iter().map(|(id, _)| id).collect();
+            messages.extend(session.announced.difference(&watched).map(|id| ToServer::Unwatch(*id)));
+            let added = self.shapes.iter().filter(|(id, _)| !session.announced.contains(id));
+            messages.extend(added.map(|(id, stack)| ToServer::Watch(id, stack.shape.clone())));
+            session.announced = watched;
+        }
+        messages.into_iter().for_each(|message| self.send(now, message));
+    }
+
+    /// Fills the window with saved groups, in order.
+    fn upload(&mut self, now: Moment) -> Result<(), Error> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        let last = session.last_named.map_or(self.durability.saved, |last| last.min(self.durability.saved));
+        let mut uploads: Vec<Upload> = Vec::new();
+        while !session.is_window_full() {
+            let first = session.uploaded.max(self.outbox.covered).0 + 1;
+            let groups = outbox::read(&self.storage, first..(first + UPLOAD_READ_GROUPS).min(last.0 + 1))?;
+            if groups.is_empty() {
+                break;
+            }
+            for (number, group) in groups {
+                if !session.admit(now, number, group.dot, group.bytes()) {
+                    break;
+                }
+                match uploads.last_mut().filter(|upload| upload.run == group.run) {
+                    Some(upload) => upload.groups.push(group.edits),
+                    None => uploads.push(Upload {
+                        run: group.run,
+                        first: group.dot.sequence,
+                        groups: vec![group.edits],
+                    }),
+                }
+            }
+        }
+        uploads.into_iter().for_each(|upload| self.send(now, ToServer::Upload(upload)));
+        Ok(())
+    }
+
+    fn send_claims(&mut self, now: Moment) {
+        if self.is_up_to_date() {
+            self.till.restock(now);
+        }
+        if self.till.take_stock_news() {
+            self.signal(Signal::Restocked);
+        }
+        let claims = self.till.take_claims(now);
+        let largest_bytes = claims.iter().map(codec::encoded_len).max().unwrap_or(1);
+        for frame in claims.chunks(MESSAGE_BYTES_MAX / largest_bytes) {
+            self.send(now, ToServer::Claims(frame.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Telling a restart from a restore.
+//!
+//! A database restored from a backup shows rights that its lost future may have sold. So each group that
+//! uses a right advances a [`Witness`], kept where backups don't reach, in this order: sync the database,
+//! write the witness, and only then confirm or upload. A database that is *ahead* of its witness merely
+//! crashed in between. One that is behind it, or has none, is a copy: it begins a new life, with a new
+//! holder id, and never touches the old one's rights.
+//!
+//! A bare counter would not do. A backup can be one unconfirmed group ahead of the witness, and a later run
+//! that never had that group can count up to the same number with a different sale. So the witness names
+//! the run too, and every open moves it to the new run.
+
+use seamline_core::rights::ClaimId;
+use seamline_core::{LifeId, RunId};
+use serde::{Deserialize, Serialize};
+
+/// Each run has this many bits of claim ids to itself, so that a claim needs no disk.
+const CLAIM_BITS_PER_RUN: u32 = 36;
+
+/// How far a device is known to have come. It must be kept where a backup of the database doesn't reach.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    run: RunId,
+    groups: u64,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Life {
+    pub id: LifeId,
+    /// What the witness will say once it has caught up with the database.
+    pub witness: Witness,
+    /// What it said when this run began, and still does if the run crashed before replacing it.
+    inherited: Option<Witness>,
+    earlier_runs: u64,
+}
+
+impl Life {
+    /// The life that a new run belongs to: the stored one if the witness vouches for it, or else `fresh`.
+    pub fn resume(stored: Option<Self>, witness: Option<Witness>, run: RunId, fresh: LifeId) -> Self {
+        let vouched = stored.filter(|life| witness.is_some_and(|witness| life.is_abreast_of(witness)));
+        Self {
+            id: vouched.map_or(fresh, |life| life.id),
+            witness: Witness { run, groups: 0 },
+            inherited: witness,
+            earlier_runs: stored.map_or(0, |life| life.earlier_runs + 1),
+        }
+    }
+
+    /// This life, after one more group that a restore must not forget.
+    pub fn advanced(mut self) -> Self {
+        self.witness.groups += 1;
+        self
+    }
+
+    pub fn run(&self) -> RunId {
+        self.witness.run
+    }
+
+    /// Above every id that an earlier run can have used.
+    pub fn first_claim(&self) -> ClaimId {
+        ClaimId(self.earlier_runs << CLAIM_BITS_PER_RUN)
+    }
+
+    fn is_abreast_of(&self, witness: Witness) -> bool {
+        (witness.run == self.witness.run && witness.groups <= self.witness.groups)
+            || Some(witness) == self.inherited
+    }
+}

@@ -1,0 +1,164 @@
+//! The device's own groups that no cut covers yet, oldest first, across runs.
+//!
+//! A receipt does not take a group out. Until a cut includes it, the view still needs it laid on top; and
+//! so the cut and the removal are one write, and a counter's addition is never shown twice or not at all.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use seamline_core::limits::RUNS_MAX;
+use seamline_core::{Dot, Edit, RunId, WriterId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::rows::{Overlay, Shapes};
+use crate::storage::{self, Batch, Storage, StorageError, Table};
+
+/// A group's place in this device's outbox. Groups are saved in this order, and received in it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GroupNumber(pub u64);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Queued {
+    pub run: RunId,
+    pub dot: Dot,
+    /// By the wall clock, which survives a restart. It only tells people how old the outbox is.
+    pub committed_unix_ms: u64,
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    /// The last group that has left. Those after it, up to `last`, are in the outbox.
+    pub covered: GroupNumber,
+    pub last: GroupNumber,
+    pub bytes: usize,
+    runs: VecDeque<Run>,
+}
+
+#[derive(Debug)]
+struct Run {
+    id: RunId,
+    writer: WriterId,
+    last: GroupNumber,
+    last_sequence: u64,
+}
+
+impl Queued {
+    pub fn key(number: GroupNumber) -> Vec<u8> {
+        Table::Outbox.key_at(number.0, "")
+    }
+
+    pub fn bytes(&self) -> usize {
+        codec::encoded_len(&self.edits)
+    }
+
+    /// Only rows that can be read need to be kept in memory.
+    pub fn fold_into(&self, overlay: &mut Overlay, shapes: &Shapes) {
+        let watched = self.edits.iter().filter(|edit| shapes.watches(edit.scope, &edit.key));
+        watched.for_each(|edit| overlay.fold(self.dot, edit));
+    }
+}
+
+impl Outbox {
+    /// Reads the outbox, and what it does to the rows of these shapes.
+    pub fn load(storage: &dyn Storage, shapes: &Shapes) -> Result<(Self, Overlay), StorageError> {
+        let (mut outbox, mut overlay) = (Self::default(), Overlay::default());
+        storage::for_each(storage, Table::Outbox, 1..u64::MAX, |number, group: Queued| {
+            if outbox.is_empty() {
+                (outbox.covered, outbox.last) = (GroupNumber(number - 1), GroupNumber(number - 1));
+            }
+            outbox.push(&group);
+            group.fold_into(&mut overlay, shapes);
+        })?;
+        Ok((outbox, overlay))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.covered == self.last
+    }
+
+    pub fn next(&self) -> GroupNumber {
+        GroupNumber(self.last.0 + 1)
+    }
+
+    /// Notes a group that has been written under [`Self::next`].
+    pub fn push(&mut self, group: &Queued) {
+        self.last = self.next();
+        self.bytes += group.bytes();
+        if self.runs.back().is_some_and(|run| run.id == group.run) {
+            self.runs.pop_back();
+        }
+        let (writer, last_sequence) = (group.dot.writer, group.dot.sequence);
+        self.runs.push_back(Run { id: group.run, writer, last: self.last, last_sequence });
+    }
+
+    /// The last group of each run among those after `after`, up to `through`.
+    pub fn last_dots(&self, after: GroupNumber, through: GroupNumber) -> Vec<Dot> {
+        let mut dots = Vec::new();
+        for run in self.runs.iter().filter(|run| run.last > after) {
+            let beyond = run.last.0.saturating_sub(through.0);
+            dots.push(Dot { writer: run.writer, sequence: run.last_sequence - beyond });
+            if run.last >= through {
+                break;
+            }
+        }
+        dots
+    }
+
+    /// The runs to name in `Hello`, and the last group that they reach if some had to be left out.
+    pub fn runs_for_hello(&self, current: RunId) -> (Vec<RunId>, Option<GroupNumber>) {
+        let mut runs: Vec<_> = self.runs.iter().map(|run| run.id).filter(|run| *run != current).collect();
+        runs.push(current);
+        let last_named = (runs.len() > RUNS_MAX).then(|| self.runs[RUNS_MAX - 1].last);
+        runs.truncate(RUNS_MAX);
+        (runs, last_named)
+    }
+
+    /// Reads the groups that a cut's marks cover, and adds their removal to its batch.
+    ///
+    /// Runs are uploaded in order, so a cut that has one group has all before it. A mark may lie beyond a
+    /// run's last group here, if this is a restored copy.
+    pub fn take_covered(
+        &self,
+        storage: &dyn Storage,
+        marks: &[Dot],
+        batch: &mut Batch,
+    ) -> Result<Vec<Queued>, StorageError> {
+        let mut through = self.covered.0;
+        let mut previous_last = self.covered.0;
+        for run in &self.runs {
+            if let Some(mark) = marks.iter().find(|mark| mark.writer == run.writer) {
+                let reached = run.last.0.saturating_sub(run.last_sequence.saturating_sub(mark.sequence));
+                through = if reached > previous_last { reached } else { through };
+            }
+            previous_last = run.last.0;
+        }
+        let groups = read(storage, self.covered.0 + 1..through + 1)?;
+        groups.iter().for_each(|(number, _)| batch.delete(Queued::key(*number)));
+        Ok(groups.into_iter().map(|(_, group)| group).collect())
+    }
+
+    /// Notes that what [`Self::take_covered`] returned is gone.
+    pub fn pop(&mut self, groups: &[Queued]) {
+        self.covered.0 += groups.len() as u64;
+        self.bytes -= groups.iter().map(Queued::bytes).sum::<usize>();
+        self.runs.retain(|run| run.last > self.covered);
+    }
+}
+
+/// The groups with these numbers, all of which must be in the outbox.
+pub(super) fn read(
+    storage: &dyn Storage,
+    numbers: Range<u64>,
+) -> Result<Vec<(GroupNumber, Queued)>, StorageError> {
+    let mut groups = Vec::new();
+    let wanted = numbers.end.saturating_sub(numbers.start);
+    storage::for_each(storage, Table::Outbox, numbers, |number, group| {
+        groups.push((GroupNumber(number), group))
+    })?;
+    if groups.len() as u64 == wanted {
+        Ok(groups)
+    } else {
+        Err(StorageError::Damaged("the outbox has a gap".into()))
+    }
+}

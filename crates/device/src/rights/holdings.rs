@@ -1,0 +1,232 @@
+//! The rights that this holder can still spend: an index of its own rows in the view, plus reservations.
+//!
+//! A unit is reserved for at most one basket, is spent or handed back only while it is left, and stops being
+//! left in the same step that writes the group. That is all that keeps one device from selling it twice.
+
+use std::collections::BTreeMap;
+
+use seamline_core::rights::{ClaimId, Grant, Return, Right, Spend, Want};
+use seamline_core::{Edit, Op, Scope, Units};
+
+use super::ItemId;
+
+/// What a device can sell of one item with no network.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Holding {
+    /// The scope that owns the item.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// The units.
+    pub units: Units,
+    /// For seats, their labels.
+    pub seats: Vec<String>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Holdings {
+    /// Each item's rights by grant number, so the oldest is used up first.
+    items: BTreeMap<ItemId, BTreeMap<u64, Held>>,
+    by_key: BTreeMap<String, Grant>,
+    /// Rights that answer earlier claims than this are from a shift that has ended.
+    pub shift_began: u64,
+}
+
+#[derive(Debug)]
+struct Held {
+    right: Right,
+    left: Units,
+    reserved: Units,
+}
+
+impl Holdings {
+    /// Notes what the view has under a right's key. Returns the right if it is new here.
+    pub fn set(&mut self, key: &str, right: Option<(Right, Units)>) -> Option<&Right> {
+        let earlier = self.remove(key);
+        let (right, left) = right.filter(|(_, left)| !left.is_empty())?;
+        self.by_key.insert(key.to_owned(), right.grant.clone());
+        let rights = self.items.entry(item_of(&right.grant)).or_default();
+        let reserved = earlier.as_ref().map(|held| &held.reserved & &left).unwrap_or_default();
+        let held = rights.entry(right.grant.number).or_insert(Held { right, left, reserved });
+        earlier.is_none().then_some(&held.right)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        self.by_key.keys()
+    }
+
+    pub fn grant(&self, key: &str) -> Option<&Grant> {
+        self.by_key.get(key)
+    }
+
+    pub fn is_recalled(&self, grant: &Grant) -> bool {
+        self.get(grant).is_some_and(|held| held.right.recalled)
+    }
+
+    /// How many units of an item are unreserved and here to stay.
+    pub fn spare(&self, item: &ItemId) -> u64 {
+        let rights = self.items.get(item).into_iter().flat_map(BTreeMap::values);
+        rights.filter(|held| held.may_keep(self.shift_began)).map(|held| held.free().len()).sum()
+    }
+
+    pub fn list(&self) -> Vec<Holding> {
+        let holding = |((scope, item), rights): (&ItemId, &BTreeMap<u64, Held>)| Holding {
+            scope: *scope,
+            item: item.clone(),
+            units: rights.values().flat_map(|held| held.left.ranges()).collect(),
+            seats: rights.values().flat_map(|held| held.labels(&held.left)).collect(),
+        };
+        self.items.iter().map(holding).collect()
+    }
+
+    /// Reserves what it can of a want, adding it to `taken`, and returns what is still wanted.
+    /// With `to_keep`, it passes over rights that will have to go back.
+    pub fn reserve(
+        &mut self,
+        item: &ItemId,
+        want: Want,
+        to_keep: bool,
+        taken: &mut Vec<Spend>,
+    ) -> Option<Want> {
+        let shift_began = self.shift_began;
+        let rights = self.items.get_mut(item).into_iter().flat_map(BTreeMap::values_mut);
+        let mut rights: Vec<_> = rights.filter(|held| !to_keep || held.may_keep(shift_began)).collect();
+        // Selling what would otherwise go back saves a return.
+        rights.sort_by_key(|held| held.may_keep(shift_began));
+        rights.into_iter().try_fold(want, |want, held| {
+            let (units, rest) = held.pick(want);
+            if !units.is_empty() {
+                held.reserved = &held.reserved | &units;
+                let earlier = taken.iter().position(|spend| spend.grant == held.right.grant);
+                let units = &units | &earlier.map(|index| taken.remove(index).units).unwrap_or_default();
+                taken.push(Spend { grant: held.right.grant.clone(), seats: held.labels(&units), units });
+            }
+            (rest.count() > 0).then_some(rest)
+        })
+    }
+
+    pub fn unreserve(&mut self, spend: &Spend) {
+        if let Some(held) = self.get_mut(&spend.grant) {
+            held.reserved = &held.reserved - &spend.units;
+        }
+    }
+
+    /// False only if a cut took reserved units away, which takes a twin of this device.
+    pub fn still_has(&self, spend: &Spend) -> bool {
+        self.get(&spend.grant).is_some_and(|held| spend.units.is_subset(&held.left))
+    }
+
+    /// The edits that sell reserved units, and that close each grant which this uses up.
+    pub fn spend_edits<'a>(&self, home: Scope, spends: impl Iterator<Item = &'a Spend>) -> Vec<Edit> {
+        let mut by_grant = BTreeMap::<&Grant, Units>::new();
+        for spend in spends {
+            let units = by_grant.entry(&spend.grant).or_default();
+            *units = &*units | &spend.units;
+        }
+        let mut edits = Vec::new();
+        for (grant, units) in by_grant {
+            if self.get(grant).is_some_and(|held| held.left == units) {
+                edits.push(Return { grant: grant.clone(), units: Units::default(), closes: true }.edit());
+            }
+            edits.push(Edit { scope: home, key: grant.right_key(), op: Op::Spend(units) });
+        }
+        edits
+    }
+
+    /// Whether a right has units that must go back now.
+    pub fn owes(&self, key: &str) -> bool {
+        let held = self.grant(key).and_then(|grant| self.get(grant));
+        held.is_some_and(|held| !held.may_keep(self.shift_began) && held.left != held.reserved)
+    }
+
+    /// The edits that give up a right's unreserved units, if it has any.
+    pub fn hand_back_edits(&self, home: Scope, key: &str) -> Option<[Edit; 2]> {
+        let held = self.get(self.grant(key)?).filter(|held| held.left != held.reserved)?;
+        let notice =
+            Return { grant: held.right.grant.clone(), units: held.free(), closes: held.reserved.is_empty() };
+        Some([notice.edit(), Edit { scope: home, key: key.to_owned(), op: Op::HandBack(notice.units) }])
+    }
+
+    /// Notes an edit of this device's that has been written.
+    pub fn note_edit(&mut self, edit: &Edit) {
+        let (Op::Spend(units) | Op::HandBack(units)) = &edit.op else { return };
+        let Some(held) = self.grant(&edit.key).cloned().and_then(|grant| self.get_mut(&grant)) else {
+            return;
+        };
+        assert!(units.is_subset(&held.left), "only units that are left can be used");
+        (held.left, held.reserved) = (&held.left - units, &held.reserved - units);
+        if held.left.is_empty() {
+            self.remove(&edit.key);
+        }
+    }
+
+    fn get(&self, grant: &Grant) -> Option<&Held> {
+        self.items.get(&item_of(grant))?.get(&grant.number)
+    }
+
+    fn get_mut(&mut self, grant: &Grant) -> Option<&mut Held> {
+        self.items.get_mut(&item_of(grant))?.get_mut(&grant.number)
+    }
+
+    fn remove(&mut self, key: &str) -> Option<Held> {
+        let grant = self.by_key.remove(key)?;
+        let item = item_of(&grant);
+        let held = self.items.get_mut(&item)?.remove(&grant.number);
+        if self.items[&item].is_empty() {
+            self.items.remove(&item);
+        }
+        held
+    }
+}
+
+impl Held {
+    fn free(&self) -> Units {
+        &self.left - &self.reserved
+    }
+
+    fn may_keep(&self, shift_began: u64) -> bool {
+        self.right.for_later && !self.right.recalled && self.right.grant.claim >= ClaimId(shift_began)
+    }
+
+    /// Each of these units that is a seat, with its label and its row.
+    fn seats<'a>(&'a self, units: &'a Units) -> impl Iterator<Item = (u64, &'a String, u32)> {
+        let seats = self.right.units.iter().zip(&self.right.seats);
+        seats.filter(|(unit, _)| units.contains(*unit)).map(|(unit, (label, row))| (unit, label, *row))
+    }
+
+    fn labels(&self, units: &Units) -> Vec<String> {
+        self.seats(units).map(|(_, label, _)| label.clone()).collect()
+    }
+
+    /// The free units that serve a want, and what is left of the want.
+    fn pick(&self, want: Want) -> (Units, Want) {
+        let free = self.free();
+        match want {
+            Want::Count(count) => {
+                let units = free.lowest(count);
+                let rest = Want::Count(count - units.len());
+                (units, rest)
+            }
+            Want::Seats(mut labels) => {
+                let here: Vec<_> = self.seats(&free).filter(|(_, label, _)| labels.contains(label)).collect();
+                labels.retain(|wanted| here.iter().all(|(_, label, _)| *label != wanted));
+                (here.iter().map(|(unit, ..)| *unit).collect(), Want::Seats(labels))
+            }
+            Want::Together(count) if self.right.seats.is_empty() => {
+                let run = free.ranges().find(|run| run.end - run.start >= count);
+                run.map_or((Units::default(), want), |run| (Units::from(run).lowest(count), Want::Count(0)))
+            }
+            Want::Together(count) => {
+                let seats: Vec<_> = self.seats(&free).collect();
+                let mut runs = seats.chunk_by(|left, right| left.0 + 1 == right.0 && left.2 == right.2);
+                let first = runs.find(|run| run.len() as u64 >= count).map(|run| run[0].0);
+                first
+                    .map_or((Units::default(), want), |first| ((first..first + count).into(), Want::Count(0)))
+            }
+        }
+    }
+}
+
+pub(super) fn item_of(grant: &Grant) -> ItemId {
+    (grant.scope, grant.item.clone())
+}

@@ -1,0 +1,18 @@
+//! The device's half of escrow: what it holds, what it asks for, and who is waiting. All in memory, and all
+//! rebuilt from the view after a restart, so that a refusal touches no disk.
+
+mod claims;
+mod demand;
+mod holdings;
+mod need;
+mod till;
+
+pub(crate) use demand::{Demand, Level};
+pub use demand::{Expect, Forecast};
+pub use holdings::Holding;
+pub use need::{Need, Refused, Spends};
+pub use till::BasketId;
+pub(crate) use till::Till;
+
+/// An item's scope and name.
+pub(crate) type ItemId = (seamline_core::Scope, String);

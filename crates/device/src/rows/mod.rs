@@ -1,0 +1,19 @@
+//! What a device shows: the last cut of its shapes, with its own later groups laid on top.
+
+mod entry;
+mod overlay;
+mod queries;
+mod shapes;
+mod transaction;
+mod view;
+
+pub use entry::{Entry, Kind};
+pub(crate) use overlay::Overlay;
+pub(crate) use queries::Queries;
+pub use queries::{Changes, QueryId, QueryStep};
+pub(crate) use shapes::Shapes;
+pub use transaction::Transaction;
+pub use view::View;
+
+/// A row's scope and key.
+pub(crate) type Place = (seamline_core::Scope, String);

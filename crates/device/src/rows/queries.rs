@@ -1,0 +1,182 @@
+//! Live queries.
+//!
+//! A change to the view only notes which keys are stale. The rows are read when the consumer asks, so a
+//! slow consumer gets fewer, larger deliveries and costs a bounded amount of memory. They are read a few at
+//! a time, with commits and cuts running in between and making more keys stale. A delivery is handed over
+//! at the first instant when none is, so it is exactly the view of that instant: never half a group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use seamline_core::protocol::{ShapeId, Stage};
+use seamline_core::{Row, Scope, Shape};
+
+use super::{Entry, Place, View};
+use crate::Error;
+
+/// With more stale keys than this, a query forgets them and delivers all its rows again.
+const STALE_KEYS_MAX: usize = 50_000;
+const STEP_ROWS: usize = 512;
+
+/// Names a live query.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueryId(u64);
+
+/// How a live query's rows differ from its last delivery.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Changes {
+    /// Whether `entries` is all its rows, to be taken in place of what came before. The first delivery is
+    /// like this, and so is one after a very large change.
+    pub reset: bool,
+    /// The rows that changed, in order of scope and key. See [`Entry::is_removed`].
+    pub entries: Vec<Entry>,
+}
+
+/// What one step of a live query came to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum QueryStep {
+    /// Nothing to deliver until its next [`crate::Signal::Changed`].
+    Idle,
+    /// A large delivery is being gathered: take another step.
+    Gathering,
+    /// A delivery.
+    Ready(Changes),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Queries {
+    queries: BTreeMap<QueryId, Query>,
+    made: u64,
+    /// The queries whose consumers are yet to be told that there is something to ask for.
+    news: BTreeSet<QueryId>,
+    /// For each shape with a catch-up under way, the keys that it will change, if all are known.
+    staged: BTreeMap<ShapeId, BTreeSet<String>>,
+}
+
+#[derive(Debug, Default)]
+struct Query {
+    shapes: Vec<Shape>,
+    stale: BTreeSet<Place>,
+    reset: bool,
+    /// During a reset, the shapes still to be scanned, each with the last key that was.
+    unscanned: Vec<(Shape, Option<String>)>,
+    gathered: BTreeMap<Place, Row>,
+}
+
+impl Queries {
+    pub fn add(&mut self, shapes: Vec<Shape>) -> QueryId {
+        self.made += 1;
+        let mut query = Query { shapes, ..Query::default() };
+        query.start_over();
+        self.queries.insert(QueryId(self.made), query);
+        QueryId(self.made)
+    }
+
+    pub fn remove(&mut self, id: QueryId) {
+        self.queries.remove(&id);
+    }
+
+    pub fn cover(&self, scope: Scope, key: &str) -> bool {
+        self.queries.values().any(|query| query.covers(scope, key))
+    }
+
+    pub fn take_news(&mut self) -> BTreeSet<QueryId> {
+        mem::take(&mut self.news)
+    }
+
+    pub fn row_changed(&mut self, scope: Scope, key: &str) {
+        for (id, query) in self.queries.iter_mut().filter(|(_, query)| query.covers(scope, key)) {
+            query.stale.insert((scope, key.to_owned()));
+            if query.stale.len() > STALE_KEYS_MAX {
+                query.start_over();
+            }
+            self.news.insert(*id);
+        }
+    }
+
+    /// Notes the keys of a stage, which is the first of its catch-up or continues one.
+    pub fn rows_staged(&mut self, stage: &Stage, is_first: bool) {
+        if is_first {
+            self.staged.insert(stage.shape, BTreeSet::new());
+        }
+        let Some(keys) = self.staged.get_mut(&stage.shape) else { return };
+        if stage.from_scratch || self.queries.is_empty() || keys.len() + stage.rows.len() > STALE_KEYS_MAX {
+            self.staged.remove(&stage.shape);
+        } else {
+            keys.extend(stage.rows.iter().map(|keyed| keyed.0.clone()));
+        }
+    }
+
+    /// A shape that was already held has switched to its staged rows.
+    pub fn shape_switched(&mut self, id: ShapeId, shape: &Shape) {
+        if let Some(keys) = self.staged.remove(&id) {
+            return keys.iter().for_each(|key| self.row_changed(shape.scope, key));
+        }
+        let overlaps =
+            |own: &Shape| own.covers(shape.scope, &shape.prefix) || shape.covers(own.scope, &own.prefix);
+        for (id, query) in self.queries.iter_mut().filter(|(_, query)| query.shapes.iter().any(overlaps)) {
+            query.start_over();
+            self.news.insert(*id);
+        }
+    }
+
+    /// A shape has become held, or has been dropped.
+    pub fn holding_changed(&mut self, shape: ShapeId, view: &View<'_>) {
+        self.staged.remove(&shape);
+        for (id, query) in &mut self.queries {
+            if !query.is_held(view) {
+                query.start_over();
+            }
+            self.news.insert(*id);
+        }
+    }
+
+    pub fn step(&mut self, id: QueryId, view: &View<'_>) -> Result<QueryStep, Error> {
+        self.queries.get_mut(&id).map_or(Ok(QueryStep::Idle), |query| query.step(view))
+    }
+}
+
+impl Query {
+    fn covers(&self, scope: Scope, key: &str) -> bool {
+        self.shapes.iter().any(|shape| shape.covers(scope, key))
+    }
+
+    fn is_held(&self, view: &View<'_>) -> bool {
+        self.shapes.iter().all(|shape| view.holds(shape.scope, &shape.prefix))
+    }
+
+    fn start_over(&mut self) {
+        let unscanned = self.shapes.iter().map(|shape| (shape.clone(), None)).collect();
+        *self = Self { shapes: mem::take(&mut self.shapes), reset: true, unscanned, ..Self::default() };
+    }
+
+    fn step(&mut self, view: &View<'_>) -> Result<QueryStep, Error> {
+        if let Some(shape) = self.shapes.iter().find(|shape| !view.watches(shape.scope, &shape.prefix)) {
+            return Err(Error::NotHeld { scope: shape.scope, key: shape.prefix.clone() });
+        }
+        if !self.is_held(view) {
+            return Ok(QueryStep::Idle);
+        }
+        if let Some((shape, after)) = self.unscanned.last_mut() {
+            let entries;
+            (entries, *after) = view.page(shape.scope, &shape.prefix, after.as_deref(), STEP_ROWS)?;
+            self.gathered.extend(entries.into_iter().map(|entry| ((entry.scope, entry.key), entry.row)));
+            self.unscanned.pop_if(|(_, after)| after.is_none());
+        }
+        for _ in 0..STEP_ROWS {
+            let Some((scope, key)) = self.stale.first() else { break };
+            let row = view.row(*scope, key)?;
+            self.gathered.extend(self.stale.pop_first().map(|place| (place, row)));
+        }
+        if !self.unscanned.is_empty() || !self.stale.is_empty() {
+            return Ok(QueryStep::Gathering);
+        }
+        if !self.reset && self.gathered.is_empty() {
+            return Ok(QueryStep::Idle);
+        }
+        let reset = mem::take(&mut self.reset);
+        let rows = mem::take(&mut self.gathered).into_iter().filter(|(_, row)| !(reset && row.is_empty()));
+        let entries = rows.map(|((scope, key), row)| Entry { scope, key, row }).collect();
+        Ok(QueryStep::Ready(Changes { reset, entries }))
+    }
+}

@@ -1,0 +1,216 @@
+//! The shapes that a device watches, and their rows on disk.
+//!
+//! A shape's rows are a stack of layers, usually just one. A long catch-up fills a layer out of sight, and
+//! the cut that ends it only changes which layers are in the stack, however many rows they have. Upper
+//! layers are merged down, and discarded ones deleted, a few rows at a time afterwards.
+//!
+//! Every change here adds its writes to a batch. Callers change a copy, and keep it if the batch is written.
+
+use std::collections::BTreeMap;
+
+use seamline_core::protocol::{Progress, ShapeId, Stage, Watched};
+use seamline_core::{Row, Scope, Shape, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{self, Batch, Record, Storage, StorageError, Table};
+
+/// Few enough that a commit which arrives during a step hardly notices.
+const TIDY_STEP_ROWS: usize = 200;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Shapes {
+    stacks: BTreeMap<ShapeId, Stack>,
+    discarded: Vec<Layer>,
+    shapes_made: u32,
+    layers_made: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Stack {
+    pub shape: Shape,
+    /// The bottom one first; none until the shape is held. An empty row in one hides the rows below it.
+    layers: Vec<Layer>,
+    staged: Option<Staged>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Staged {
+    layer: Layer,
+    from_scratch: bool,
+    progress: Progress,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Layer(u64);
+
+impl Shapes {
+    pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        Ok(storage::load(storage, &Table::Shapes.key())?.unwrap_or_default())
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (ShapeId, &Stack)> {
+        self.stacks.iter().map(|(id, stack)| (*id, stack))
+    }
+
+    pub fn get(&self, id: ShapeId) -> Option<&Stack> {
+        self.stacks.get(&id)
+    }
+
+    pub fn find(&self, shape: &Shape) -> Option<ShapeId> {
+        self.iter().find(|(_, stack)| stack.shape == *shape).map(|(id, _)| id)
+    }
+
+    /// Whether any shape covers a key or prefix, held yet or not.
+    pub fn watches(&self, scope: Scope, key: &str) -> bool {
+        self.stacks.values().any(|stack| stack.shape.covers(scope, key))
+    }
+
+    /// A held shape that covers a key or prefix. Any will do, since all are at the same cut.
+    pub fn holding(&self, scope: Scope, key: &str) -> Option<&Stack> {
+        self.stacks.values().find(|stack| stack.is_held() && stack.shape.covers(scope, key))
+    }
+
+    pub fn for_hello(&self) -> Vec<Watched> {
+        let watched = |(id, stack): (ShapeId, &Stack)| Watched {
+            id,
+            shape: stack.shape.clone(),
+            held: stack.is_held(),
+            staged: stack.staged.as_ref().map(|staged| staged.progress.clone()),
+        };
+        self.iter().map(watched).collect()
+    }
+
+    pub fn add(&mut self, shape: Shape, batch: &mut Batch) {
+        self.shapes_made += 1;
+        self.stacks.insert(ShapeId(self.shapes_made), Stack { shape, layers: Vec::new(), staged: None });
+        self.save(batch);
+    }
+
+    pub fn remove(&mut self, id: ShapeId, batch: &mut Batch) {
+        let Some(stack) = self.stacks.remove(&id) else { return };
+        self.discarded.extend(stack.layers.into_iter().chain(stack.staged.map(|staged| staged.layer)));
+        self.save(batch);
+    }
+
+    /// Sets rows aside, with the progress that lets the catch-up resume after a kill.
+    pub fn stage(&mut self, stage: &Stage, batch: &mut Batch) {
+        let Some(stack) = self.stacks.get_mut(&stage.shape) else { return };
+        self.discarded.extend(stack.staged.take_if(|_| stage.from_scratch).map(|staged| staged.layer));
+        let staged = stack.staged.get_or_insert_with(|| {
+            self.layers_made += 1;
+            let layer = Layer(self.layers_made);
+            Staged { layer, from_scratch: stage.from_scratch, progress: stage.progress.clone() }
+        });
+        staged.progress = stage.progress.clone();
+        let is_bottom = staged.from_scratch || stack.layers.is_empty();
+        for (key, row) in stage.rows.iter().map(|keyed| &**keyed) {
+            if is_bottom && row.is_empty() {
+                batch.delete(staged.layer.key(key));
+            } else {
+                batch.put(staged.layer.key(key), row);
+            }
+        }
+        self.save(batch);
+    }
+
+    /// Shows what is staged of a shape, and makes the shape held.
+    pub fn switch(&mut self, id: ShapeId, batch: &mut Batch) {
+        let Some(stack) = self.stacks.get_mut(&id) else { return };
+        if let Some(staged) = stack.staged.take() {
+            if staged.from_scratch {
+                self.discarded.append(&mut stack.layers);
+            }
+            stack.layers.push(staged.layer);
+        }
+        if stack.layers.is_empty() {
+            self.layers_made += 1;
+            stack.layers.push(Layer(self.layers_made));
+        }
+        self.save(batch);
+    }
+
+    pub fn is_tidy(&self) -> bool {
+        self.discarded.is_empty() && self.stacks.values().all(|stack| stack.layers.len() <= 1)
+    }
+
+    /// One small step towards a single layer for each shape. It changes nothing that a reader can see.
+    pub fn tidy(&mut self, storage: &dyn Storage, batch: &mut Batch) -> Result<(), StorageError> {
+        if let Some(stack) = self.stacks.values_mut().find(|stack| stack.layers.len() > 1) {
+            let records = stack.layers[1].records(storage, "", None, TIDY_STEP_ROWS)?;
+            let (bottom, empty) = (stack.layers[0], codec::encode(&Row::default()));
+            if records.len() < TIDY_STEP_ROWS {
+                stack.layers.remove(1);
+            }
+            for (key, value) in records {
+                batch.changes.push((bottom.key(Table::split(&key)?.1), (value != empty).then_some(value)));
+                batch.delete(key);
+            }
+        } else if let Some(layer) = self.discarded.last() {
+            let records = layer.records(storage, "", None, TIDY_STEP_ROWS)?;
+            if records.len() < TIDY_STEP_ROWS {
+                self.discarded.pop();
+            }
+            records.into_iter().for_each(|(key, _)| batch.delete(key));
+        }
+        self.save(batch);
+        Ok(())
+    }
+
+    fn save(&self, batch: &mut Batch) {
+        batch.put(Table::Shapes.key(), self);
+    }
+}
+
+impl Stack {
+    pub fn is_held(&self) -> bool {
+        !self.layers.is_empty()
+    }
+
+    pub fn is_staging(&self) -> bool {
+        self.staged.is_some()
+    }
+
+    pub fn layers(&self) -> &[Layer] {
+        &self.layers
+    }
+
+    /// A row as of the cut.
+    pub fn row(&self, storage: &dyn Storage, key: &str) -> Result<Row, StorageError> {
+        for layer in self.layers.iter().rev() {
+            if let Some(row) = storage::load(storage, &layer.key(key))? {
+                return Ok(row);
+            }
+        }
+        Ok(Row::default())
+    }
+
+    /// Stores a row of a cut. It goes to the bottom, so that upper layers only ever shrink.
+    pub fn put(&self, key: &str, row: &Row, batch: &mut Batch) {
+        let (bottom, upper) = self.layers.split_first().expect("a cut makes a shape held before it has rows");
+        upper.iter().for_each(|layer| batch.delete(layer.key(key)));
+        if row.is_empty() { batch.delete(bottom.key(key)) } else { batch.put(bottom.key(key), row) }
+    }
+}
+
+impl Layer {
+    fn key(self, key: &str) -> Vec<u8> {
+        Table::Rows.key_at(self.0, key)
+    }
+
+    /// Its first records that have a prefix and come after a key.
+    pub fn records(
+        self,
+        storage: &dyn Storage,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Record>, StorageError> {
+        let start = match after {
+            Some(after) if after >= prefix => [self.key(after), vec![0]].concat(),
+            _ => self.key(prefix),
+        };
+        // No UTF-8 has the byte 0xFF.
+        let end = [self.key(prefix), vec![0xFF]].concat();
+        if start < end { storage.scan(&start..&end, limit) } else { Ok(Vec::new()) }
+    }
+}

@@ -1,0 +1,168 @@
+//! Preparing a group. This is where an edit may fail; once committed, it merges everywhere and cannot.
+
+use std::ops::Deref;
+
+use seamline_core::rights::{Return, Spend};
+use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, key};
+
+use super::{Entry, Kind, View};
+use crate::Error;
+
+/// Edits, in any scopes, that every replica will show all at once.
+///
+/// It reads like a [`View`] that includes its own edits so far. A write or a removal replaces what the
+/// device can see under its key. Keys that it doesn't hold can be written too, blindly: what others wrote
+/// there then stays, as if concurrent.
+pub struct Transaction<'a> {
+    view: View<'a>,
+    dot: Dot,
+    edits: Vec<Edit>,
+}
+
+impl<'a> Deref for Transaction<'a> {
+    type Target = View<'a>;
+
+    fn deref(&self) -> &View<'a> {
+        &self.view
+    }
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(view: View<'a>, dot: Dot) -> Self {
+        Self { view, dot, edits: Vec::new() }
+    }
+
+    /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
+    /// it makes a good id for what the group creates.
+    pub fn dot(&self) -> Dot {
+        self.dot
+    }
+
+    /// Writes a register.
+    pub fn put(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
+        let row = self.row_of_kind(scope, key, Kind::Register)?;
+        self.write(scope, key, row.dots(), Some(value.into()));
+        Ok(())
+    }
+
+    /// Removes a register. A concurrent write survives.
+    pub fn remove(&mut self, scope: Scope, key: &str) -> Result<(), Error> {
+        let row = self.row_of_kind(scope, key, Kind::Register).map_err(|error| match error {
+            Error::WrongType { key, is: Kind::Counter, .. } => Error::CounterRemoved(key),
+            other => other,
+        })?;
+        self.write(scope, key, row.dots(), None);
+        Ok(())
+    }
+
+    /// Adds to a counter.
+    pub fn add(&mut self, scope: Scope, key: &str, amount: i64) -> Result<(), Error> {
+        self.row_of_kind(scope, key, Kind::Counter)?;
+        self.push(Edit { scope, key: key.to_owned(), op: Op::Add(amount) });
+        Ok(())
+    }
+
+    /// Puts a member in a set.
+    pub fn insert_member(&mut self, scope: Scope, set: &str, member: &str) -> Result<(), Error> {
+        self.write_member(scope, set, member, Some(Bytes::new()))
+    }
+
+    /// Takes a member out of a set. If another device inserts it concurrently, it stays.
+    pub fn remove_member(&mut self, scope: Scope, set: &str, member: &str) -> Result<(), Error> {
+        self.write_member(scope, set, member, None)
+    }
+
+    /// Writes a register in place of just the versions in `seen`, which may come from a detached read.
+    pub fn put_over(&mut self, seen: &Entry, value: impl Into<Bytes>) -> Result<(), Error> {
+        check_not_system(&seen.key)?;
+        check_kind(&seen.key, &seen.row, Kind::Register)?;
+        self.write(seen.scope, &seen.key, seen.row.dots(), Some(value.into()));
+        Ok(())
+    }
+
+    /// Removes just the versions in `seen` of a register or a member. It may come from a detached read.
+    pub fn remove_seen(&mut self, seen: &Entry) -> Result<(), Error> {
+        check_not_system(&seen.key)?;
+        check_kind(&seen.key, &seen.row, Kind::Register)
+            .map_err(|_| Error::CounterRemoved(seen.key.clone()))?;
+        self.write(seen.scope, &seen.key, seen.row.dots(), None);
+        Ok(())
+    }
+
+    /// Puts sold units back on sale, whichever device sold them. However often a spend is refunded, and by
+    /// however many devices, its units are freed once.
+    pub fn refund(&mut self, spend: &Spend) {
+        self.push(Return { grant: spend.grant.clone(), units: spend.units.clone(), closes: false }.edit());
+    }
+
+    /// Writes a value, or with none removes, in place of the versions named.
+    pub(crate) fn write(&mut self, scope: Scope, key: &str, mut replaces: Vec<Dot>, value: Option<Bytes>) {
+        replaces.retain(|dot| dot.writer != self.dot.writer);
+        let op = match value {
+            Some(value) => Op::Write { replaces, value },
+            None => Op::Remove { replaces },
+        };
+        self.push(Edit { scope, key: key.to_owned(), op });
+    }
+
+    pub(crate) fn push(&mut self, edit: Edit) {
+        self.view.draft.fold(self.dot, &edit);
+        self.edits.push(edit);
+    }
+
+    pub(crate) fn into_edits(self) -> Vec<Edit> {
+        self.edits
+    }
+
+    fn write_member(
+        &mut self,
+        scope: Scope,
+        set: &str,
+        member: &str,
+        value: Option<Bytes>,
+    ) -> Result<(), Error> {
+        self.row_of_kind(scope, set, Kind::Set)?;
+        let key = key::of_member(set, member);
+        let row = self.view.row_as_known(scope, &key)?;
+        self.write(scope, &key, row.dots(), value);
+        Ok(())
+    }
+
+    /// The row under a key, unless the device can tell that the key is of another kind.
+    fn row_of_kind(&self, scope: Scope, key: &str, wanted: Kind) -> Result<Row, Error> {
+        check_not_system(key)?;
+        if key.is_empty() {
+            return Err(InvalidGroup::KeyLength(0).into());
+        }
+        if key::as_member(key).is_some() {
+            return Err(Error::InvalidArgument(format!(
+                "the key {key:?} has a NUL, which only sets may use"
+            )));
+        }
+        let row = self.view.row_as_known(scope, key)?;
+        if row.is_empty() && wanted != Kind::Set && self.has_members(scope, key)? {
+            return Err(Error::WrongType { key: key.to_owned(), is: Kind::Set, wanted });
+        }
+        check_kind(key, &row, wanted)?;
+        Ok(row)
+    }
+
+    fn has_members(&self, scope: Scope, set: &str) -> Result<bool, Error> {
+        let prefix = key::of_member(set, "");
+        Ok(self.holds(scope, &prefix) && !self.scan_after(scope, &prefix, None, 1)?.is_empty())
+    }
+}
+
+fn check_not_system(key: &str) -> Result<(), InvalidGroup> {
+    if key::is_system(key) { Err(InvalidGroup::Reserved(key.to_owned())) } else { Ok(()) }
+}
+
+/// A row that two devices concurrently gave two kinds can be edited as either.
+fn check_kind(key: &str, row: &Row, wanted: Kind) -> Result<(), Error> {
+    let is = match (row.value().is_some(), row.count != 0) {
+        (true, false) => Kind::Register,
+        (false, true) => Kind::Counter,
+        _ => wanted,
+    };
+    if is == wanted { Ok(()) } else { Err(Error::WrongType { key: key.to_owned(), is, wanted }) }
+}

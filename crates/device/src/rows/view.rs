@@ -1,0 +1,151 @@
+//! Consistent reads.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use seamline_core::{Bytes, Row, Scope, codec, key};
+
+use super::shapes::Stack;
+use super::{Entry, Overlay, Shapes};
+use crate::Error;
+use crate::storage::{Storage, Table};
+
+const SCAN_PAGE_ROWS: usize = 1024;
+
+/// One state of all that the device holds: every group is in it whole or not at all, and after its causes.
+///
+/// Reading outside the held shapes is [`Error::NotHeld`]. So "none" always means that there is no such row,
+/// never that the device doesn't know.
+pub struct View<'a> {
+    storage: &'a dyn Storage,
+    shapes: &'a Shapes,
+    overlay: &'a Overlay,
+    /// The edits of the transaction that is reading, if one is.
+    pub(super) draft: Overlay,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn new(storage: &'a dyn Storage, shapes: &'a Shapes, overlay: &'a Overlay) -> Self {
+        Self { storage, shapes, overlay, draft: Overlay::default() }
+    }
+
+    /// Whether a key, or every key with that prefix, can be read.
+    pub fn holds(&self, scope: Scope, key: &str) -> bool {
+        self.shapes.holding(scope, key).is_some()
+    }
+
+    /// A register's value. [`Self::entry`] has its concurrent writes too.
+    pub fn get(&self, scope: Scope, key: &str) -> Result<Option<Bytes>, Error> {
+        Ok(self.row(scope, key)?.value().cloned())
+    }
+
+    /// A counter's sum, which starts at 0.
+    pub fn count(&self, scope: Scope, key: &str) -> Result<i64, Error> {
+        Ok(self.row(scope, key)?.count)
+    }
+
+    /// Whether a set has a member.
+    pub fn contains(&self, scope: Scope, set: &str, member: &str) -> Result<bool, Error> {
+        Ok(self.get(scope, &key::of_member(set, member))?.is_some())
+    }
+
+    /// A set's members, in order.
+    pub fn members(&self, scope: Scope, set: &str) -> Result<Vec<String>, Error> {
+        let prefix = key::of_member(set, "");
+        Ok(self
+            .scan(scope, &prefix)?
+            .into_iter()
+            .map(|mut entry| entry.key.split_off(prefix.len()))
+            .collect())
+    }
+
+    /// All that there is under a key.
+    pub fn entry(&self, scope: Scope, key: &str) -> Result<Option<Entry>, Error> {
+        let row = self.row(scope, key)?;
+        Ok((!row.is_empty()).then(|| Entry { scope, key: key.to_owned(), row }))
+    }
+
+    /// Every row whose key has a prefix, in key order.
+    pub fn scan(&self, scope: Scope, prefix: &str) -> Result<Vec<Entry>, Error> {
+        self.scan_after(scope, prefix, None, usize::MAX)
+    }
+
+    /// The first `limit` rows whose keys have a prefix and come after a key.
+    pub fn scan_after(
+        &self,
+        scope: Scope,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Entry>, Error> {
+        let page_rows = limit.clamp(16, SCAN_PAGE_ROWS);
+        let (mut entries, mut stopped_at) = self.page(scope, prefix, after, page_rows)?;
+        while let Some(after) = stopped_at.take_if(|_| entries.len() < limit) {
+            let page;
+            (page, stopped_at) = self.page(scope, prefix, Some(&after), page_rows)?;
+            entries.extend(page);
+        }
+        entries.truncate(limit);
+        Ok(entries)
+    }
+
+    pub(crate) fn row(&self, scope: Scope, key: &str) -> Result<Row, Error> {
+        let row = self.stack(scope, key)?.row(self.storage, key)?;
+        Ok(self.with_own_edits(scope, key, row))
+    }
+
+    /// What the device can tell of a row, held or not.
+    pub(super) fn row_as_known(&self, scope: Scope, key: &str) -> Result<Row, Error> {
+        if self.holds(scope, key) {
+            self.row(scope, key)
+        } else {
+            Ok(self.with_own_edits(scope, key, Row::default()))
+        }
+    }
+
+    pub(super) fn watches(&self, scope: Scope, key: &str) -> bool {
+        self.shapes.watches(scope, key)
+    }
+
+    /// Looks at the next `limit` keys, removed ones included, so that its work is bounded. Returns the rows
+    /// among them, and the last key if there may be more.
+    pub(super) fn page(
+        &self,
+        scope: Scope,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<(Vec<Entry>, Option<String>), Error> {
+        // The first keys of all the sources together are among the first keys of each.
+        let mut rows = BTreeMap::new();
+        for layer in self.stack(scope, prefix)?.layers() {
+            for (key, value) in layer.records(self.storage, prefix, after, limit)? {
+                rows.insert(Table::split(&key)?.1.to_owned(), codec::decode::<Row>(&value)?);
+            }
+        }
+        let start = after.filter(|after| *after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        for overlay in [self.overlay, &self.draft] {
+            let keys = overlay.keys(scope, start).take_while(|key| key.starts_with(prefix));
+            for key in keys.filter(|key| key::has_prefix(key, prefix)).take(limit) {
+                rows.entry(key.clone()).or_default();
+            }
+        }
+        let stopped_at = rows.keys().nth(limit - 1).cloned();
+        let entry =
+            |(key, row): (String, Row)| Entry { scope, row: self.with_own_edits(scope, &key, row), key };
+        Ok((
+            rows.into_iter().take(limit).map(entry).filter(|entry| !entry.is_removed()).collect(),
+            stopped_at,
+        ))
+    }
+
+    fn stack(&self, scope: Scope, key: &str) -> Result<&Stack, Error> {
+        self.shapes.holding(scope, key).ok_or_else(|| Error::NotHeld { scope, key: key.to_owned() })
+    }
+
+    fn with_own_edits(&self, scope: Scope, key: &str, mut row: Row) -> Row {
+        self.overlay.apply(scope, key, &mut row);
+        self.draft.apply(scope, key, &mut row);
+        row
+    }
+}

@@ -1,0 +1,311 @@
+//! The handle that apps use: transactions, reads, shapes and syncing.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Instant;
+
+use seamline_core::protocol::{Page, Read, RequestId};
+use seamline_core::{Dot, HolderId, Identity, Moment, Scope, Shape, Topology, WriterId};
+use seamline_link::Dialer;
+use tokio::sync::{Semaphore, broadcast, oneshot};
+use tokio::task::JoinHandle;
+
+use super::Sqlite;
+use super::driver::{Disk, Driver};
+use super::shared::Shared;
+use crate::{Committed, Entry, Error, Event, GroupNumber, Replica, Reply, Signal, Status, Transaction, View};
+
+/// Half of what a server allows, since cancelled requests count until they are answered.
+const REQUESTS_MAX: usize = seamline_core::limits::READS_MAX / 2;
+
+/// An open device. Clones are cheap, and all are the same device.
+///
+/// Closures run on the caller's thread while the device is locked. Keep them short, and don't call the device
+/// from inside one: read through the [`View`] or [`Transaction`] that it is given.
+#[derive(Clone)]
+pub struct Device(Arc<Handle>);
+
+struct Handle {
+    shared: Arc<Shared>,
+    identity: Identity,
+    root: Scope,
+    holder: HolderId,
+    writer: WriterId,
+    requests: Semaphore,
+    /// Dropping the sender ends the driver.
+    driver: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
+
+/// A committed transaction, on its way to being safe. Dropping this doesn't stop it.
+#[derive(Clone)]
+pub struct Commit<T = ()> {
+    /// What its closure returned.
+    pub value: T,
+    dot: Option<Dot>,
+    number: GroupNumber,
+    shared: Arc<Shared>,
+}
+
+/// What a detached read found.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Fetched {
+    /// The rows, in key order.
+    pub entries: Vec<Entry>,
+    /// How many answers it took. If that is 1, all the rows are from one cut.
+    pub pages: usize,
+}
+
+impl Device {
+    pub(super) fn start(replica: Replica<Sqlite>, started: Instant, dialer: Dialer, disk: Disk) -> Self {
+        let (identity, root) = (replica.identity().clone(), replica.topology().root);
+        let (holder, writer) = (replica.holder(), replica.writer());
+        let shared = Arc::new(Shared::new(replica, started));
+        let (close, closing) = oneshot::channel();
+        let driver =
+            Mutex::new(Some((close, tokio::spawn(Driver::run(shared.clone(), dialer, disk, closing)))));
+        Self(Arc::new(Handle {
+            shared,
+            identity,
+            root,
+            holder,
+            writer,
+            requests: Semaphore::new(REQUESTS_MAX),
+            driver,
+        }))
+    }
+
+    /// Who this device is.
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// The scope whose hosts it syncs through.
+    pub fn home(&self) -> Scope {
+        self.0.identity.home
+    }
+
+    /// The scope that every server hosts.
+    pub fn root(&self) -> Scope {
+        self.0.root
+    }
+
+    /// Whose rights it spends. This outlasts a restart, but not a restore.
+    pub fn holder(&self) -> HolderId {
+        self.0.holder
+    }
+
+    /// The writer of the groups that it commits until it is closed.
+    pub fn writer(&self) -> WriterId {
+        self.0.writer
+    }
+
+    /// The cluster's layout, as last heard.
+    pub fn topology(&self) -> Result<Topology, Error> {
+        self.shared().look(|replica| Ok(replica.topology().clone()))
+    }
+
+    /// Commits a transaction's edits as one group, and returns once that is **saved**. This never waits for
+    /// the network. If the closure fails, nothing is written.
+    ///
+    /// ```no_run
+    /// # async fn example(device: seamline_device::Device) -> Result<(), seamline_device::Error> {
+    /// let home = device.home();
+    /// let commit = device
+    ///     .transact(|tx| {
+    ///         tx.put(home, "locker/12", "Ada")?;
+    ///         tx.add(home, "lockers-taken", 1)
+    ///     })
+    ///     .await?;
+    /// commit.received().await?; // Now it would outlive this device.
+    /// # Ok(()) }
+    /// ```
+    pub async fn transact<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Commit<T>, E> {
+        let commit = self.commit(transaction)?;
+        commit.saved().await?;
+        Ok(commit)
+    }
+
+    /// Like [`Self::transact`], but returns before the group is saved, so that many can share one sync.
+    /// The view shows it at once. Tell nobody that it is done until [`Commit::saved`].
+    pub fn commit<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Commit<T>, E> {
+        self.shared()
+            .call(|replica, now| replica.commit(now, transaction))
+            .map(|committed| self.track(committed))
+    }
+
+    /// Reads from one state of the view, however many keys, prefixes and scopes that takes.
+    ///
+    /// ```no_run
+    /// # fn example(device: seamline_device::Device) -> Result<(), seamline_device::Error> {
+    /// let home = device.home();
+    /// let (lockers, taken) = device.read(|view| {
+    ///     Ok::<_, seamline_device::Error>((view.scan(home, "locker/")?, view.count(home, "lockers-taken")?))
+    /// })?;
+    /// # Ok(()) }
+    /// ```
+    pub fn read<T, E: From<Error>>(&self, read: impl FnOnce(&View<'_>) -> Result<T, E>) -> Result<T, E> {
+        self.shared().look(|replica| read(&replica.view()))
+    }
+
+    /// Keeps the rows under a prefix of the home or the root on this device, also after a restart. Watching
+    /// a shape again does nothing. See [`Self::held`] for when it can be read.
+    pub fn watch(&self, scope: Scope, prefix: &str) -> Result<(), Error> {
+        self.shared().call(|replica, _| replica.watch(Shape::new(scope, prefix)))
+    }
+
+    /// Waits until a watched prefix can be read. Only the first time needs a server.
+    pub async fn held(&self, scope: Scope, prefix: &str) -> Result<(), Error> {
+        let is_held = |replica: &mut Replica<Sqlite>, _| {
+            if replica.shapes().iter().any(|shape| shape.covers(scope, prefix)) {
+                replica.view().holds(scope, prefix).then_some(Ok(()))
+            } else {
+                Some(Err(Error::NotHeld { scope, key: prefix.to_owned() }))
+            }
+        };
+        self.shared().until(Signal::Shapes, is_held).await?
+    }
+
+    /// Stops watching a shape, and drops its rows from this device. Nothing is removed anywhere else.
+    pub fn unwatch(&self, scope: Scope, prefix: &str) -> Result<(), Error> {
+        self.shared().call(|replica, _| replica.unwatch(&Shape::new(scope, prefix)))
+    }
+
+    /// The shapes that it watches.
+    pub fn shapes(&self) -> Result<Vec<Shape>, Error> {
+        self.shared().look(|replica| Ok(replica.shapes()))
+    }
+
+    /// A detached read: asks a server for keys and prefixes of any scope.
+    ///
+    /// The answer is no older than the view, and whatever the device commits next comes after it. It stays
+    /// out of the view, and lacks this device's groups that no server has yet. To replace what it found, use
+    /// [`Transaction::put_over`] or [`Transaction::remove_seen`].
+    pub async fn fetch(&self, scope: Scope, keys: &[&str], prefixes: &[&str]) -> Result<Fetched, Error> {
+        let owned = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+        let mut fetched = Fetched::default();
+        let read = Read { scope, keys: owned(keys), prefixes: owned(prefixes), after: None };
+        self.fetch_pages(read, |entries| {
+            fetched.entries.extend(entries);
+            fetched.pages += 1;
+            Ok(())
+        })
+        .await?;
+        Ok(fetched)
+    }
+
+    /// Like [`Self::fetch`], for more rows than are worth holding at once. Each page is from one cut.
+    pub async fn fetch_pages(
+        &self,
+        mut read: Read,
+        mut take: impl FnMut(Vec<Entry>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        loop {
+            let reply = self.request(|replica, now| replica.request_read(now, read.clone())).await?;
+            let Reply::Page(Page { rows, stopped_at }) = reply else { return Err(Error::TimedOut) };
+            let rows = rows.into_iter().map(Arc::unwrap_or_clone);
+            take(rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect())?;
+            read.after = stopped_at;
+            if read.after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits, however long it takes, until all that has been committed so far is back in a cut, and the view
+    /// has all that the server had when this was called.
+    pub async fn sync(&self) -> Result<(), Error> {
+        let last = self.shared().look(|replica| Ok::<_, Error>(replica.committed_through()))?;
+        self.shared()
+            .until(Signal::Covered(last), |replica, _| (replica.covered_through() >= last).then_some(()))
+            .await?;
+        loop {
+            self.shared().until(Signal::Shapes, |replica, _| replica.is_caught_up().then_some(())).await?;
+            // The answer to any read follows a cut that is at least as new.
+            match self.fetch(self.home(), &[], &[]).await {
+                Err(Error::Offline | Error::TimedOut | Error::Read(_)) => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
+    /// How its syncing stands, and what it is waiting for.
+    pub fn status(&self) -> Result<Status, Error> {
+        self.shared().look(|replica| Ok(replica.status(self.shared().now())))
+    }
+
+    /// Receipts and changes of server from now on. A listener that lags skips the oldest.
+    pub fn events(&self) -> broadcast::Receiver<Event> {
+        self.shared().events.subscribe()
+    }
+
+    /// Finishes saving what has been committed, and frees the directory. Every clone is then closed too.
+    pub async fn close(&self) {
+        let driver = self.0.driver.lock().unwrap_or_else(PoisonError::into_inner).take();
+        if let Some((close, task)) = driver {
+            drop(close);
+            task.await.ok();
+        }
+    }
+
+    pub(super) fn shared(&self) -> &Shared {
+        &self.0.shared
+    }
+
+    pub(super) fn track<T>(&self, Committed { value, dot, number }: Committed<T>) -> Commit<T> {
+        Commit { value, dot, number, shared: self.0.shared.clone() }
+    }
+
+    pub(super) async fn request(
+        &self,
+        start: impl FnOnce(&mut Replica<Sqlite>, Moment) -> Result<RequestId, Error>,
+    ) -> Result<Reply, Error> {
+        let _turn = self.0.requests.acquire().await;
+        let id = self.shared().call(start)?;
+        let _cleanup = self.shared().on_drop(Signal::Answered(id), |replica| replica.abandon_request(id));
+        self.shared().until(Signal::Answered(id), |replica, _| replica.take_reply(id)).await?
+    }
+}
+
+impl<T> Commit<T> {
+    /// The group's name. None if the transaction made no edits.
+    pub fn dot(&self) -> Option<Dot> {
+        self.dot
+    }
+
+    /// Waits until the group is on this device's disk.
+    pub fn saved(&self) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
+        self.passes(Signal::Saved, Replica::saved_through)
+    }
+
+    /// Waits until the group is on two servers, and would survive the loss of this device and either of them.
+    pub fn received(&self) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
+        self.passes(Signal::Received, Replica::received_through)
+    }
+
+    fn passes(
+        &self,
+        signal: fn(GroupNumber) -> Signal,
+        through: fn(&Replica<Sqlite>) -> GroupNumber,
+    ) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
+        let (shared, number) = (self.shared.clone(), self.number);
+        async move { shared.until(signal(number), |replica, _| (through(replica) >= number).then_some(())).await }
+    }
+}
+
+impl fmt::Debug for Device {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Device").field(&self.0.identity.name).finish()
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for Commit<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Commit").field("value", &self.value).field("dot", &self.dot).finish()
+    }
+}

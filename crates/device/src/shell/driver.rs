@@ -1,0 +1,213 @@
+//! The task that does what a replica asks: one more task for each connection, and a blocking call for each sync.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::protocol::{ToDevice, ToServer};
+use seamline_core::{Moment, ServerId};
+use seamline_link::{Dialer, LinkError, Receiver, Sender};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{self, AbortHandle};
+use tokio::time::{sleep_until, timeout};
+
+use super::shared::Shared;
+use super::witness::WitnessFile;
+use super::{Sqlite, SqliteLog};
+use crate::{ConnectionId, Event, Output, Replica, Signal, SyncFailure, Witness};
+
+/// Small, so that a catch-up waits in the network and not in this device's memory.
+const INPUTS_MAX: usize = 8;
+/// A connection with this many messages unsent is as good as dead.
+const UNSENT_MAX: usize = 1024;
+/// How often the progress of a large frame is reported. Heartbeats come sooner, so an idle device never does.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What makes a device durable, and keeps others out of its directory until the last sync is over.
+pub(super) struct Disk {
+    pub log: SqliteLog,
+    pub witness: WitnessFile,
+    pub _lock: File,
+}
+
+enum Input {
+    Connected(ConnectionId),
+    Message(ConnectionId, ToDevice),
+    Disconnected(ConnectionId, String),
+    Synced(Result<(), SyncFailure>),
+}
+
+struct Connection {
+    unsent: mpsc::Sender<ToServer>,
+    task: AbortHandle,
+}
+
+pub(super) struct Driver {
+    shared: Arc<Shared>,
+    dialer: Dialer,
+    disk: Arc<Disk>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    inputs: mpsc::Sender<Input>,
+    is_syncing: bool,
+}
+
+impl Driver {
+    /// Drives the replica until `close` is sent or dropped, and then closes the database.
+    pub async fn run(shared: Arc<Shared>, dialer: Dialer, disk: Disk, mut close: oneshot::Receiver<()>) {
+        let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
+        let (disk, connections) = (Arc::new(disk), BTreeMap::new());
+        let mut driver =
+            Self { shared: shared.clone(), dialer, disk, connections, inputs, is_syncing: false };
+        let timer = sleep_until(shared.instant(shared.now()).into());
+        tokio::pin!(timer);
+        let mut is_timer_set = true;
+        loop {
+            let input = tokio::select! {
+                biased;
+                _ = &mut close => break,
+                input = inbox.recv() => input,
+                () = shared.poke.notified() => None,
+                () = &mut timer, if is_timer_set => None,
+            };
+            let is_long = matches!(input, Some(Input::Message(_, ToDevice::Stage(_))));
+            let wake_at = driver.step(input);
+            is_timer_set = wake_at.is_some();
+            wake_at.into_iter().for_each(|at| timer.as_mut().reset(shared.instant(at).into()));
+            if is_long {
+                task::yield_now().await;
+            }
+        }
+        while driver.is_syncing {
+            if let Some(input @ Input::Synced(_)) = inbox.recv().await {
+                driver.step(Some(input));
+            }
+        }
+    }
+
+    fn step(&mut self, input: Option<Input>) -> Option<Moment> {
+        let shared = self.shared.clone();
+        let mut state = shared.lock();
+        let (replica, now) = (state.replica.as_mut()?, shared.now());
+        match input {
+            Some(Input::Connected(connection)) => replica.connected(now, connection),
+            Some(Input::Message(connection, message)) => replica.receive(now, connection, message),
+            Some(Input::Disconnected(connection, reason)) => self.end(replica, connection, &reason),
+            Some(Input::Synced(result)) => {
+                self.is_syncing = false;
+                replica.synced(now, result);
+            }
+            None => {}
+        }
+        let signals: Vec<_> =
+            replica.poll(now).into_iter().filter_map(|output| self.act(replica, output)).collect();
+        let wake_at = replica.wake_at();
+        signals.into_iter().for_each(|signal| state.wake(signal));
+        wake_at
+    }
+
+    fn act(&mut self, replica: &mut Replica<Sqlite>, output: Output) -> Option<Signal> {
+        match output {
+            Output::Connect { connection, server, address } => self.connect(connection, server, address),
+            Output::Send(connection, message) => {
+                let open = self.connections.get(&connection)?;
+                if let Err(mpsc::error::TrySendError::Full(_)) = open.unsent.try_send(message) {
+                    self.end(replica, connection, "it takes nothing that is sent to it");
+                    self.shared.poke.notify_one();
+                }
+            }
+            Output::Close(connection) => drop(self.connections.remove(&connection)),
+            Output::Sync(witness) => {
+                self.is_syncing = true;
+                let (disk, inputs) = (self.disk.clone(), self.inputs.clone());
+                task::spawn_blocking(move || inputs.blocking_send(Input::Synced(disk.sync(witness))).is_ok());
+            }
+            Output::Signal(signal) => return Some(signal),
+            Output::Event(event) => {
+                if let Event::Server(server) = event {
+                    tracing::debug!(
+                        ?server,
+                        why = replica.status(self.shared.now()).last_error,
+                        "changed server"
+                    );
+                }
+                self.shared.events.send(event).ok();
+            }
+        }
+        None
+    }
+
+    fn connect(&mut self, id: ConnectionId, server: ServerId, address: String) {
+        let (unsent, to_send) = mpsc::channel(UNSENT_MAX);
+        let (dialer, inputs) = (self.dialer.clone(), self.inputs.clone());
+        let task = tokio::spawn(async move {
+            let talk = async {
+                let (sender, receiver) = dialer.connect(server, &address).await?;
+                inputs.send(Input::Connected(id)).await.ok();
+                tokio::try_join!(listen(id, receiver, &inputs), speak(sender, to_send))
+            };
+            if let Err(error) = talk.await {
+                inputs.send(Input::Disconnected(id, error.to_string())).await.ok();
+            }
+        });
+        self.connections.insert(id, Connection { unsent, task: task.abort_handle() });
+    }
+
+    fn end(&mut self, replica: &mut Replica<Sqlite>, connection: ConnectionId, reason: &str) {
+        self.connections.remove(&connection);
+        replica.disconnected(self.shared.now(), connection, reason);
+    }
+}
+
+/// However the driver ends, even by a panic or with its runtime, nobody is left waiting for it.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let mut state = self.shared.lock();
+        state.replica = None;
+        state.wake(Signal::Stopped);
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Disk {
+    /// Takes its handle by value, so that the directory is not still locked after the result is known.
+    fn sync(self: Arc<Self>, witness: Option<Witness>) -> Result<(), SyncFailure> {
+        self.log.sync().map_err(|error| SyncFailure::Database(error.to_string()))?;
+        let written = witness.map_or(Ok(()), |witness| self.witness.write(witness));
+        written.map_err(|error| SyncFailure::Witness(error.to_string()))
+    }
+}
+
+async fn listen(
+    id: ConnectionId,
+    mut receiver: Receiver<ToDevice>,
+    inputs: &mpsc::Sender<Input>,
+) -> Result<(), LinkError> {
+    loop {
+        let buffered_bytes = receiver.buffered_bytes();
+        let message = match timeout(PROGRESS_INTERVAL, receiver.receive()).await {
+            Ok(message) => message?,
+            Err(_) if receiver.buffered_bytes() > buffered_bytes => ToDevice::Heartbeat,
+            Err(_) => continue,
+        };
+        if inputs.send(Input::Message(id, message)).await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+async fn speak(mut sender: Sender<ToServer>, mut to_send: mpsc::Receiver<ToServer>) -> Result<(), LinkError> {
+    while let Some(message) = to_send.recv().await {
+        sender.queue(&message);
+        while let Ok(message) = to_send.try_recv() {
+            sender.queue(&message);
+        }
+        sender.flush().await?;
+    }
+    Ok(())
+}

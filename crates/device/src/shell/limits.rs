@@ -1,0 +1,199 @@
+//! Limited transactions, as an app awaits them.
+
+use std::time::Duration;
+
+use seamline_core::{Bytes, Moment, Scope};
+use tokio::time::timeout;
+
+use super::{Commit, Device, Sqlite};
+use crate::{
+    BasketId, Committed, Error, Forecast, Holding, Need, Pending, Refused, Replica, Signal, Spends,
+    Transaction,
+};
+
+/// Long enough for a seam to elect a new leader, or for the device to find another server.
+const WAIT_DEFAULT: Duration = Duration::from_secs(4);
+const PREPARE_TIME: Duration = Duration::from_secs(30);
+
+/// All that one limited transaction needs. It gets all of it or none, also from several seams.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Basket {
+    /// The needs.
+    pub needs: Vec<Need>,
+    /// How long to wait for a seam if the device lacks the rights. Offline, it doesn't wait at all.
+    pub wait: Duration,
+}
+
+/// The answer at the till.
+#[derive(Debug, Clone)]
+#[must_use]
+pub enum Outcome<T = ()> {
+    /// Sold, and saved. This is never revoked.
+    Confirmed(Commit<T>),
+    /// Not sold. Nothing was written, and the closure did not run.
+    Refused(Refused),
+    /// Saved, to be settled later. Only [`Device::spend_or_defer`] answers this.
+    Pending(Commit<T>),
+}
+
+impl Basket {
+    /// A basket that waits up to four seconds.
+    pub fn new(needs: impl IntoIterator<Item = Need>) -> Self {
+        Self { needs: needs.into_iter().collect(), wait: WAIT_DEFAULT }
+    }
+
+    /// With another time to wait.
+    pub fn wait(self, wait: Duration) -> Self {
+        Self { wait, ..self }
+    }
+}
+
+impl Device {
+    /// A limited transaction: commits the closure's edits in one group with the sale of a basket's units.
+    ///
+    /// If the device holds the rights, this needs no network. If not, it claims them. The closure runs once,
+    /// and only when all the units are this transaction's. Keep the [`Spends`] that it is given with the sale:
+    /// they are what [`Transaction::refund`] takes.
+    ///
+    /// ```no_run
+    /// # use seamline_device::{Basket, Device, Error, Need, Outcome};
+    /// # async fn example(device: Device) -> Result<(), Error> {
+    /// let home = device.home();
+    /// let basket = Basket::new([Need::seats(home, "arena", ["14C"]), Need::count(device.root(), "parking", 1)]);
+    /// match device.spend(basket, |tx, _spends| tx.put(home, "order/17", "Ada")).await? {
+    ///     Outcome::Refused(refused) => println!("sorry: {refused}"),
+    ///     _ => println!("enjoy the show"),
+    /// }
+    /// # Ok(()) }
+    /// ```
+    pub async fn spend<T, E: From<Error>>(
+        &self,
+        basket: Basket,
+        transaction: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<T, E>,
+    ) -> Result<Outcome<T>, E> {
+        let reserve = |replica: &mut Replica<Sqlite>, now| replica.reserve(now, &basket.needs, basket.wait);
+        let finish = |replica: &mut Replica<Sqlite>, now, id, decision: Result<(), Refused>| {
+            decision.map(|()| replica.confirm(now, id, transaction))
+        };
+        Ok(match self.decide(reserve, finish).await? {
+            Ok(committed) => Outcome::Confirmed(self.saved(committed?).await?),
+            Err(refused) => Outcome::Refused(refused),
+        })
+    }
+
+    /// Like [`Self::spend`], but if no seam can be asked, saves the transaction as pending. A seam's "no" is
+    /// still a refusal.
+    ///
+    /// For a pending one the closure gets `None`, and its group also writes a [`crate::PendingRow`] under `key`
+    /// in the device's home. `intent` is kept for [`Self::settle`].
+    pub async fn spend_or_defer<T, E: From<Error>>(
+        &self,
+        basket: Basket,
+        key: &str,
+        intent: impl Into<Bytes>,
+        transaction: impl FnOnce(&mut Transaction<'_>, Option<Spends>) -> Result<T, E>,
+    ) -> Result<Outcome<T>, E> {
+        let pending = Pending { key: key.to_owned(), needs: basket.needs.clone(), intent: intent.into() };
+        let reserve = |replica: &mut Replica<Sqlite>, now| replica.reserve(now, &basket.needs, basket.wait);
+        let finish = |replica: &mut Replica<Sqlite>, now, id, decision: Result<(), Refused>| match decision {
+            Ok(()) => Ok((replica.confirm(now, id, |tx, spends| transaction(tx, Some(spends))), true)),
+            Err(refused) if refused.is_definite() => Err(refused),
+            Err(_) => Ok((replica.defer(now, pending, |tx| transaction(tx, None)), false)),
+        };
+        Ok(match self.decide(reserve, finish).await? {
+            Ok((committed, true)) => Outcome::Confirmed(self.saved(committed?).await?),
+            Ok((committed, false)) => Outcome::Pending(self.saved(committed?).await?),
+            Err(refused) => Outcome::Refused(refused),
+        })
+    }
+
+    /// Waits until one of this device's pending transactions has its answer, and commits the closure's edits
+    /// in one group with it. An app that defers anything should call this in a loop, in every run.
+    ///
+    /// Each is settled once. If the closure or the disk fails, it stays pending and comes round again.
+    pub async fn settle<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
+    ) -> Result<Commit<T>, E> {
+        let mut transaction = Some(transaction);
+        let settle = |replica: &mut Replica<Sqlite>, now| {
+            transaction.take_if(|_| replica.can_settle()).map(|transaction| replica.settle(now, transaction))
+        };
+        let committed = self.shared().until(Signal::Settlement, settle).await??;
+        self.shared().poke.notify_one();
+        Ok(self.saved(committed).await?)
+    }
+
+    /// This device's transactions that are still pending, oldest first.
+    pub fn pendings(&self) -> Result<Vec<Pending>, Error> {
+        self.shared().look(Replica::pendings)
+    }
+
+    /// Gets ready to sell offline, and returns how many units of each item the device then holds. That may
+    /// be fewer than forecast, if stock is low or the device is already offline.
+    ///
+    /// It keeps these items topped up whenever it is online, also after a restart, until they are handed back.
+    pub async fn prepare(&self, forecasts: &[Forecast]) -> Result<Vec<u64>, Error> {
+        self.shared().call(|replica, _| replica.prepare(forecasts))?;
+        let mut unanswered = forecasts.iter().peekable();
+        let answered = self.shared().until(Signal::Restocked, |replica, now| {
+            while unanswered
+                .next_if(|forecast| !replica.is_restocking(forecast.scope, &forecast.item))
+                .is_some()
+            {}
+            (unanswered.peek().is_none() || replica.is_offline(now)).then_some(())
+        });
+        timeout(PREPARE_TIME, answered).await.unwrap_or(Ok(()))?;
+        let holdings = self.holdings()?;
+        let held = |forecast: &Forecast| {
+            let index = holdings
+                .binary_search_by_key(&(forecast.scope, &forecast.item), |held| (held.scope, &held.item));
+            index.map_or(0, |index| holdings[index].units.len())
+        };
+        Ok(forecasts.iter().map(held).collect())
+    }
+
+    /// Gets particular units to sell later, such as named seats. Like any unsold units, they go back if their
+    /// seam recalls them while the device is online.
+    pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
+        self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await
+    }
+
+    /// What this device can sell right now with no network, in order of scope and item.
+    pub fn holdings(&self) -> Result<Vec<Holding>, Error> {
+        self.shared().look(|replica| Ok(replica.holdings()))
+    }
+
+    /// Puts this device's unsold units of an item back on sale, and stops topping it up.
+    pub async fn hand_back(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
+        self.saved(self.shared().call(|replica, now| replica.hand_back(now, Some((scope, item))))?).await
+    }
+
+    /// Hands back everything. Await [`Commit::received`] before putting the device away: no timeout ever frees
+    /// a right, so until then the units are stranded.
+    pub async fn end_shift(&self) -> Result<Commit, Error> {
+        self.saved(self.shared().call(|replica, now| replica.hand_back(now, None))?).await
+    }
+
+    /// Opens a basket, and calls `finish` under the same lock that finds it decided.
+    async fn decide<T>(
+        &self,
+        open: impl FnOnce(&mut Replica<Sqlite>, Moment) -> Result<BasketId, Error>,
+        finish: impl FnOnce(&mut Replica<Sqlite>, Moment, BasketId, Result<(), Refused>) -> T,
+    ) -> Result<T, Error> {
+        let id = self.shared().call(open)?;
+        let _cleanup = self.shared().on_drop(Signal::Decided(id), |replica| replica.release(id));
+        let mut finish = Some(finish);
+        let attempt = |replica: &mut Replica<Sqlite>, now| {
+            let decision = replica.decision(id)?;
+            finish.take().map(|finish| finish(replica, now, id, decision))
+        };
+        self.shared().until(Signal::Decided(id), attempt).await
+    }
+
+    async fn saved<T>(&self, committed: Committed<T>) -> Result<Commit<T>, Error> {
+        let commit = self.track(committed);
+        commit.saved().await?;
+        Ok(commit)
+    }
+}

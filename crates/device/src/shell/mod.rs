@@ -1,0 +1,21 @@
+//! The thin shell that does the I/O for a [`crate::Replica`], and the handle that apps use.
+#![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
+
+mod device;
+mod driver;
+mod limits;
+mod live;
+mod open;
+mod report;
+mod shared;
+mod sqlite;
+mod stock;
+mod witness;
+
+pub use device::{Commit, Device, Fetched};
+pub use limits::{Basket, Outcome};
+pub use live::LiveQuery;
+pub use open::Options;
+pub use report::{HolderUnits, ItemReport};
+pub use sqlite::{Sqlite, SqliteLog};
+pub use stock::StockChanges;

@@ -1,0 +1,143 @@
+//! Opening a device, and enrolling it the first time.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use seamline_core::Moment;
+use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Proxy, Token, enrol};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+
+use super::driver::Disk;
+use super::sqlite::sync_directory_of;
+use super::witness::WitnessFile;
+use super::{Device, Sqlite};
+use crate::storage::{self, Table};
+use crate::{Batch, Error, Replica, Setup, Storage, StorageError, Witness};
+
+const ENROLMENT_TIME: Duration = Duration::from_secs(60);
+const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
+
+/// Where a device keeps its data, and how it finds its cluster.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// A directory of its own, made if it is missing.
+    pub directory: PathBuf,
+    /// The file that tells a restart from a restore. **Put it where backups don't reach.** By default it is
+    /// in `directory`, which catches a restored database but not a restored directory.
+    pub witness: Option<PathBuf>,
+    /// Needed, with a network, the first time only. After that it is ignored.
+    pub token: Option<Token>,
+    /// Carries all its connections.
+    pub proxy: Option<Proxy>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Membership {
+    /// Saved before the token is used, since a token works again only with the key that first used it.
+    Applying(DeviceKey),
+    Enrolled(Enrolled),
+}
+
+impl Options {
+    /// The options for a device in `directory`.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into(), witness: None, token: None, proxy: None }
+    }
+
+    /// With a token to enrol with, if it hasn't yet.
+    pub fn token(self, token: Token) -> Self {
+        Self { token: Some(token), ..self }
+    }
+
+    /// With its witness in this file.
+    pub fn witness(self, path: impl Into<PathBuf>) -> Self {
+        Self { witness: Some(path.into()), ..self }
+    }
+}
+
+impl Device {
+    /// Opens a device, which then syncs by itself on the current tokio runtime until it is closed or dropped.
+    /// Once it has enrolled, this needs no network.
+    pub async fn open(options: Options) -> Result<Self, Error> {
+        let Options { directory, witness, token, proxy } = options;
+        let witness_path = witness.unwrap_or_else(|| directory.join("witness"));
+        let path = directory.clone();
+        let (mut database, disk, witness) = unblocked(move || open_files(&path, &witness_path)).await?;
+
+        let Enrolled { credentials, topology } = match storage::load(&database, &Table::Credentials.key())? {
+            Some(Membership::Enrolled(enrolled)) => enrolled,
+            earlier => {
+                let token = token.ok_or(Error::NotEnrolled(directory))?;
+                let key =
+                    if let Some(Membership::Applying(key)) = earlier { key } else { DeviceKey::generate() };
+                save(&mut database, &disk, &Membership::Applying(key.clone()))?;
+                let enrolled = enrol_patiently(&token, &key, proxy.as_ref()).await?;
+                save(&mut database, &disk, &Membership::Enrolled(enrolled.clone()))?;
+                enrolled
+            }
+        };
+        let damaged = |what: String| Error::from(StorageError::Damaged(what));
+        let dialer = Dialer::new(&credentials, proxy).map_err(|error| damaged(error.to_string()))?;
+        let identity =
+            credentials.identity().ok_or_else(|| damaged("the certificate is not a device's".into()))?;
+
+        let started = Instant::now();
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let setup = Setup { identity, topology, witness, seed: rand::random(), unix_time };
+        let replica = unblocked(move || Replica::open(Moment::default(), database, setup)).await?;
+        Ok(Self::start(replica, started, dialer, disk))
+    }
+}
+
+fn open_files(directory: &Path, witness_path: &Path) -> Result<(Sqlite, Disk, Option<Witness>), Error> {
+    let failed = |path: &Path, error| StorageError::Failed(format!("{}: {error}", path.display()));
+    create_private_directory(directory).map_err(|error| failed(directory, error))?;
+    let lock_path = directory.join("lock");
+    let lock = File::create(&lock_path).map_err(|error| failed(&lock_path, error))?;
+    match lock.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Err(Error::InUse(directory.to_owned())),
+        Err(TryLockError::Error(error)) => return Err(failed(&lock_path, error).into()),
+    }
+    let (database, log) = Sqlite::open(&directory.join("device.db"))?;
+    let (file, witness) = WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
+    Ok((database, Disk { log, witness: file, _lock: lock }, witness))
+}
+
+/// The database holds the device's private key.
+fn create_private_directory(directory: &Path) -> std::io::Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(directory)?;
+    sync_directory_of(directory)
+}
+
+fn save(database: &mut Sqlite, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
+    let mut batch = Batch::default();
+    batch.put(Table::Credentials.key(), membership);
+    database.write(&batch)?;
+    Ok(disk.log.sync()?)
+}
+
+/// A cluster that is just starting, or changing a seam's leader, cannot enrol anyone for a moment.
+async fn enrol_patiently(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Result<Enrolled, Error> {
+    let deadline = Instant::now() + ENROLMENT_TIME;
+    let mut pause = ENROLMENT_RETRY_MAX / 16;
+    loop {
+        match enrol(token, key, proxy).await {
+            Err(error @ EnrolError::Unreachable(_)) if Instant::now() < deadline => tracing::info!(%error),
+            result => return result.map_err(|error| Error::Enrolment(error.to_string())),
+        }
+        tokio::time::sleep(rand::random_range(pause / 2..=pause)).await;
+        pause = ENROLMENT_RETRY_MAX.min(pause * 2);
+    }
+}
+
+async fn unblocked<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    spawn_blocking(work).await.map_err(|error| Error::Stopped(error.to_string()))?
+}

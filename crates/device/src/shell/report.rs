@@ -1,0 +1,185 @@
+//! Where an item's units are: free, held or sold.
+//!
+//! A seam sees no sales, so the answer joins two sources. The item's own rows say what is free and what is out
+//! on open loans; the matching rights, in their holders' homes, say how much of each loan is still unsold.
+//! Whatever is neither free nor held is sold. The sources are read one after another, so while an item is
+//! selling a unit may be counted where it was a moment ago.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::limits::READ_TARGETS_MAX;
+use seamline_core::protocol::Read;
+use seamline_core::rights::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX};
+use seamline_core::{DeviceId, HolderId, Row, Scope, Units, codec};
+use serde::de::DeserializeOwned;
+
+use super::Device;
+use crate::{Entry, Error};
+
+/// One item's stock, as far as servers have heard: `stock = free + held + sold`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ItemReport {
+    /// The scope that owns it.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// All that was added, less what was withdrawn.
+    pub stock: u64,
+    /// How many units its seam can grant.
+    pub free: u64,
+    /// How many are with devices, or on their way back. A silent device may have sold these.
+    pub held: u64,
+    /// How many have a sale that a server has received, and no refund that the seam has acted on.
+    pub sold: u64,
+    /// The free units.
+    pub free_units: Units,
+    /// Who has the held units.
+    pub holders: Vec<HolderUnits>,
+    /// Who has used units twice, which only a dishonest or doubly restored device can do.
+    pub alarms: Vec<HolderUnits>,
+}
+
+/// One holder's units of an item.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HolderUnits {
+    /// The holder.
+    pub holder: HolderId,
+    /// The device that it is a life of.
+    pub device: DeviceId,
+    /// What people call that device.
+    pub name: String,
+    /// That device's home.
+    pub home: Scope,
+    /// The units.
+    pub units: Units,
+}
+
+/// For each item, the units of each holder.
+type Tally = BTreeMap<String, BTreeMap<HolderId, HolderUnits>>;
+
+impl Device {
+    /// Reports on one item. None if there is no such item.
+    pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
+        let read =
+            Read { scope, keys: vec![Item::key(item)], prefixes: vec![Loan::open_prefix(item)], after: None };
+        Ok(self.report(read, format!("{CLOSED_PREFIX}{item} "), |_| true).await?.pop())
+    }
+
+    /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
+    /// free. It reads the scope's items and loans once, in pages.
+    pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
+        let read = Read {
+            scope,
+            keys: Vec::new(),
+            prefixes: vec![ITEM_PREFIX.into(), OPEN_PREFIX.into()],
+            after: None,
+        };
+        self.report(read, CLOSED_PREFIX.into(), |item| !touched_only || item.free.len() != item.stock).await
+    }
+
+    async fn report(
+        &self,
+        mut read: Read,
+        closed: String,
+        keep: impl Fn(&Item) -> bool,
+    ) -> Result<Vec<ItemReport>, Error> {
+        let scope = read.scope;
+        read.prefixes.push(closed);
+        let (mut items, mut loans) = (Vec::new(), Vec::new());
+        self.fetch_pages(read, |entries| {
+            for entry in entries {
+                if let Some(name) = entry.key.strip_prefix(ITEM_PREFIX) {
+                    items
+                        .extend(decode::<Item>(&entry.row).filter(&keep).map(|item| (name.to_owned(), item)));
+                } else {
+                    loans.extend(
+                        decode::<Loan>(&entry.row).map(|loan| (loan, entry.key.starts_with(OPEN_PREFIX))),
+                    );
+                }
+            }
+            Ok(())
+        })
+        .await?;
+
+        let (mut held, mut alarms) = self.tally(&loans).await?;
+        let report = |(name, item): (String, Item)| {
+            let take = |tally: &mut Tally| tally.remove(&name).unwrap_or_default().into_values();
+            // A later page may show a loan of units that the item's own page still had as free.
+            let unfree = |holder: HolderUnits| HolderUnits { units: &holder.units - &item.free, ..holder };
+            let holders: Vec<_> =
+                take(&mut held).map(unfree).filter(|holder| !holder.units.is_empty()).collect();
+            let (free, held) = (item.free.len(), holders.iter().map(|holder| holder.units.len()).sum());
+            let (sold, alarms) = (item.stock.saturating_sub(free + held), take(&mut alarms).collect());
+            ItemReport {
+                scope,
+                item: name,
+                stock: item.stock,
+                free,
+                held,
+                sold,
+                free_units: item.free,
+                holders,
+                alarms,
+            }
+        };
+        Ok(items.into_iter().map(report).collect())
+    }
+
+    /// What is unsold, and what was used twice, of loans that are open or not.
+    async fn tally(&self, loans: &[(Loan, bool)]) -> Result<(Tally, Tally), Error> {
+        let rights = self
+            .fetch_keys(loans.iter().map(|(loan, _)| (loan.home, loan.grant.right_key())).collect())
+            .await?;
+        let (mut held, mut alarms) = (Tally::new(), Tally::new());
+        for (loan, is_open) in loans {
+            let usage = rights.get(&(loan.home, loan.grant.right_key())).and_then(|row| row.usage.as_deref());
+            if *is_open {
+                add(
+                    &mut held,
+                    loan,
+                    usage.map_or_else(|| loan.out.clone(), |usage| &loan.out - &usage.spent),
+                );
+            }
+            add(&mut alarms, loan, usage.map(|usage| usage.twice.clone()).unwrap_or_default());
+        }
+
+        let mut holders: Vec<_> =
+            held.values_mut().chain(alarms.values_mut()).flat_map(BTreeMap::values_mut).collect();
+        let place = |holder: &HolderUnits| (holder.home, Enrolment::key(holder.device));
+        let enrolments = self.fetch_keys(holders.iter().map(|holder| place(holder)).collect()).await?;
+        for holder in &mut holders {
+            let enrolment = enrolments.get(&place(holder)).and_then(decode::<Enrolment>);
+            holder.name = enrolment.map(|enrolment| enrolment.identity.name).unwrap_or_default();
+        }
+        Ok((held, alarms))
+    }
+
+    async fn fetch_keys(
+        &self,
+        places: BTreeSet<(Scope, String)>,
+    ) -> Result<BTreeMap<(Scope, String), Row>, Error> {
+        let places = Vec::from_iter(places);
+        let mut rows = BTreeMap::new();
+        for same_scope in places.chunk_by(|one, other| one.0 == other.0) {
+            for chunk in same_scope.chunks(READ_TARGETS_MAX) {
+                let keys: Vec<_> = chunk.iter().map(|(_, key)| key.as_str()).collect();
+                let entries = self.fetch(chunk[0].0, &keys, &[]).await?.entries;
+                rows.extend(entries.into_iter().map(|Entry { scope, key, row }| ((scope, key), row)));
+            }
+        }
+        Ok(rows)
+    }
+}
+
+fn add(tally: &mut Tally, loan: &Loan, units: Units) {
+    if !units.is_empty() {
+        let (holder, device, home) = (loan.grant.holder, loan.device, loan.home);
+        let none = HolderUnits { holder, device, name: String::new(), home, units: Units::default() };
+        let entry = tally.entry(loan.grant.item.clone()).or_default().entry(holder).or_insert(none);
+        entry.units = &entry.units | &units;
+    }
+}
+
+fn decode<T: DeserializeOwned>(row: &Row) -> Option<T> {
+    codec::decode(row.value()?).ok()
+}

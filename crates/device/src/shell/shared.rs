@@ -1,0 +1,135 @@
+//! The replica, shared between the app's calls and the driver.
+//!
+//! A call takes the lock and does its work on the caller's own thread, which is why transactions are plain
+//! closures that can borrow. Nobody holds the lock across a sync, a network call or an `await`.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::mem;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::{Poll, Waker};
+use std::time::Instant;
+
+use seamline_core::Moment;
+use tokio::sync::{Notify, broadcast};
+
+use super::Sqlite;
+use crate::{Error, Event, GroupNumber, Replica, Signal};
+
+/// How far a listener may fall behind before it misses events.
+const EVENTS_MAX: usize = 256;
+
+pub(super) struct Shared {
+    state: Mutex<State>,
+    started: Instant,
+    /// Asks the driver to poll.
+    pub poke: Notify,
+    pub events: broadcast::Sender<Event>,
+}
+
+pub(super) struct State {
+    /// None once the device is closed.
+    pub replica: Option<Replica<Sqlite>>,
+    waiters: BTreeMap<Signal, Vec<Waker>>,
+}
+
+impl Shared {
+    /// Takes a replica that was opened at moment zero, which was `started`.
+    pub fn new(replica: Replica<Sqlite>, started: Instant) -> Self {
+        let state = Mutex::new(State { replica: Some(replica), waiters: BTreeMap::new() });
+        Self { state, started, poke: Notify::new(), events: broadcast::Sender::new(EVENTS_MAX) }
+    }
+
+    pub fn now(&self) -> Moment {
+        Moment(self.started.elapsed())
+    }
+
+    pub fn instant(&self, moment: Moment) -> Instant {
+        self.started + moment.0
+    }
+
+    /// An app's closure that panics has changed nothing, since it only drafts edits. So poison is ignored.
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn look<T, E: From<Error>>(
+        &self,
+        look: impl FnOnce(&Replica<Sqlite>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        look(self.lock().open_replica()?)
+    }
+
+    /// Makes a call that may give the driver something to do.
+    pub fn call<T, E: From<Error>>(
+        &self,
+        call: impl FnOnce(&mut Replica<Sqlite>, Moment) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let result = call(self.lock().open_replica()?, self.now());
+        self.poke.notify_one();
+        result
+    }
+
+    /// Tries `attempt` now and after each `signal`, until it has a result or the device has stopped.
+    pub async fn until<T>(
+        &self,
+        signal: Signal,
+        mut attempt: impl FnMut(&mut Replica<Sqlite>, Moment) -> Option<T>,
+    ) -> Result<T, Error> {
+        poll_fn(|context| {
+            let mut state = self.lock();
+            let replica = state.open_replica()?;
+            if let Some(result) = attempt(replica, self.now()) {
+                return Poll::Ready(Ok(result));
+            }
+            replica.check_running()?;
+            let wakers = state.waiters.entry(signal).or_default();
+            if !wakers.iter().any(|waker| waker.will_wake(context.waker())) {
+                wakers.push(context.waker().clone());
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Runs `end` when the guard is dropped, so that a cancelled call leaves nothing behind.
+    pub fn on_drop<F: FnMut(&mut Replica<Sqlite>)>(&self, signal: Signal, end: F) -> Cleanup<'_, F> {
+        Cleanup { shared: self, signal, end }
+    }
+}
+
+impl State {
+    fn open_replica(&mut self) -> Result<&mut Replica<Sqlite>, Error> {
+        self.replica.as_mut().ok_or_else(|| Error::Stopped("it was closed".into()))
+    }
+
+    pub fn wake(&mut self, signal: Signal) {
+        let first = match signal {
+            Signal::Stopped => {
+                return mem::take(&mut self.waiters).into_values().flatten().for_each(Waker::wake);
+            }
+            Signal::Saved(_) => Signal::Saved(GroupNumber::default()),
+            Signal::Received(_) => Signal::Received(GroupNumber::default()),
+            Signal::Covered(_) => Signal::Covered(GroupNumber::default()),
+            other => other,
+        };
+        while let Some((&due, _)) = self.waiters.range(first..=signal).next() {
+            self.waiters.remove(&due).into_iter().flatten().for_each(Waker::wake);
+        }
+    }
+}
+
+pub(super) struct Cleanup<'a, F: FnMut(&mut Replica<Sqlite>)> {
+    shared: &'a Shared,
+    signal: Signal,
+    end: F,
+}
+
+impl<F: FnMut(&mut Replica<Sqlite>)> Drop for Cleanup<'_, F> {
+    fn drop(&mut self) {
+        let mut state = self.shared.lock();
+        state.waiters.remove(&self.signal);
+        state.replica.as_mut().map(&mut self.end);
+        self.shared.poke.notify_one();
+    }
+}

@@ -1,0 +1,85 @@
+//! An operator's changes to stock.
+
+use futures::{StreamExt, stream};
+use seamline_core::limits::{STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::rights::{StockChange, StockError, Supply, Want};
+use seamline_core::{Scope, codec};
+
+use super::Device;
+use crate::Error;
+
+/// Enough requests under way to keep a seam busy, and few enough that customers' claims get a turn.
+const PIPELINE_REQUESTS: usize = 4;
+
+/// Changes to the items of one scope, each with its item's name.
+pub type StockChanges = Vec<(String, StockChange)>;
+
+impl Device {
+    /// Creates an item. Creating it again with the same supply does nothing. Operators only, like every
+    /// change to stock.
+    pub async fn create_item(&self, scope: Scope, item: &str, supply: Supply) -> Result<(), Error> {
+        self.change_stock(scope, vec![(item.to_owned(), StockChange::Create(supply))]).await
+    }
+
+    /// Adds units to an item.
+    pub async fn add_stock(&self, scope: Scope, item: &str, supply: Supply) -> Result<(), Error> {
+        self.change_stock(scope, vec![(item.to_owned(), StockChange::Add(supply))]).await
+    }
+
+    /// Takes free units off sale for good.
+    pub async fn withdraw_stock(&self, scope: Scope, item: &str, want: Want) -> Result<(), Error> {
+        self.change_stock(scope, vec![(item.to_owned(), StockChange::Withdraw(want))]).await
+    }
+
+    /// Makes up to 2,000 changes, all or none.
+    pub async fn change_stock(&self, scope: Scope, changes: StockChanges) -> Result<(), Error> {
+        self.request(|replica, now| replica.request_stock(now, scope, changes, false)).await.map(drop)
+    }
+
+    /// Makes any number of changes, each to a different item, and tells `progress` how many are done.
+    ///
+    /// They go in several requests, so an error can leave some made and some not. To find a bad one before
+    /// any is made, call this with `dry_run` first. The index in a [`StockError::Change`] counts from the
+    /// first of all the changes.
+    pub async fn change_stock_in_bulk(
+        &self,
+        scope: Scope,
+        changes: impl IntoIterator<Item = (String, StockChange)>,
+        dry_run: bool,
+        mut progress: impl FnMut(usize),
+    ) -> Result<(), Error> {
+        let mut changes = changes.into_iter();
+        let chunks = std::iter::from_fn(|| Some(next_chunk(&mut changes)).filter(|chunk| !chunk.is_empty()));
+        let send = |chunk: StockChanges| async move {
+            let count = chunk.len();
+            self.request(|replica, now| replica.request_stock(now, scope, chunk, dry_run))
+                .await
+                .map(|_| count)
+        };
+        let mut answers = stream::iter(chunks).map(send).buffered(PIPELINE_REQUESTS);
+        let mut done = 0;
+        while let Some(answer) = answers.next().await {
+            done += answer.map_err(|error| match error {
+                Error::Stock(StockError::Change { index, reason }) => {
+                    StockError::Change { index: done + index, reason }.into()
+                }
+                other => other,
+            })?;
+            progress(done);
+        }
+        Ok(())
+    }
+}
+
+/// Stops well short of a full frame, to leave room for one last change with a large seat map.
+fn next_chunk(changes: &mut impl Iterator<Item = (String, StockChange)>) -> StockChanges {
+    let (mut chunk, mut bytes) = (Vec::new(), 0);
+    while chunk.len() < STOCK_CHANGES_MAX
+        && bytes < UPLOAD_FRAME_BYTES_MAX / 8
+        && let Some(change) = changes.next()
+    {
+        bytes += codec::encoded_len(&change);
+        chunk.push(change);
+    }
+    chunk
+}

@@ -1,0 +1,170 @@
+//! Which host to connect to, and when.
+//!
+//! A host that swallows packets looks like a slow link, so waiting for it and giving up on it are both wrong.
+//! Attempts are hedged instead: the next host is tried soon, the earlier attempt goes on, and the first to
+//! connect wins.
+
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use seamline_core::{Identity, Moment, ServerId, Topology};
+
+use crate::Output;
+
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
+const ATTEMPTS_MAX: usize = 3;
+/// Short, so that a network which has just come back is noticed without waiting for TCP to retry.
+const ATTEMPT_TIME: Duration = Duration::from_secs(3);
+/// Every third attempt on a host gets this long instead, so that even a very slow link connects.
+const LONG_ATTEMPT_TIME: Duration = Duration::from_secs(12);
+const BACKOFF_MIN: Duration = Duration::from_millis(100);
+const BACKOFF_MAX: Duration = Duration::from_secs(3);
+/// How long a device without a server may still be failing over. After that it counts as offline.
+const FAILOVER_TIME: Duration = Duration::from_secs(2);
+/// A session that lasted this long wipes out all earlier failures.
+const HEALTHY_TIME: Duration = Duration::from_secs(5);
+
+/// Names one connection, or one attempt at it. Whatever comes from any but the current one is ignored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Debug)]
+pub(crate) struct Dialer {
+    /// In this device's order of preference.
+    hosts: Vec<Host>,
+    attempts: Vec<Attempt>,
+    connections_made: u64,
+    hedge_at: Moment,
+    offline_at: Moment,
+    random: ChaCha8Rng,
+}
+
+#[derive(Debug)]
+struct Host {
+    server: ServerId,
+    address: String,
+    failures: u32,
+    retry_at: Moment,
+    failed_since_welcome: bool,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    connection: ConnectionId,
+    server: ServerId,
+    deadline: Moment,
+}
+
+impl Dialer {
+    pub fn new(now: Moment, seed: u64, identity: &Identity, topology: &Topology) -> Self {
+        let mut dialer = Self {
+            hosts: Vec::new(),
+            attempts: Vec::new(),
+            connections_made: 0,
+            hedge_at: now,
+            offline_at: now + FAILOVER_TIME,
+            random: ChaCha8Rng::seed_from_u64(seed),
+        };
+        dialer.set_hosts(identity, topology);
+        dialer
+    }
+
+    /// Each device has its own lasting order, which spreads a site evenly over its hosts, and a failed
+    /// host's devices evenly over the rest.
+    pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
+        let host = |server| {
+            let address = topology.servers.get(&server)?.address.clone();
+            Some(Host {
+                server,
+                address,
+                failures: 0,
+                retry_at: Moment::default(),
+                failed_since_welcome: false,
+            })
+        };
+        self.hosts = topology.hosts(identity.home).into_iter().filter_map(host).collect();
+        self.hosts.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
+    }
+
+    /// Ends the attempts that are overdue and starts one if it is time. Returns a server that never answered.
+    pub fn dial(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Option<ServerId> {
+        let mut silent = None;
+        while let Some(overdue) = self.attempts.iter().find(|attempt| attempt.deadline <= now) {
+            outputs.push(Output::Close(overdue.connection));
+            silent = self.attempt_failed(now, overdue.connection);
+        }
+        let ready = self.idle_hosts().filter(|host| host.retry_at <= now && self.hedge_at <= now);
+        if let Some(host) = ready.min_by_key(|host| host.failures) {
+            let (connection, server) = (ConnectionId(self.connections_made), host.server);
+            outputs.push(Output::Connect { connection, server, address: host.address.clone() });
+            let deadline = now + if host.failures % 3 == 2 { LONG_ATTEMPT_TIME } else { ATTEMPT_TIME };
+            self.attempts.push(Attempt { connection, server, deadline });
+            self.connections_made += 1;
+            self.hedge_at = now + HEDGE_DELAY;
+        }
+        silent
+    }
+
+    /// When [`Self::dial`] next has something to do.
+    pub fn dial_at(&self) -> Option<Moment> {
+        let starts = self.idle_hosts().map(|host| host.retry_at.max(self.hedge_at));
+        starts.chain(self.attempts.iter().map(|attempt| attempt.deadline)).min()
+    }
+
+    /// Picks the winner and ends the other attempts. None if this attempt was already given up.
+    pub fn connected(&mut self, connection: ConnectionId, outputs: &mut Vec<Output>) -> Option<ServerId> {
+        let server = self.take_attempt(connection)?;
+        outputs.extend(self.attempts.drain(..).map(|loser| Output::Close(loser.connection)));
+        Some(server)
+    }
+
+    pub fn attempt_failed(&mut self, now: Moment, connection: ConnectionId) -> Option<ServerId> {
+        let server = self.take_attempt(connection)?;
+        self.back_off(now, server);
+        Some(server)
+    }
+
+    /// A session has ended. `served` is how long it had been welcome, if it was.
+    pub fn left(&mut self, now: Moment, server: ServerId, served: Option<Duration>) {
+        if let Some(served) = served {
+            self.offline_at = now + FAILOVER_TIME;
+            for host in &mut self.hosts {
+                host.failed_since_welcome = false;
+                host.failures = if served >= HEALTHY_TIME { 0 } else { host.failures };
+            }
+        }
+        self.back_off(now, server);
+    }
+
+    /// From when a device that has no welcome counts as offline, and stops keeping customers waiting.
+    pub fn offline_at(&self) -> Moment {
+        self.offline_at
+    }
+
+    fn back_off(&mut self, now: Moment, server: ServerId) {
+        if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server) {
+            let ceiling = BACKOFF_MAX.min(BACKOFF_MIN * (1 << host.failures.min(10)));
+            host.retry_at = now + self.random.random_range(ceiling / 2..=ceiling);
+            host.failures = host.failures.saturating_add(1);
+            host.failed_since_welcome = true;
+        }
+        self.hedge_at = now;
+        if self.hosts.iter().all(|host| host.failed_since_welcome) {
+            self.offline_at = self.offline_at.min(now);
+        }
+    }
+
+    fn take_attempt(&mut self, connection: ConnectionId) -> Option<ServerId> {
+        let index = self.attempts.iter().position(|attempt| attempt.connection == connection)?;
+        Some(self.attempts.remove(index).server)
+    }
+
+    fn idle_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| {
+            self.attempts.len() < ATTEMPTS_MAX
+                && self.attempts.iter().all(|attempt| attempt.server != host.server)
+        })
+    }
+}

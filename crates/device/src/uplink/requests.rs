@@ -1,0 +1,109 @@
+//! Detached reads and stock requests that await an answer. Both are harmless to repeat, so they follow the
+//! device from server to server.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::Moment;
+use seamline_core::limits::READS_MAX;
+use seamline_core::protocol::{Page, RequestId, ToServer};
+
+use crate::{Error, Output, Signal};
+
+const ANSWER_TIME: Duration = Duration::from_secs(30);
+/// A stock request can be lost between servers, when its seam changes leader.
+const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A server's answer to a request.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Reply {
+    /// To a detached read.
+    Page(Page),
+    /// To a stock request.
+    Done,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Requests {
+    waiting: BTreeMap<RequestId, Request>,
+    answered: BTreeMap<RequestId, Result<Reply, Error>>,
+}
+
+#[derive(Debug)]
+struct Request {
+    message: ToServer,
+    deadline: Moment,
+    /// None while the current server can be relied on to answer.
+    send_at: Option<Moment>,
+    /// Whether it may have had an effect, so that "offline" would be a misleading answer.
+    may_have_acted: bool,
+    /// The server counts it against [`READS_MAX`] until it answers, whether anyone still cares or not.
+    abandoned: bool,
+}
+
+impl Requests {
+    pub fn add(&mut self, now: Moment, id: RequestId, message: ToServer) -> Result<(), Error> {
+        if self.waiting.len() >= READS_MAX {
+            return Err(Error::Busy);
+        }
+        let deadline = now + ANSWER_TIME;
+        let request =
+            Request { message, deadline, send_at: Some(now), may_have_acted: false, abandoned: false };
+        self.waiting.insert(id, request);
+        Ok(())
+    }
+
+    pub fn answer(&mut self, id: RequestId, answer: Result<Reply, Error>, outputs: &mut Vec<Output>) {
+        if self.waiting.remove(&id).is_some_and(|request| !request.abandoned) {
+            self.answered.insert(id, answer);
+            outputs.push(Output::Signal(Signal::Answered(id)));
+        }
+    }
+
+    pub fn take_answer(&mut self, id: RequestId) -> Option<Result<Reply, Error>> {
+        self.answered.remove(&id)
+    }
+
+    pub fn abandon(&mut self, id: RequestId) {
+        self.answered.remove(&id);
+        match self.waiting.get_mut(&id) {
+            Some(request) if request.send_at.is_none() => request.abandoned = true,
+            _ => drop(self.waiting.remove(&id)),
+        }
+    }
+
+    pub fn connection_lost(&mut self, now: Moment) {
+        self.waiting.retain(|_, request| !request.abandoned);
+        self.waiting.values_mut().for_each(|request| request.send_at = Some(now));
+    }
+
+    /// Fails the requests that should wait no longer.
+    pub fn expire(&mut self, now: Moment, is_offline: bool, outputs: &mut Vec<Output>) {
+        let failure = |(id, request): (&RequestId, &Request)| {
+            if is_offline && !request.may_have_acted {
+                Some((*id, Error::Offline))
+            } else {
+                (request.deadline <= now).then_some((*id, Error::TimedOut))
+            }
+        };
+        for (id, error) in self.waiting.iter().filter_map(failure).collect::<Vec<_>>() {
+            self.answer(id, Err(error), outputs);
+        }
+    }
+
+    /// The messages to send now.
+    pub fn take_due(&mut self, now: Moment) -> Vec<ToServer> {
+        let due = self.waiting.values_mut().filter(|request| request.send_at.is_some_and(|at| at <= now));
+        due.map(|request| {
+            request.may_have_acted = matches!(request.message, ToServer::Stock(_));
+            request.send_at = request.may_have_acted.then_some(now + STOCK_RESEND_INTERVAL);
+            request.message.clone()
+        })
+        .collect()
+    }
+
+    pub fn wake_at(&self, can_send: bool) -> Option<Moment> {
+        let times = |request: &Request| [Some(request.deadline), request.send_at.filter(|_| can_send)];
+        self.waiting.values().flat_map(times).flatten().min()
+    }
+}

@@ -1,0 +1,149 @@
+//! One connection to a server: what has been said on it, and whether the server is keeping up.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use seamline_core::limits::{
+    DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS,
+};
+use seamline_core::protocol::{ShapeId, ToServer};
+use seamline_core::{Dot, Moment, ServerId};
+
+use super::ConnectionId;
+use crate::{GroupNumber, Output};
+
+/// A timer that fires this late means that the device itself was held up.
+const LATE_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub connection: ConnectionId,
+    pub server: ServerId,
+    pub welcomed_at: Option<Moment>,
+    pub heard_at: Moment,
+    /// Whether a cut has come, so that the view is up to date.
+    pub has_cut: bool,
+    /// How many stages and cuts have been stored.
+    pub applied: u64,
+    /// The shapes that the server believes to be watched.
+    pub announced: BTreeSet<ShapeId>,
+    /// The last group that has been sent.
+    pub uploaded: GroupNumber,
+    /// The last group whose run was named in `Hello`, if the outbox had too many runs to name them all.
+    pub last_named: Option<GroupNumber>,
+    applied_reported: u64,
+    opened_at: Moment,
+    spoke_at: Moment,
+    /// The groups that await a receipt, with their sizes.
+    window: VecDeque<(GroupNumber, Dot, usize)>,
+    window_bytes: usize,
+    is_window_full: bool,
+    window_moved_at: Moment,
+    reprieved_until: Moment,
+}
+
+/// What a server has been too slow to send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub(crate) enum Overdue {
+    #[error("it went silent")]
+    Heartbeat,
+    #[error("it has not caught up with what this device has seen")]
+    Welcome,
+    #[error("it gave no receipt")]
+    Receipt,
+}
+
+impl Session {
+    pub fn new(now: Moment, connection: ConnectionId, server: ServerId) -> Self {
+        Self {
+            connection,
+            server,
+            welcomed_at: None,
+            heard_at: now,
+            has_cut: false,
+            applied: 0,
+            announced: BTreeSet::new(),
+            uploaded: GroupNumber::default(),
+            last_named: None,
+            applied_reported: 0,
+            opened_at: now,
+            spoke_at: now,
+            window: VecDeque::new(),
+            window_bytes: 0,
+            is_window_full: false,
+            window_moved_at: now,
+            reprieved_until: Moment::default(),
+        }
+    }
+
+    pub fn is_welcome(&self) -> bool {
+        self.welcomed_at.is_some()
+    }
+
+    pub fn send(&mut self, now: Moment, message: ToServer) -> Output {
+        self.spoke_at = now;
+        Output::Send(self.connection, message)
+    }
+
+    pub fn heartbeat_at(&self) -> Moment {
+        self.spoke_at + DEVICE_HEARTBEAT_INTERVAL
+    }
+
+    /// The count to report in `Applied`, if it has grown since it was last reported.
+    pub fn take_applied(&mut self) -> Option<u64> {
+        (mem::replace(&mut self.applied_reported, self.applied) != self.applied).then_some(self.applied)
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.is_window_full
+    }
+
+    /// Puts a group in the upload window, unless it must wait for a receipt to make room.
+    pub fn admit(&mut self, now: Moment, number: GroupNumber, dot: Dot, bytes: usize) -> bool {
+        self.is_window_full =
+            self.window.len() == UPLOAD_WINDOW_GROUPS || self.window_bytes + bytes > UPLOAD_WINDOW_BYTES;
+        if self.is_window_full {
+            return false;
+        }
+        if self.window.is_empty() {
+            self.window_moved_at = now;
+        }
+        self.window.push_back((number, dot, bytes));
+        self.window_bytes += bytes;
+        self.uploaded = number;
+        true
+    }
+
+    /// The group that a receipt names, if it was waiting for one.
+    pub fn note_receipt(&mut self, now: Moment, dot: Dot) -> Option<GroupNumber> {
+        let index = self.window.iter().position(|(_, sent, _)| *sent == dot)?;
+        let number = self.window[index].0;
+        self.window_bytes -= self.window.drain(..=index).map(|(.., bytes)| bytes).sum::<usize>();
+        self.window_moved_at = now;
+        self.is_window_full = false;
+        Some(number)
+    }
+
+    /// When the server will have been too slow, unless it is heard from.
+    pub fn deadline(&self, patience: Duration) -> (Moment, Overdue) {
+        let mut first = (self.heard_at + patience, Overdue::Heartbeat);
+        if !self.is_welcome() {
+            first = first.min((self.opened_at + patience * 3 / 2, Overdue::Welcome));
+        } else if !self.window.is_empty() {
+            first = first.min((self.window_moved_at + patience * 5 / 4, Overdue::Receipt));
+        }
+        (first.0.max(self.reprieved_until), first.1)
+    }
+
+    /// Why the server should be left now, if it should. A device that was itself asleep may have the
+    /// answer waiting unread, so it allows a little longer, once.
+    pub fn overdue(&mut self, now: Moment, patience: Duration) -> Option<Overdue> {
+        let (deadline, reason) = self.deadline(patience);
+        if now - deadline > LATE_TIME && deadline > self.reprieved_until {
+            self.reprieved_until = now + HEARTBEAT_INTERVAL;
+            return None;
+        }
+        (deadline <= now).then_some(reason)
+    }
+}
