@@ -2,6 +2,8 @@
 //!
 //! `docs/record.md` describes the format, and what a recorder must put in for a run to be judged.
 
+pub(crate) mod reader;
+pub(crate) mod traffic;
 mod writer;
 
 use serde::{Deserialize, Serialize};

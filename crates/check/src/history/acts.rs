@@ -1,0 +1,135 @@
+//! Acts: the edits that devices were asked for, and what they answered.
+
+use super::{Change, Changes, Name, SaleId};
+use crate::record::DeviceNumber;
+use crate::record::reader::Moment;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ActId(pub u32);
+
+pub struct Act {
+    pub device: DeviceNumber,
+    /// Which start of the device's process took it, from 0.
+    pub run: u32,
+    pub sale: SaleId,
+    pub deed: Deed,
+    pub sent: Moment,
+    pub outcome: Outcome,
+}
+
+/// What was asked for. An id that is `None` was left to the device.
+pub enum Deed {
+    Sell {
+        may_pend: bool,
+    },
+    /// The device settled a pending sale, which nobody asks it to do. It counts as sent when it was told.
+    Settle,
+    Refund {
+        lines: Option<Box<[Name]>>,
+    },
+    Upgrade {
+        line: Option<Name>,
+        new_line: Option<Name>,
+    },
+    Scan {
+        id: Option<Name>,
+        day: Name,
+    },
+    Note {
+        id: Option<Name>,
+    },
+}
+
+pub enum Outcome {
+    Saved(Saved),
+    /// Nothing was written. `why` is the reason, the error's code, or a scan's verdict.
+    Refused {
+        told: Moment,
+        why: Name,
+    },
+    /// The disk failed, so anything or nothing was written.
+    Failed,
+    /// No answer came, so anything or nothing was written.
+    Unanswered,
+}
+
+pub struct Saved {
+    pub told: Moment,
+    pub group: Group,
+    pub changes: Changes,
+    /// Whether it is a scan that let its holder in.
+    pub admitted: bool,
+    /// The last saved act that was on the device's disk when this one was written.
+    pub previous: Option<ActId>,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Group {
+    pub writer: Name,
+    pub sequence: u64,
+}
+
+/// What is promised of a saved act.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// It has a receipt, so it must survive.
+    Received,
+    /// It is on the disk of a device that is connected at the end, so it must arrive.
+    Kept,
+    /// It may have died with its device, or may have been uploaded in time.
+    AtRisk,
+}
+
+impl Act {
+    pub fn saved(&self) -> Option<&Saved> {
+        match &self.outcome {
+            Outcome::Saved(saved) => Some(saved),
+            _ => None,
+        }
+    }
+
+    /// Whether its device said that it had made `change`.
+    pub fn made(&self, change: Change) -> bool {
+        self.saved().is_some_and(|saved| saved.changes.contains(&change))
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        matches!(self.outcome, Outcome::Failed | Outcome::Unanswered)
+    }
+
+    /// Whether it must be in the final state.
+    pub fn is_promised(&self) -> bool {
+        self.saved().is_some_and(|saved| saved.fate != Fate::AtRisk)
+    }
+}
+
+impl Deed {
+    /// Whether such a request could lead to `change`.
+    pub fn could_make(&self, change: Change) -> bool {
+        let fits = |asked: &Option<Name>, id| asked.is_none_or(|asked| asked == id);
+        match (self, change) {
+            (Self::Sell { .. }, Change::Sold) => true,
+            (Self::Sell { may_pend }, Change::Pending | Change::Declined) => *may_pend,
+            (Self::Refund { lines }, Change::Ended(id)) => {
+                lines.as_ref().is_none_or(|lines| lines.contains(&id))
+            }
+            (Self::Upgrade { line: asked, .. }, Change::Ended(id))
+            | (Self::Upgrade { new_line: asked, .. }, Change::Added(id))
+            | (Self::Scan { id: asked, .. }, Change::Scanned(id))
+            | (Self::Note { id: asked }, Change::Noted(id)) => fits(asked, id),
+            _ => false,
+        }
+    }
+
+    pub fn verb(&self) -> &'static str {
+        match self {
+            Self::Sell { .. } => "sell",
+            Self::Settle => "settle",
+            Self::Refund { .. } => "refund",
+            Self::Upgrade { .. } => "upgrade",
+            Self::Scan { .. } => "scan",
+            Self::Note { .. } => "note",
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Sales, and the facts that can become true of them.
+//!
+//! The books only ever gain rows, so any state of any replica is a set of [`Fact`]s, and a later state is a
+//! superset. The one exception is that `Pending` gives way to `Sold` or `Declined`.
+
+use range_set_blaze::RangeSetBlaze;
+use smallvec::SmallVec;
+use string_interner::symbol::SymbolU32;
+use string_interner::{DefaultStringInterner, Symbol};
+
+use super::ActId;
+use crate::record::reader::Moment;
+
+/// A string of the record, kept once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(SymbolU32);
+
+#[derive(Default)]
+pub struct Names(DefaultStringInterner);
+
+impl Names {
+    pub fn intern(&mut self, text: &str) -> Name {
+        Name(self.0.get_or_intern(text))
+    }
+
+    pub fn find(&self, text: &str) -> Option<Name> {
+        self.0.get(text).map(Name)
+    }
+
+    pub fn text(&self, name: Name) -> &str {
+        self.0.resolve(name.0).expect("names come from this table")
+    }
+
+    pub fn item(&mut self, scope: &str, item: &str) -> Item {
+        Item { scope: self.intern(scope), name: self.intern(item) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Item {
+    pub scope: Name,
+    pub name: Name,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SaleId(SymbolU32);
+
+impl SaleId {
+    pub fn index(self) -> usize {
+        self.0.to_usize()
+    }
+}
+
+/// Something that a group makes true of a sale. The names are those of a line, a scan or a note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Change {
+    Pending,
+    Declined,
+    Sold,
+    Added(Name),
+    Ended(Name),
+    Scanned(Name),
+    Noted(Name),
+}
+
+pub type Changes = SmallVec<[Change; 2]>;
+
+impl Change {
+    /// Whether a state that has `self` has `other` too, or what became of it.
+    pub fn implies(self, other: Self) -> bool {
+        self == other || (other == Self::Pending && matches!(self, Self::Sold | Self::Declined))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fact {
+    pub sale: SaleId,
+    pub change: Change,
+}
+
+/// A site's books for one day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SiteDay {
+    pub site: Name,
+    pub day: Name,
+}
+
+/// Where a sale's rows are, and so who must see them.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub sold_at: SiteDay,
+    pub stall: Name,
+    pub gate: SiteDay,
+}
+
+pub struct Sale {
+    pub place: Place,
+    /// How many lines it was sold with, if that is known. They are named "1", "2" and so on.
+    pub first_line_count: Option<u32>,
+    pub preloaded: bool,
+    pub acts: SmallVec<[ActId; 2]>,
+    /// Every version of every line that anyone was told or shown. An honest store gives one version of each.
+    pub lines: Vec<SoldLine>,
+}
+
+/// What a line took, and for how much.
+#[derive(PartialEq, Eq)]
+pub struct Goods {
+    pub item: Item,
+    pub units: SmallVec<[(u64, u64); 1]>,
+    pub seats: Box<[Name]>,
+    pub price: i64,
+}
+
+pub struct SoldLine {
+    pub id: Name,
+    pub goods: Goods,
+    /// `Sold` or `Added`.
+    pub made_by: Change,
+    /// The earliest line of the record that has it. It was confirmed by then.
+    pub known_at: Moment,
+    /// Whether a confirmation had this version, and whether a read did.
+    pub told: bool,
+    pub read: bool,
+}
+
+/// A set of an item's unit numbers.
+pub type Units = RangeSetBlaze<u64>;
+
+pub fn units<'a>(ranges: impl IntoIterator<Item = &'a (u64, u64)>) -> Units {
+    let filled = ranges.into_iter().filter(|(_, count)| *count > 0);
+    filled.map(|&(first, count)| first..=first.saturating_add(count - 1)).collect()
+}
+
+pub fn unit_count(units: &Units) -> u64 {
+    u64::try_from(units.len()).unwrap_or(u64::MAX)
+}
+
+/// Every sale that the record names, refused ones included.
+#[derive(Default)]
+pub struct Sales {
+    names: DefaultStringInterner,
+    sales: Vec<Sale>,
+}
+
+impl Sales {
+    pub fn intern(&mut self, name: &str, names: &mut Names) -> SaleId {
+        let id = SaleId(self.names.get_or_intern(name));
+        if id.index() == self.sales.len() {
+            let mut parts = name.split('/');
+            let [site, day, stall] = [(); 3].map(|()| names.intern(parts.next().unwrap_or_default()));
+            let place = Place { sold_at: SiteDay { site, day }, stall, gate: SiteDay { site, day } };
+            self.sales.push(Sale {
+                place,
+                first_line_count: None,
+                preloaded: false,
+                acts: SmallVec::new(),
+                lines: Vec::new(),
+            });
+        }
+        id
+    }
+
+    pub fn name(&self, id: SaleId) -> &str {
+        self.names.resolve(id.0).expect("ids come from this table")
+    }
+
+    pub fn len(&self) -> usize {
+        self.sales.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SaleId, &Sale)> {
+        let id = |index| SaleId(SymbolU32::try_from_usize(index).expect("every sale has an id"));
+        self.sales.iter().enumerate().map(move |(index, sale)| (id(index), sale))
+    }
+}
+
+impl std::ops::Index<SaleId> for Sales {
+    type Output = Sale;
+
+    fn index(&self, id: SaleId) -> &Sale {
+        &self.sales[id.index()]
+    }
+}
+
+impl std::ops::IndexMut<SaleId> for Sales {
+    fn index_mut(&mut self, id: SaleId) -> &mut Sale {
+        &mut self.sales[id.index()]
+    }
+}
+
+impl Sale {
+    /// Adds a version of a line, or merges it with the same version from elsewhere in the record.
+    pub fn learn(&mut self, line: SoldLine) {
+        let same = |known: &&mut SoldLine| {
+            (known.id, known.made_by, &known.goods) == (line.id, line.made_by, &line.goods)
+        };
+        if let Some(known) = self.lines.iter_mut().find(same) {
+            known.known_at = known.known_at.min(line.known_at);
+            known.told |= line.told;
+            known.read |= line.read;
+        } else {
+            // Most sales have one line, and there are millions: a vector would start with room for four.
+            self.lines.reserve_exact(1);
+            self.lines.push(line);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What must hold among the four parts of one sale, in any one read.
+
+use crate::Rule;
+use crate::findings::{Findings, Subject, because};
+use crate::history::SaleId;
+use crate::record::DeviceNumber;
+use crate::record::reader::Moment;
+use crate::record::traffic::{BookLine, Gate, Ledger, Order, Parts};
+
+/// Judges the sales of one read.
+pub struct Judge<'a> {
+    pub findings: &'a mut Findings,
+    pub device: DeviceNumber,
+    pub told: Moment,
+}
+
+impl Judge<'_> {
+    pub fn parts(&mut self, id: SaleId, parts: &Parts) {
+        let Parts { sale, order, stock, ledger, gate } = parts;
+        let broken = [
+            order.as_ref().and_then(|part| part.broken.as_ref()),
+            stock.as_ref().and_then(|part| part.broken.as_ref()),
+            ledger.as_ref().and_then(|part| part.broken.as_ref()),
+            gate.as_ref().and_then(|part| part.broken.as_ref()),
+        ];
+        if let Some(broken) = broken.into_iter().flatten().next() {
+            return self.require(
+                Rule::CausalOrder,
+                id,
+                sale,
+                Some(format!("later rows without the sale's own: {broken}")),
+            );
+        }
+        let has_other_parts = stock.is_some() || ledger.is_some() || gate.is_some();
+        match order {
+            None if has_other_parts => self.require(Rule::WholeGroups, id, sale, Some("no order".to_owned())),
+            None => self.require(Rule::MonotonicViews, id, sale, Some("lost all its rows".to_owned())),
+            Some(order) if order.state == "confirmed" => {
+                self.require(Rule::WholeGroups, id, sale, missing_half(order, parts));
+                self.require(Rule::ExactlyOnce, id, sale, repeated(&order.lines, |line| &line.line));
+                if let Some(ledger) = ledger {
+                    self.require(Rule::LedgerBalances, id, sale, imbalance(order, ledger));
+                }
+            }
+            Some(order) => {
+                let flaw =
+                    has_other_parts.then(|| format!("more than an order, though it is {}", order.state));
+                self.require(Rule::PendingIsNotValid, id, sale, flaw);
+            }
+        }
+        if let Some(gate) = gate {
+            self.gate(id, gate);
+        }
+    }
+
+    pub fn gate(&mut self, id: SaleId, gate: &Gate) {
+        if let Some(broken) = &gate.broken {
+            return self.require(
+                Rule::CausalOrder,
+                id,
+                &gate.sale,
+                Some(format!("a gate entry without the sale's own: {broken}")),
+            );
+        }
+        let twice =
+            repeated(&gate.lines, |line| &line.line).or_else(|| repeated(&gate.scans, |scan| &scan.scan));
+        self.require(Rule::ExactlyOnce, id, &gate.sale, twice);
+        if !gate.scans.is_empty() {
+            self.require(Rule::SecondScansFlagged, id, &gate.sale, wrong_flags(gate));
+        }
+    }
+
+    fn require(&mut self, rule: Rule, id: SaleId, sale: &str, flaw: Option<String>) {
+        self.findings.require(rule, flaw.is_none(), Subject::Sale(id), || {
+            let citation = (self.told, format!("device {} read it so", self.device.0));
+            because(format!("{sale} has {}", flaw.unwrap_or_default()), [citation])
+        });
+    }
+}
+
+fn repeated<T>(list: &[T], id: impl Fn(&T) -> &String) -> Option<String> {
+    let mut ids: Vec<_> = list.iter().map(id).collect();
+    ids.sort();
+    ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| format!("{} twice", pair[0]))
+}
+
+/// How the other three books differ from a confirmed order, if they do.
+fn missing_half(order: &Order, parts: &Parts) -> Option<String> {
+    let Some(stock) = &parts.stock else { return Some("an order but no stock entry".to_owned()) };
+    let Some(ledger) = &parts.ledger else { return Some("an order but no ledger entry".to_owned()) };
+    let mut name = parts.sale.split('/');
+    let admits_here = (name.next(), name.next()) == (Some(&order.gate_site), Some(&order.gate_day));
+    if admits_here && parts.gate.is_none() {
+        return Some("an order but no gate entry".to_owned());
+    }
+    let agrees = |book: &[BookLine], same: fn(&BookLine, &BookLine) -> bool| {
+        let listed = |line: &BookLine| {
+            let alike = |other: &BookLine| {
+                (&other.line, &other.item, &other.seats) == (&line.line, &line.item, &line.seats)
+            };
+            book.iter().any(|other| alike(other) && other.ended == line.ended && same(line, other))
+        };
+        book.len() == order.lines.len() && order.lines.iter().all(listed)
+    };
+    let booked = |rows: &std::collections::BTreeMap<String, i64>, belongs: fn(&BookLine) -> bool| {
+        let mut lines = order.lines.iter().filter(|line| belongs(line));
+        lines.clone().count() == rows.len() && lines.all(|line| rows.contains_key(&line.line))
+    };
+    let replaced_is_ended =
+        |replaced: &String| order.lines.iter().any(|line| &line.line == replaced && line.ended);
+    let flaw =
+        if !agrees(&stock.lines, |line, other| (&line.scope, &line.units) == (&other.scope, &other.units)) {
+            "other lines in its stock entry than in its order"
+        } else if parts
+            .gate
+            .as_ref()
+            .is_some_and(|gate| !agrees(&gate.lines, |line, other| line.count == other.count))
+        {
+            "other lines at the gate than in its order"
+        } else if !booked(&ledger.added, |line| line.replaces.is_some())
+            || !booked(&ledger.ended, |line| line.ended)
+        {
+            "other lines in its ledger than in its order"
+        } else if !order.lines.iter().filter_map(|line| line.replaces.as_ref()).all(replaced_is_ended) {
+            "an upgrade's new line while the old one is valid"
+        } else {
+            return None;
+        };
+    Some(flaw.to_owned())
+}
+
+fn imbalance(order: &Order, ledger: &Ledger) -> Option<String> {
+    let amount = |line: &BookLine| i128::from(line.price) * i128::from(line.count);
+    let sum = |counts: fn(&BookLine) -> bool| {
+        order.lines.iter().filter(|line| counts(line)).map(amount).sum::<i128>()
+    };
+    let rows_are_right = order.lines.iter().all(|line| {
+        ledger.added.get(&line.line).is_none_or(|&charge| i128::from(charge) == amount(line))
+            && ledger.ended.get(&line.line).is_none_or(|&credit| i128::from(credit) == -amount(line))
+    });
+    let rows = ledger.added.values().chain(ledger.ended.values()).chain([&ledger.sale]);
+    let balances = rows_are_right
+        && i128::from(ledger.sale) == sum(|line| line.replaces.is_none())
+        && i128::from(ledger.balance) == rows.map(|&row| i128::from(row)).sum();
+    (!balances).then(|| format!("valid lines worth {}, but {ledger:?}", sum(|line| !line.ended)))
+}
+
+fn wrong_flags(gate: &Gate) -> Option<String> {
+    let is_valid = gate.lines.iter().any(|line| !line.ended);
+    // The documents leave open whether a scan that was turned away as void counts as the first.
+    let any_void = gate.scans.iter().any(|scan| scan.verdict == "void");
+    let unflagged: Vec<_> =
+        gate.scans.iter().filter(|scan| !scan.flagged && scan.verdict != "void").collect();
+    let flaw = match unflagged[..] {
+        [] if is_valid && !any_void => "its first scan flagged, though it is valid",
+        [] => return None,
+        [_] if !is_valid => "an admission that is not flagged, though no line is valid",
+        [only] if only.verdict != "admitted" && !any_void => "a duplicate scan that is not flagged",
+        [_] => return None,
+        _ => "a second scan that is not flagged",
+    };
+    Some(format!("{flaw}: {:?}", gate.scans))
+}

@@ -1,0 +1,316 @@
+//! What the judge understands of a device's JSON lines, written from `docs/json-lines.md` alone.
+//! Fields that no rule looks at are left out, and so skipped when parsing.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+use super::Line;
+
+/// Unit numbers, as `(first, count)` pairs.
+pub type Ranges = Vec<(u64, u64)>;
+
+/// A request's or a watch's id: a number or a string.
+pub type RequestId = serde_json::Value;
+
+fn yes() -> bool {
+    true
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Request {
+    Sell(Sell),
+    Refund {
+        sale: String,
+        lines: Option<Vec<String>>,
+    },
+    Upgrade {
+        sale: String,
+        line: Option<String>,
+        to: WantedLine,
+        new_line: Option<String>,
+    },
+    Scan {
+        sale: String,
+        day: Option<String>,
+        scan: Option<String>,
+    },
+    Note {
+        sale: String,
+        text: String,
+        note: Option<String>,
+    },
+    WatchGate(Selection),
+    WatchOrders(Selection),
+    WatchAudit(Selection),
+    Unwatch,
+    Audit(Selection),
+    GateList(Selection),
+    Order,
+    Ticket,
+    Read(RowRead),
+    Fetch(RowRead),
+    Sync,
+    Stock(StockRead),
+    Holdings,
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Sell {
+    pub sale: String,
+    pub lines: Vec<WantedLine>,
+    pub gate_site: Option<String>,
+    pub gate_day: Option<String>,
+    #[serde(default)]
+    pub customer: BTreeMap<String, String>,
+    #[serde(default)]
+    pub pending: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct WantedLine {
+    pub scope: Option<String>,
+    pub item: String,
+    pub count: Option<u64>,
+    pub seats: Option<Vec<String>>,
+    pub together: Option<u64>,
+    #[serde(default)]
+    pub price: i64,
+}
+
+impl WantedLine {
+    pub fn unit_count(&self) -> u64 {
+        self.seats.as_ref().map(|seats| seats.len() as u64).or(self.count).or(self.together).unwrap_or(1)
+    }
+}
+
+/// The sales that a watch or a read of tickets is about.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Selection {
+    pub site: Option<String>,
+    pub day: String,
+    pub stall: Option<String>,
+    #[serde(default)]
+    pub id_prefix: String,
+    #[serde(default)]
+    pub detached: bool,
+    #[serde(default = "yes")]
+    pub events: bool,
+    #[serde(default = "yes")]
+    pub initial: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct RowRead {
+    pub scope: Option<String>,
+    #[serde(default)]
+    pub keys: Vec<serde_json::Value>,
+    #[serde(default)]
+    pub prefixes: Vec<serde_json::Value>,
+    #[serde(default)]
+    pub digest: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct StockRead {
+    pub scope: Option<String>,
+    pub item: Option<String>,
+    #[serde(default)]
+    pub touched: bool,
+}
+
+/// The `ok` of an answer. Which one it is follows from the request.
+#[derive(Debug)]
+pub enum Answer {
+    Written(Written),
+    Tickets(Tickets),
+    Digest { digest: String },
+    Stock(Vec<StockReport>),
+    Holdings(Holdings),
+    Done,
+}
+
+/// The answer to any of the five edits, and the body of a `settled` event.
+#[derive(Debug, Deserialize)]
+pub struct Written {
+    pub sale: Option<String>,
+    pub outcome: Option<String>,
+    pub reason: Option<String>,
+    pub group: Option<String>,
+    pub total: Option<i64>,
+    #[serde(default)]
+    pub lines: Vec<LineOrId>,
+    pub ended: Option<OneOrMany>,
+    pub verdict: Option<String>,
+    pub scan: Option<String>,
+    pub note: Option<String>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(untagged)]
+pub enum LineOrId {
+    Line(Line),
+    Id(String),
+}
+
+impl LineOrId {
+    pub fn id(&self) -> &str {
+        match self {
+            Self::Line(Line { line, .. }) | Self::Id(line) => line,
+        }
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(untagged)]
+pub enum OneOrMany {
+    Many(Vec<LineOrId>),
+    One(LineOrId),
+}
+
+impl OneOrMany {
+    pub fn as_slice(&self) -> &[LineOrId] {
+        match self {
+            Self::Many(lines) => lines,
+            Self::One(line) => std::slice::from_ref(line),
+        }
+    }
+}
+
+/// The answer to any read of sales, and the body of a `gate`, `orders` or `audit` event.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Tickets {
+    pub watch: RequestId,
+    pub initial: bool,
+    pub pages: u64,
+    pub sold: Vec<String>,
+    pub pending: Vec<String>,
+    pub declined: Vec<String>,
+    pub added: Vec<(String, String)>,
+    pub ended: Vec<(String, String)>,
+    pub scans: Vec<(String, String)>,
+    pub notes: Vec<(String, String)>,
+    pub sales: Vec<Parts>,
+    pub tickets: Vec<Gate>,
+    pub order: Option<Box<Order>>,
+    pub ticket: Option<Box<Gate>>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Parts {
+    pub sale: String,
+    pub order: Option<Order>,
+    pub stock: Option<StockBook>,
+    pub ledger: Option<Ledger>,
+    pub gate: Option<Gate>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Order {
+    pub broken: Option<String>,
+    pub sale: String,
+    pub state: String,
+    pub gate_site: String,
+    pub gate_day: String,
+    pub customer: BTreeMap<String, String>,
+    pub notes: BTreeMap<String, String>,
+    pub lines: Vec<BookLine>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct StockBook {
+    pub broken: Option<String>,
+    pub lines: Vec<BookLine>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Ledger {
+    pub broken: Option<String>,
+    pub balance: i64,
+    pub sale: i64,
+    pub added: BTreeMap<String, i64>,
+    pub ended: BTreeMap<String, i64>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Gate {
+    pub broken: Option<String>,
+    pub sale: String,
+    pub lines: Vec<BookLine>,
+    pub scans: Vec<Scan>,
+}
+
+/// A line in any of the books. Each book fills in only its own fields.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct BookLine {
+    pub line: String,
+    pub replaces: Option<String>,
+    pub scope: String,
+    pub item: String,
+    pub count: u64,
+    pub units: Ranges,
+    pub seats: Vec<String>,
+    pub price: i64,
+    pub ended: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Scan {
+    pub scan: String,
+    pub verdict: String,
+    pub flagged: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct StockReport {
+    pub scope: String,
+    pub item: String,
+    pub stock: u64,
+    pub free: u64,
+    pub held: u64,
+    pub sold: u64,
+    #[serde(default)]
+    pub free_units: Ranges,
+    #[serde(default)]
+    pub holders: Vec<HolderUnits>,
+    #[serde(default)]
+    pub alarms: Vec<HolderUnits>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct HolderUnits {
+    pub holder: String,
+    pub units: Ranges,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Holdings {
+    pub rights: Vec<Right>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Right {
+    pub scope: String,
+    pub item: String,
+    pub units: Ranges,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Ready {
+    pub home: String,
+    pub holder: String,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Failure {
+    pub code: String,
+}

@@ -1,0 +1,220 @@
+//! One view, look by look: it has the causes of all that it shows, never goes back, and ends up complete.
+//!
+//! Two watches of one device report one change in two lines, with nothing to say that they belong together.
+//! So each watch is judged alone, and only `audit` can show a sale torn across the books.
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use super::causes::{Causes, Need, Walk};
+use super::ending::Ending;
+use crate::Rule;
+use crate::findings::{Citation, Findings, Subject, because};
+use crate::history::{Act, Change, Deed, Extent, Fact, History, Look, SaleId, Shape, Source, View};
+
+pub fn judge(history: &History, causes: &Causes, ending: &Ending, view: &View, findings: &mut Findings) {
+    if view.shape == Shape::Glimpse {
+        return;
+    }
+    let mut viewer = Viewer { history, causes, view, shown: HashMap::default() };
+    let mut walk = Walk::new(causes);
+    for look in
+        view.looks.iter().filter(|look| look.extent != Extent::Paged && !history.is_final_look(view, look))
+    {
+        if view.source != Source::Detached {
+            viewer.judge_continuity(look, findings);
+        } else if !viewer.facts().all(|(fact, _)| look.shows(fact)) {
+            viewer.shown.clear();
+            walk = Walk::new(causes);
+        }
+        viewer.take_in(look, &mut walk, findings);
+    }
+    if view.source != Source::Detached && !view.dropped {
+        let acts = history.devices[&view.device].acts.iter().map(|&id| history.act(id));
+        acts.for_each(|act| viewer.judge_answer(act, findings));
+    }
+    if is_live_at_end(history, view) && has_synced(history, view) {
+        viewer.judge_completeness(ending, findings);
+    }
+}
+
+/// Whether `view` is a watch that is still reporting when the record ends.
+pub fn is_live_at_end(history: &History, view: &View) -> bool {
+    let was_cut_short = |run| history.devices[&view.device].was_cut_short(run);
+    view.shape != Shape::Glimpse
+        && !view.dropped
+        && view.granted_in_run.is_some_and(|run| !was_cut_short(run))
+}
+
+pub fn has_synced(history: &History, view: &View) -> bool {
+    history.devices[&view.device].synced_us.is_some_and(|asked_us| history.is_final(view.device, asked_us))
+}
+
+struct Viewer<'a> {
+    history: &'a History,
+    causes: &'a Causes<'a>,
+    view: &'a View,
+    /// All that it has shown so far, each with the look that first did.
+    shown: HashMap<SaleId, SmallVec<[(Change, &'a Look); 1]>>,
+}
+
+impl<'a> Viewer<'a> {
+    fn facts_of(&self, sale: SaleId) -> impl Iterator<Item = (Fact, &'a Look)> {
+        self.shown.get(&sale).into_iter().flatten().map(move |&(change, look)| (Fact { sale, change }, look))
+    }
+
+    fn facts(&self) -> impl Iterator<Item = (Fact, &'a Look)> {
+        self.shown.keys().flat_map(|&sale| self.facts_of(sale))
+    }
+
+    fn has_shown(&self, fact: Fact) -> bool {
+        self.facts_of(fact.sale).any(|(shown, _)| shown.change.implies(fact.change))
+    }
+
+    fn cite(&self, look: &Look, verb: &str, fact: Fact) -> Citation {
+        self.history.cite_look(self.view, look, &format!("{verb} {}", self.history.describe(fact)))
+    }
+
+    fn judge_continuity(&self, look: &Look, findings: &mut Findings) {
+        let sales = look.facts.chunk_by(|one, next| one.sale == next.sale).map(|facts| facts[0].sale);
+        let mut earlier: Vec<_> = match look.extent {
+            Extent::Complete | Extent::Paged => self.facts().collect(),
+            Extent::WholeSales => sales.flat_map(|sale| self.facts_of(sale)).collect(),
+            // News cannot leave anything out, but it can call a sale pending again.
+            Extent::News => {
+                let pending = look.facts.iter().filter(|fact| fact.change == Change::Pending);
+                let is_state = |(fact, _): &(Fact, _)| fact.change.implies(Change::Pending);
+                pending.flat_map(|fact| self.facts_of(fact.sale)).filter(is_state).collect()
+            }
+        };
+        earlier.sort_unstable_by_key(|&(fact, _)| fact);
+        for (fact, first) in earlier {
+            let rule = if matches!(fact.change, Change::Ended(_)) {
+                Rule::RemovalsStay
+            } else {
+                Rule::MonotonicViews
+            };
+            findings.require(rule, look.shows(fact), Subject::Sale(fact.sale), || {
+                let summary = format!("a view went back on {}", self.history.describe(fact));
+                because(summary, [self.cite(first, "showed", fact), self.cite(look, "no longer has", fact)])
+            });
+        }
+    }
+
+    fn take_in(&mut self, look: &'a Look, walk: &mut Walk, findings: &mut Findings) {
+        let (history, causes, view) = (self.history, self.causes, self.view);
+        let mut news = Vec::new();
+        for &fact in &look.facts {
+            let shown = self.shown.entry(fact.sale).or_default();
+            if shown.iter().all(|&(change, _)| change != fact.change) {
+                shown.push((fact.change, look));
+                news.push(fact);
+            }
+        }
+        let covers = |need: &Need| view.shape.covers(need.place, need.fact, &history.sales);
+        if look.extent == Extent::Complete
+            && view.source != Source::Detached
+            && let Some(own) =
+                history.devices[&view.device].runs[look.run as usize].head_before(look.asked_us)
+        {
+            walk.back_from_act(own, |need| {
+                if covers(&need) {
+                    self.judge_own_past(look, &need, findings);
+                }
+            });
+        }
+        for fact in news {
+            findings.require(
+                Rule::Unaltered,
+                history.covers(&view.shape, fact),
+                Subject::Sale(fact.sale),
+                || because("a sale is in a list that it was not sold for", [self.cite(look, "showed", fact)]),
+            );
+            walk.back_from_fact(fact, |need| {
+                if covers(&need) {
+                    findings.require(
+                        need.rule(),
+                        self.has_shown(need.fact),
+                        Subject::Sale(need.fact.sale),
+                        || {
+                            let summary = format!(
+                                "device {} showed {} {}",
+                                view.device.0,
+                                history.describe(fact),
+                                causes.lack(&need)
+                            );
+                            because(summary, causes.cite(&need).chain([self.cite(look, "showed", fact)]))
+                        },
+                    );
+                }
+            });
+        }
+    }
+
+    fn judge_own_past(&self, look: &Look, need: &Need, findings: &mut Findings) {
+        let (rule, what) = match self.causes.author(need) {
+            Some(author) if author == self.view.device => (Rule::ReadYourWrites, "its own edit"),
+            _ => (Rule::CausalOrder, "a cause of its own edit"),
+        };
+        findings.require(rule, self.has_shown(need.fact), Subject::Sale(need.fact.sale), || {
+            let citations = self.causes.cite(need).chain([self.cite(look, "lacks", need.fact)]);
+            because(format!("device {} does not show {what}", self.view.device.0), citations)
+        });
+    }
+
+    /// An edit is prepared on the same replica as this view, so its answer must fit what was shown before.
+    fn judge_answer(&self, act: &Act, findings: &mut Findings) {
+        let (history, runs) = (self.history, &self.history.devices[&self.view.device].runs);
+        let known = self.facts_of(act.sale).filter(|(_, look)| {
+            look.told.at_us < act.sent.at_us && runs[look.run as usize].epoch == runs[act.run as usize].epoch
+        });
+        let has_orders = !matches!(self.view.shape, Shape::Gate(_));
+        for (fact, look) in known {
+            let (rule, holds, flaw) = match (&act.deed, fact.change) {
+                (Deed::Refund { .. } | Deed::Upgrade { .. }, Change::Ended(_)) if has_orders => {
+                    (Rule::RemovalsStay, !act.made(fact.change), "ended a line that it had shown as ended")
+                }
+                (Deed::Refund { .. }, Change::Sold) if has_orders => {
+                    let refused = history.was_refused(act, &["unavailable", "not_held"]);
+                    (Rule::NeverRefused, !refused, "wanted a server to refund a sale that it holds")
+                }
+                (Deed::Scan { day, .. }, Change::Sold) if matches!(self.view.shape, Shape::Gate(list) if list.day == *day) =>
+                {
+                    let refused = history.was_refused(act, &["unknown", "not_held"]);
+                    (Rule::MonotonicViews, !refused, "did not know a ticket that it had shown")
+                }
+                (Deed::Scan { .. }, Change::Scanned(_)) => {
+                    let admits = |act: &Act| act.saved().is_some_and(|saved| saved.admitted);
+                    let again = admits(act) && history.authors(fact).any(admits);
+                    (Rule::SecondScansFlagged, !again, "admitted a ticket that it had shown as admitted")
+                }
+                _ => continue,
+            };
+            findings.require(rule, holds, Subject::Sale(act.sale), || {
+                because(
+                    format!("device {} {flaw}", act.device.0),
+                    [self.cite(look, "showed", fact), history.cite_act(act)],
+                )
+            });
+        }
+    }
+
+    fn judge_completeness(&self, ending: &Ending, findings: &mut Findings) {
+        let finals = ending.sales_near(&self.view.shape).into_iter().flat_map(|sale| ending.facts_of(sale));
+        for fact in finals.filter(|&fact| self.history.covers(&self.view.shape, fact)) {
+            findings.require(Rule::Convergence, self.has_shown(fact), Subject::Sale(fact.sale), || {
+                let last = self
+                    .view
+                    .looks
+                    .last()
+                    .map(|look| self.history.cite_look(self.view, look, "changed for the last time"));
+                let summary = format!(
+                    "device {} is in sync, but never showed {}",
+                    self.view.device.0,
+                    self.history.describe(fact)
+                );
+                because(summary, ending.cite(fact).into_iter().chain(last))
+            });
+        }
+    }
+}
