@@ -37,8 +37,7 @@ mod storage;
 
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;
-pub use seam::decide::Decree;
-pub use seam::{SeamCondition, SeamStatus};
+pub use seam::{SeamCondition, SeamStatus, decide};
 pub use server::Server;
 pub use settings::{Settings, Tuning};
 pub use status::{Condition, Counters, PeerStatus, Status};

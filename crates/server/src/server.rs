@@ -10,9 +10,10 @@ use crate::event::{Context, Output};
 use crate::lanes::{Frontier, Lanes};
 use crate::message::Topic;
 use crate::seam::Seams;
+use crate::seam::decide::Decree;
 use crate::sessions::Sessions;
 use crate::state::State;
-use crate::{Action, Condition, Decree, Event, Settings, Status, Tuning};
+use crate::{Action, Condition, Event, Settings, Status, Tuning};
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);

@@ -5,7 +5,7 @@ use seamline_core::{DeviceId, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::decide::{Claimant, Decree, Shelf};
-use super::raft::{RaftMessage, Recollection};
+use super::raft::{RaftMessage, Recollection, StartId};
 
 /// Counts a seam's sets of voters. Each has a Raft group of its own, and ignores the others' messages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,10 +36,6 @@ pub(super) enum VoterMessage {
     Tell(StartId, Recollection),
     Raft(RaftMessage),
 }
-
-/// Drawn at random each time a voter starts, so that it cannot take an old answer for a new one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct StartId(pub u64);
 
 /// A desk's number for a request. Each start of a server counts on from a random one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

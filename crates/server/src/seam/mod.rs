@@ -8,7 +8,7 @@
 //! 3. `raft` puts the decision in order, and
 //! 4. the `voter` that leads emits it into its lane. The right reaches the device in a cut.
 
-pub(crate) mod decide;
+pub mod decide;
 mod desk;
 mod leader;
 mod message;
@@ -27,8 +27,8 @@ pub use status::{SeamCondition, SeamStatus};
 
 use self::decide::{Claimant, Decree};
 use self::desk::{Desk, Hosted};
-use self::message::{Answer, Body, Epoch, Request, StartId};
-use self::raft::{Recollection, TICK};
+use self::message::{Answer, Body, Epoch, Request};
+use self::raft::{Recollection, StartId, TICK};
 use self::storage::{SeamLog, with_rows};
 use self::voter::Voter;
 use crate::disk::{Files, Result};

@@ -12,8 +12,8 @@
 use seamline_core::{Group, Moment, Position, Scope, ServerId, WriterId, codec};
 
 use super::leader::Leader;
-use super::message::{Answers, Body, Epoch, StartId, VoterMessage};
-use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart};
+use super::message::{Answers, Body, Epoch, VoterMessage};
+use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart, StartId};
 use super::storage::{GroupId, SeamLog, with_rows};
 use super::{Post, SeamCondition, SeamStatus};
 use crate::disk::{Result, Volume};
@@ -159,7 +159,8 @@ impl Voter {
         let Phase::Starting { restart, .. } = &self.phase else { return Ok(()) };
         let Some(memory) = restart.outcome() else { return Ok(()) };
         let write = log.write(self.group(), &Change::Reset(memory.clone()))?;
-        let node = Node::new(context.me, &self.voters, memory, write, self.patience_ticks(context));
+        let node =
+            Node::new((context.me, self.start), &self.voters, memory, write, self.patience_ticks(context));
         self.phase = Phase::Running(Box::new(node));
         Ok(())
     }

@@ -25,6 +25,17 @@ pub trait Rows {
     fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
 }
 
+impl Rows for BTreeMap<String, Row> {
+    fn row(&self, key: &str) -> Row {
+        self.get(key).cloned().unwrap_or_default()
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        let rows = self.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
+        rows.filter(|(_, row)| !row.is_empty()).map(|(key, row)| (key.clone(), row.clone())).collect()
+    }
+}
+
 /// A leader's own decisions, for as long as its cut lacks them.
 pub struct Book {
     scope: Scope,

@@ -6,15 +6,17 @@
 mod book;
 mod claims;
 mod decrees;
-pub mod policy;
+mod policy;
 mod recalls;
 mod returns;
 mod seating;
 mod stock;
+#[cfg(test)]
+mod tests;
 mod verdict;
 
 pub use book::{Book, Draft, Rows};
 pub use claims::{Claimant, Outcome};
 pub use decrees::Decree;
-pub use seating::Seatings;
-pub use verdict::{Shelf, Verdict, check_claim};
+pub(crate) use seating::Seatings;
+pub(crate) use verdict::{Shelf, Verdict, check_claim};

@@ -1,11 +1,15 @@
 //! Puts one seam's decisions in order. Nothing outside this folder knows which Raft library does it.
 
 mod log;
+#[cfg(test)]
+mod model;
 mod node;
 mod restart;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use log::{Change, Memory};
 pub use node::{Node, TICK};
-pub use restart::{Recollection, Restart};
+pub use restart::{Recollection, Restart, StartId};
 pub use wire::RaftMessage;

@@ -11,6 +11,7 @@ use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, Sto
 use seamline_core::{ServerId, codec};
 use serde::Serialize;
 
+use super::StartId;
 use super::log::{Change, Log, Memory};
 use super::wire::{self, RaftMessage};
 
@@ -25,6 +26,7 @@ const APPENDS_IN_FLIGHT_MAX: usize = 128;
 /// A voter.
 pub struct Node {
     raw: RawNode<Store>,
+    start: StartId,
     /// Oldest first.
     unsynced: VecDeque<Unsynced>,
     /// The highest sequence number that some voter's cut is known to include.
@@ -44,7 +46,13 @@ impl Node {
     ///
     /// The voter stands for election when it has heard from no leader for the lease and `patience_ticks`.
     /// The library would draw that time from an ambient generator, so it is given a range of one value.
-    pub fn new(me: ServerId, voters: &[ServerId], memory: Memory, write: u64, patience_ticks: usize) -> Self {
+    pub fn new(
+        (me, start): (ServerId, StartId),
+        voters: &[ServerId],
+        memory: Memory,
+        write: u64,
+        patience_ticks: usize,
+    ) -> Self {
         let config = raft::Config {
             id: library_id(me),
             heartbeat_tick: HEARTBEAT_TICKS,
@@ -66,7 +74,7 @@ impl Node {
         let raw = RawNode::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!()))
             .expect("the configuration is constant and valid");
         let unsynced = [Unsynced { write, ready: 0, messages: Vec::new() }].into();
-        Self { raw, unsynced, covered_sequence, may_lead: false }
+        Self { raw, start, unsynced, covered_sequence, may_lead: false }
     }
 
     /// All that this voter has promised, or could have been promised for.
@@ -121,19 +129,25 @@ impl Node {
     /// Takes a message from another voter.
     pub fn receive(&mut self, from: ServerId, message: RaftMessage) {
         self.covered_sequence = self.covered_sequence.max(message.base.sequence);
-        let store = self.raw.store();
+        let (store, candidacy) = (self.raw.store(), message.candidacy);
         let message = message.into_library(library_id(from), store.me, &store.voters);
-        let would_panic = match message.msg_type {
-            // A vote for an earlier life can arrive before this life has stored its candidacy.
-            MessageType::MsgRequestVoteResponse => !self.unsynced.is_empty(),
-            // Only after more disks were lost than the restart rule tolerates.
+        let raft = &self.raw.raft;
+        let is_void = match message.msg_type {
+            MessageType::MsgRequestVoteResponse => candidacy != Some(self.start),
+            // The library would panic. It takes more lost disks than the restart rule tolerates.
             MessageType::MsgHeartbeat => {
-                message.term >= self.raw.raft.term && message.commit > self.raw.raft.raft_log.last_index()
+                message.term >= raft.term && message.commit > raft.raft_log.last_index()
             }
             _ => false,
         };
-        if !would_panic && let Err(error) = self.raw.step(message) {
+        let earlier_messages = raft.msgs.len();
+        if !is_void && let Err(error) = self.raw.step(message) {
             tracing::debug!(%from, %error, "ignored a Raft message");
+        }
+        for reply in &mut self.raw.raft.msgs[earlier_messages..] {
+            if let (MessageType::MsgRequestVoteResponse, Some(start)) = (reply.msg_type, candidacy) {
+                reply.context = codec::encode(&start).into();
+            }
         }
     }
 
@@ -165,7 +179,10 @@ impl Node {
             let at_once = ready.take_messages().into_iter().chain(harmless);
             let number = ready.number();
             self.raw.advance_append_async(ready);
-            self.raw.advance_apply();
+            // There is nothing to apply. The library's own call refuses a snapshot that is not yet synced.
+            let base_index = self.memory().log.base.index;
+            let log = &mut self.raw.raft.raft_log;
+            log.applied = base_index.max(log.committed.min(log.persisted));
 
             outbox.extend(at_once.filter_map(|message| self.address(message)));
             let mut messages = promises.into_iter().filter_map(|message| self.address(message)).collect();
@@ -212,7 +229,7 @@ impl Node {
             _ => {}
         }
         let to = ServerId(u16::try_from(message.to - 1).expect("Raft writes only to voters"));
-        Some((to, RaftMessage::from_library(message, self.memory().log.base)?))
+        Some((to, RaftMessage::from_library(message, self.start, self.memory().log.base)?))
     }
 }
 

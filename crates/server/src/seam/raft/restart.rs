@@ -4,7 +4,8 @@
 //! trusts its disk alone. Every promise was made to another voter, who still knows of it:
 //!
 //! - A vote went to a candidate that had stored its term first. So the voter takes the highest term that
-//!   anyone reports, and does not vote in it.
+//!   anyone reports, and does not vote in it. A candidate that has restarted since may have forgotten that
+//!   term too, so a vote counts only for the start of the candidate that asked for it.
 //! - An acknowledgement went to a leader that had the entry. So the voter takes the most recent log that
 //!   anyone reports. That also keeps true whatever a leader still believes this voter to hold.
 //!
@@ -21,6 +22,10 @@ use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::Memory;
+
+/// Drawn at random each time a voter starts, so that it cannot take an old answer or vote for a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartId(pub u64);
 
 /// What one voter knows, for the benefit of one that is starting.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]

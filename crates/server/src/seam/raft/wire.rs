@@ -1,9 +1,10 @@
 //! Raft's messages in Seamline's own encoding, so that the library's protobuf never parses network input.
 
 use raft::eraftpb::{self, MessageType};
-use seamline_core::Bytes;
+use seamline_core::{Bytes, codec};
 use serde::{Deserialize, Serialize};
 
+use super::StartId;
 use super::log::{Base, Entry};
 
 /// What one voter says to another. It cannot express the library's local commands or membership changes.
@@ -18,6 +19,8 @@ pub struct RaftMessage {
     /// If the message is a rejection, where the sender's log might match.
     reject_hint: Option<u64>,
     entries: Vec<Entry>,
+    /// In a request for a vote, and in the answer: the candidate's start.
+    pub(super) candidacy: Option<StartId>,
     /// The sender's base. In a snapshot message, that is the whole snapshot.
     pub(super) base: Base,
 }
@@ -49,10 +52,16 @@ const KINDS: [(Kind, MessageType); 9] = [
 ];
 
 impl RaftMessage {
-    pub(super) fn from_library(message: eraftpb::Message, base: Base) -> Option<Self> {
+    pub(super) fn from_library(message: eraftpb::Message, start: StartId, base: Base) -> Option<Self> {
         let &(kind, _) = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
         let base = message.snapshot.as_ref().map_or(base, base_from_library);
+        let candidacy = match kind {
+            Kind::Vote => Some(start),
+            Kind::Voted => codec::decode(&message.context).ok(),
+            _ => None,
+        };
         Some(Self {
+            candidacy,
             kind,
             term: message.term,
             log_term: message.log_term,

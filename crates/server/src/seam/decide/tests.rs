@@ -1,0 +1,333 @@
+//! Decisions, made over rows in memory.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use seamline_core::protocol::RequestId;
+use seamline_core::rights::*;
+use seamline_core::*;
+
+use super::*;
+
+const ITEM: &str = "thing";
+const OPERATOR: DeviceId = DeviceId(0);
+
+/// A leader whose cut lags behind its decisions until it is told to catch up.
+struct Seam {
+    book: Book,
+    cut: BTreeMap<String, Row>,
+    in_flight: Vec<Group>,
+    counter: u64,
+}
+
+fn scope() -> Scope {
+    "site".parse().unwrap()
+}
+
+fn claimant(till: u64) -> Claimant {
+    Claimant { device: DeviceId(till), holder: HolderId::of_life(DeviceId(till), LifeId(0)), home: scope() }
+}
+
+fn seats(labels: &[&str]) -> Vec<String> {
+    labels.iter().map(ToString::to_string).collect()
+}
+
+fn hall() -> Supply {
+    Supply::Seats(SeatMap(vec![seats(&["1A", "1B", "1C"]), seats(&["2A", "2B", "2C"])]))
+}
+
+fn claim(id: u64, want: Want) -> Claim {
+    Claim { id: ClaimId(id), scope: scope(), item: ITEM.into(), want, extra: 0, for_later: false }
+}
+
+impl Seam {
+    fn with(supply: Supply) -> Self {
+        let mut seam =
+            Self { book: Book::new(scope(), 0), cut: BTreeMap::new(), in_flight: vec![], counter: 0 };
+        seam.stock(vec![StockChange::Create(supply)]).unwrap();
+        seam
+    }
+
+    fn decide<T>(&mut self, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
+        let mut draft = self.book.draft(&self.cut);
+        let answer = requests(&mut draft);
+        self.in_flight.extend(draft.finish());
+        answer
+    }
+
+    fn catch_up(&mut self, decisions: usize) {
+        for group in self.in_flight.drain(..decisions.min(self.in_flight.len())) {
+            for edit in &group.edits {
+                self.cut.entry(edit.key.clone()).or_default().merge(group.dot, &edit.op);
+            }
+            self.book.settle(group.dot.sequence);
+        }
+    }
+
+    fn values<T: serde::de::DeserializeOwned>(&mut self, prefix: &str) -> Vec<T> {
+        self.catch_up(usize::MAX);
+        let rows = self.cut.scan(prefix);
+        rows.iter().filter_map(|(_, row)| codec::decode(row.value()?).ok()).collect()
+    }
+
+    fn item(&mut self) -> Item {
+        self.values(&Item::key(ITEM)).remove(0)
+    }
+
+    fn request(&mut self, changes: Vec<StockChange>) -> StockRequest {
+        self.counter += 1;
+        let changes = changes.into_iter().map(|change| (ITEM.into(), change)).collect();
+        StockRequest { id: RequestId(self.counter), scope: scope(), changes, dry_run: false }
+    }
+
+    fn stock(&mut self, changes: Vec<StockChange>) -> Result<(), StockError> {
+        let request = self.request(changes);
+        self.decide(|draft| draft.change_stock(OPERATOR, &request))
+    }
+
+    fn claim(&mut self, till: u64, claim: &Claim) -> Outcome {
+        self.decide(|draft| draft.claim(claimant(till), claim, 0))
+    }
+
+    fn right(&mut self, till: u64) -> Right {
+        self.values(&Right::prefix(claimant(till).holder)).pop().unwrap()
+    }
+
+    /// Writes a return as some device would, and returns its key.
+    fn post(&mut self, grant: &Grant, units: Units, closes: bool) -> String {
+        self.counter += 1;
+        let edit = Return { grant: grant.clone(), units, closes }.edit();
+        let dot = Dot { writer: WriterId::of_run(OPERATOR, RunId(self.counter)), sequence: 1 };
+        self.cut.entry(edit.key.clone()).or_default().merge(dot, &edit.op);
+        edit.key
+    }
+
+    fn give_back(&mut self, grant: &Grant, units: Units, closes: bool) {
+        let key = self.post(grant, units, closes);
+        self.decide(|draft| draft.take_returns(&key));
+    }
+
+    /// Every unit is free or on exactly one loan, and the item's totals are those of its open loans.
+    fn audit(&mut self) {
+        let (item, open, closed) =
+            (self.item(), self.values::<Loan>(OPEN_PREFIX), self.values(CLOSED_PREFIX));
+        let mut all = item.free.clone();
+        for loan in open.iter().chain(&closed) {
+            assert!(!loan.out.is_empty() && (&all & &loan.out).is_empty(), "{loan:?} overlaps {all:?}");
+            all = &all | &loan.out;
+        }
+        assert_eq!((all.len(), open.len() as u64), (item.stock, item.open_loans));
+        let total = |terms: Option<Terms>| {
+            let loans = open.iter().filter(|loan| terms.is_none_or(|terms| loan.terms == terms));
+            let units = loans.fold(Units::default(), |units, loan| &units | &loan.out);
+            Lent { count: units.len(), seats: if item.seated { units } else { Units::default() } }
+        };
+        assert_eq!(
+            [total(None), total(Some(Terms::ForLater)), total(Some(Terms::Recalled))],
+            [item.open, item.idle, item.recalled]
+        );
+    }
+}
+
+#[test]
+fn a_seat_is_held_then_taken_then_refunded_and_sold_again() {
+    let mut seam = Seam::with(hall());
+    let want = claim(1, Want::Seats(seats(&["2B"])));
+    assert_eq!(seam.claim(1, &want), Outcome::Granted);
+    assert_eq!(seam.claim(2, &want), Outcome::Refused(Refusal::HeldByOthers));
+    let first = seam.right(1);
+    assert_eq!(first.seats, [("2B".into(), 1)]);
+
+    seam.give_back(&first.grant, Units::default(), true);
+    assert_eq!(seam.claim(2, &want), Outcome::Refused(Refusal::SeatTaken));
+    seam.give_back(&first.grant, first.units.clone(), false);
+    assert_eq!(seam.claim(2, &want), Outcome::Granted);
+
+    // A second refund of the first sale must not take the seat from its new holder.
+    seam.give_back(&first.grant, first.units, false);
+    assert_eq!(seam.claim(3, &want), Outcome::Refused(Refusal::HeldByOthers));
+    assert!(seam.values::<Return>(RETURN_PREFIX).is_empty());
+    seam.audit();
+}
+
+#[test]
+fn repeats_and_refusals_make_no_decision() {
+    let mut seam = Seam::with(Supply::Count(2));
+    assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
+    let decisions = seam.book.sequence();
+    assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
+    assert_eq!(seam.claim(2, &claim(1, Want::Count(2))), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(2, &claim(2, Want::Count(u64::MAX))), Outcome::Refused(Refusal::SoldOut));
+    assert_eq!(seam.claim(2, &claim(3, Want::Together(1))), Outcome::Refused(Refusal::UnknownSeat));
+    let unknown = Claim { item: "other".into(), ..claim(4, Want::Count(1)) };
+    assert_eq!(seam.claim(2, &unknown), Outcome::Refused(Refusal::UnknownItem));
+    assert_eq!((seam.book.sequence(), seam.item().free.len()), (decisions, 1));
+}
+
+#[test]
+fn seats_together_do_not_wrap_around_a_row() {
+    let mut seam = Seam::with(hall());
+    seam.claim(1, &claim(1, Want::Count(2)));
+    assert_eq!(seam.claim(2, &claim(1, Want::Together(2))), Outcome::Granted);
+    assert_eq!(seam.right(2).seats, [("2A".into(), 1), ("2B".into(), 1)]);
+    assert_eq!(seam.claim(3, &claim(1, Want::Together(2))), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(3, &claim(2, Want::Together(4))), Outcome::Refused(Refusal::SoldOut));
+}
+
+#[test]
+fn a_named_seat_recalls_only_its_holder_and_only_once_and_frees_nothing() {
+    let mut seam = Seam::with(hall());
+    for (till, seat) in [(1, "1A"), (2, "1B")] {
+        seam.claim(till, &Claim { for_later: true, ..claim(1, Want::Seats(seats(&[seat]))) });
+    }
+    let want = claim(1, Want::Seats(seats(&["1A"])));
+    assert_eq!(seam.claim(3, &want), Outcome::Waiting);
+    let decisions = seam.book.sequence();
+    assert_eq!(seam.claim(4, &want), Outcome::Waiting);
+    assert_eq!(seam.book.sequence(), decisions);
+    assert_eq!((seam.right(1).recalled, seam.right(2).recalled), (true, false));
+
+    seam.decide(|draft| draft.end_recall(ITEM));
+    assert_eq!(seam.claim(3, &want), Outcome::Refused(Refusal::HeldByOthers));
+    let right = seam.right(1);
+    seam.give_back(&right.grant, right.units, true);
+    assert_eq!(seam.claim(3, &want), Outcome::Granted);
+    seam.audit();
+}
+
+#[test]
+fn a_return_that_comes_in_behind_its_twin_is_not_removed_unseen() {
+    let mut seam = Seam::with(Supply::Count(1));
+    seam.claim(1, &claim(1, Want::Count(1)));
+    let right = seam.right(1);
+    seam.give_back(&right.grant, right.units.clone(), false);
+    seam.post(&right.grant, right.units, false);
+    assert_eq!(seam.values::<Return>(RETURN_PREFIX).len(), 1);
+}
+
+#[test]
+fn stock_changes_are_made_once_and_all_or_nothing() {
+    let mut seam = Seam::with(Supply::Count(10));
+    let add = || StockChange::Add(Supply::Count(5));
+    let mut request = seam.request(vec![add()]);
+    for dry_run in [true, true, false, false] {
+        request.dry_run = dry_run;
+        assert_eq!(seam.decide(|draft| draft.change_stock(OPERATOR, &request)), Ok(()));
+        assert_eq!(seam.item().stock, if dry_run { 10 } else { 15 });
+    }
+    let bad_changes = [
+        StockChange::Withdraw(Want::Count(21)),
+        StockChange::Withdraw(Want::Together(1)),
+        StockChange::Create(Supply::Count(10)),
+        StockChange::Add(Supply::Count(u64::MAX)),
+        StockChange::Add(hall()),
+    ];
+    for bad in bad_changes {
+        assert!(matches!(seam.stock(vec![add(), bad]), Err(StockError::Change { index: 1, .. })));
+    }
+    assert_eq!(
+        seam.stock(vec![StockChange::Create(Supply::Count(15)), StockChange::Withdraw(Want::Count(4))]),
+        Ok(())
+    );
+    assert_eq!(seam.item().stock, 11);
+    seam.audit();
+}
+
+#[test]
+fn added_seats_can_be_claimed_and_must_have_new_labels() {
+    let mut seam = Seam::with(hall());
+    let want = claim(1, Want::Seats(seats(&["3A"])));
+    assert_eq!(seam.claim(1, &want), Outcome::Refused(Refusal::UnknownSeat));
+    let add = |label| vec![StockChange::Add(Supply::Seats(SeatMap(vec![seats(&[label])])))];
+    assert!(seam.stock(add("2A")).is_err());
+    assert_eq!(seam.stock(add("3A")), Ok(()));
+    assert_eq!(seam.claim(1, &want), Outcome::Granted);
+    assert_eq!(seam.right(1).seats, [("3A".into(), 2)]);
+}
+
+#[test]
+fn a_token_belongs_to_the_first_key_and_a_decree_needs_its_guard() {
+    let mut seam = Seam::with(Supply::Count(0));
+    let identity = Identity { device: DeviceId(1), name: "till".into(), home: scope(), role: Role::Member };
+    let mut enrol = |key| {
+        seam.decide(|draft| draft.enrol(&Enrolment { identity: identity.clone(), key_hash: [key; 32] }))
+    };
+    assert_eq!([enrol(1), enrol(2), enrol(1)], [true, false, true]);
+
+    let byte = |value: u8| Bytes::from(vec![value]);
+    for (expected, value) in [(None, 1), (None, 2), (Some(1), 3), (Some(1), 4)] {
+        let writes = vec![("$floor".into(), Some(byte(value)))];
+        seam.decide(|draft| {
+            draft.decree(Decree { guard: "$floor".into(), expected: expected.map(byte), writes })
+        });
+    }
+    assert_eq!(seam.values::<u8>("$floor"), [3]);
+}
+
+#[derive(Debug, Clone)]
+enum Step {
+    Claim(u64, Claim),
+    /// Any units of any right so far, perhaps under another grant's number.
+    Return {
+        right: usize,
+        first: u64,
+        count: u64,
+        closes: bool,
+        is_forged: bool,
+    },
+    Stock(StockChange),
+    EndRecall,
+    CatchUp(usize),
+    NewLeader,
+}
+
+fn any_step() -> impl Strategy<Value = Step> {
+    let label = prop::sample::select(seats(&["1A", "1B", "2C", "9Z"]));
+    let count = prop_oneof![8 => 0..4u64, 1 => Just(u64::MAX)];
+    let want = prop_oneof![
+        3 => count.clone().prop_map(Want::Count),
+        1 => count.clone().prop_map(Want::Together),
+        1 => prop::collection::vec(label, 0..3).prop_map(Want::Seats),
+    ];
+    prop_oneof![
+        8 => (0..3u64, 0..8u64, want.clone(), count.clone(), any::<bool>()).prop_map(
+            |(till, id, want, extra, for_later)| Step::Claim(till, Claim { extra, for_later, ..claim(id, want) })
+        ),
+        6 => (0..16usize, 0..8u64, count, any::<bool>(), prop::bool::weighted(0.1)).prop_map(
+            |(right, first, count, closes, is_forged)| Step::Return { right, first, count, closes, is_forged }
+        ),
+        1 => want.prop_map(|want| Step::Stock(StockChange::Withdraw(want))),
+        1 => (0..40u64).prop_map(|count| Step::Stock(StockChange::Add(Supply::Count(count)))),
+        1 => Just(Step::EndRecall),
+        4 => (1..4usize).prop_map(Step::CatchUp),
+        1 => Just(Step::NewLeader),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn no_unit_is_lost_or_lent_twice(is_seated: bool, steps in prop::collection::vec(any_step(), 0..120)) {
+        let mut seam = Seam::with(if is_seated { hall() } else { Supply::Count(8) });
+        seam.catch_up(1);
+        for step in steps {
+            match step {
+                Step::Claim(till, claim) => drop(seam.claim(till, &claim)),
+                Step::Return { right, first, count, closes, is_forged } => {
+                    let rights = seam.cut.scan(RIGHT_PREFIX);
+                    let Some((_, row)) = rights.get(right % rights.len().max(1)) else { continue };
+                    let (Right { mut grant, .. }, _) = Right::from_row(row).unwrap();
+                    grant.number += u64::from(is_forged);
+                    seam.give_back(&grant, (first..first.saturating_add(count)).into(), closes);
+                }
+                Step::Stock(change) => drop(seam.stock(vec![change])),
+                Step::EndRecall => seam.decide(|draft| draft.end_recall(ITEM)),
+                Step::CatchUp(decisions) => seam.catch_up(decisions),
+                Step::NewLeader => {
+                    seam.book = Book::new(scope(), seam.book.sequence() - seam.in_flight.len() as u64);
+                    seam.in_flight.clear();
+                }
+            }
+        }
+        seam.audit();
+    }
+}
