@@ -125,7 +125,7 @@ impl<S: Storage> Replica<S> {
 
     /// Writes a group, in one batch with whatever else goes with it.
     ///
-    /// The witness advances if the group uses a right, or if it is `final`: an answer that a restored copy must
+    /// The witness advances if the group uses a right, or if it `is_final`: an answer that a restored copy must
     /// not be able to give differently.
     pub(super) fn append<T>(
         &mut self,

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use seamline_core::limits::{KEY_BYTES_MAX, SHAPES_MAX};
 use seamline_core::protocol::{Cut, Stage};
-use seamline_core::rights::Right;
-use seamline_core::{Moment, Row, Shape};
+use seamline_core::rights::{ITEM_PREFIX, Right};
+use seamline_core::{Moment, Row, Shape, key};
 
 use super::outbox::{Outbox, Queued};
 use super::{GroupNumber, Replica, Signal};
@@ -33,6 +33,11 @@ impl<S: Storage> Replica<S> {
         }
         if shape.prefix.len() > KEY_BYTES_MAX {
             return Err(Error::InvalidArgument(format!("a prefix has at most {KEY_BYTES_MAX} bytes")));
+        }
+        if key::is_system(&shape.prefix) && !shape.prefix.starts_with(ITEM_PREFIX) {
+            return Err(Error::InvalidArgument(format!(
+                "of Seamline's own keys, only {ITEM_PREFIX} can be watched: fetch the others"
+            )));
         }
         if self.shapes.iter().len() >= SHAPES_MAX {
             return Err(Error::TooManyShapes);

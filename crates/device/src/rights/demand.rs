@@ -150,12 +150,15 @@ impl Demand {
         }
     }
 
+    /// Whether an item should get no claim of its own for now. A customer's claim may still ask for extra.
+    pub fn is_resting(&self, now: Moment, item: &ItemId) -> bool {
+        self.observed.get(item).is_some_and(|observed| now < observed.rest_until)
+    }
+
     /// How many more units to ask for, given how many are spare.
     pub fn shortfall(&self, now: Moment, item: &ItemId, spare: u64) -> u64 {
         let observed = self.observed.get(item);
-        if observed.is_some_and(|observed| now < observed.rest_until) {
-            return 0;
-        }
+
         let levels = [self.planned.get(item).copied(), observed.map(|observed| observed.level(now))];
         let unmet = levels.into_iter().flatten().filter(|level| spare < level.low);
         unmet.map(|level| level.high - spare).max().unwrap_or(0)

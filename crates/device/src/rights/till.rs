@@ -186,7 +186,7 @@ impl Till {
             && let Some(item) = self.to_restock.pop_first()
         {
             self.has_stock_news = true;
-            if self.extra(now, &item) > 0 {
+            if !self.demand.is_resting(now, &item) && self.extra(now, &item) > 0 {
                 self.claim(now, item, Want::Count(0), true, None);
             }
         }

@@ -221,9 +221,7 @@ impl Device {
     /// has all that the server had when this was called.
     pub async fn sync(&self) -> Result<(), Error> {
         let last = self.shared().look(|replica| Ok::<_, Error>(replica.committed_through()))?;
-        self.shared()
-            .until(Signal::Covered(last), |replica, _| (replica.covered_through() >= last).then_some(()))
-            .await?;
+        self.shared().passed(Signal::Covered(last)).await?;
         loop {
             self.shared().until(Signal::Shapes, |replica, _| replica.is_caught_up().then_some(())).await?;
             // The answer to any read follows a cut that is at least as new.
@@ -280,21 +278,17 @@ impl<T> Commit<T> {
 
     /// Waits until the group is on this device's disk.
     pub fn saved(&self) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
-        self.passes(Signal::Saved, Replica::saved_through)
+        self.passed(Signal::Saved(self.number))
     }
 
     /// Waits until the group is on two servers, and would survive the loss of this device and either of them.
     pub fn received(&self) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
-        self.passes(Signal::Received, Replica::received_through)
+        self.passed(Signal::Received(self.number))
     }
 
-    fn passes(
-        &self,
-        signal: fn(GroupNumber) -> Signal,
-        through: fn(&Replica<Sqlite>) -> GroupNumber,
-    ) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
-        let (shared, number) = (self.shared.clone(), self.number);
-        async move { shared.until(signal(number), |replica, _| (through(replica) >= number).then_some(())).await }
+    fn passed(&self, signal: Signal) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
+        let shared = self.shared.clone();
+        async move { shared.passed(signal).await }
     }
 }
 

@@ -9,7 +9,7 @@ use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::{Moment, ServerId};
 use seamline_link::{Dialer, LinkError, Receiver, Sender};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{self, AbortHandle};
+use tokio::task::{self, AbortHandle, JoinHandle};
 use tokio::time::{sleep_until, timeout};
 
 use super::shared::Shared;
@@ -49,7 +49,8 @@ pub(super) struct Driver {
     disk: Arc<Disk>,
     connections: BTreeMap<ConnectionId, Connection>,
     inputs: mpsc::Sender<Input>,
-    is_syncing: bool,
+    /// Apart from the other inputs, so that a sale is not confirmed behind the pages of a catch-up.
+    sync: Option<JoinHandle<Result<(), SyncFailure>>>,
 }
 
 impl Driver {
@@ -57,19 +58,19 @@ impl Driver {
     pub async fn run(shared: Arc<Shared>, dialer: Dialer, disk: Disk, mut close: oneshot::Receiver<()>) {
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
         let (disk, connections) = (Arc::new(disk), BTreeMap::new());
-        let mut driver =
-            Self { shared: shared.clone(), dialer, disk, connections, inputs, is_syncing: false };
+        let mut driver = Self { shared: shared.clone(), dialer, disk, connections, inputs, sync: None };
         let timer = sleep_until(shared.instant(shared.now()).into());
         tokio::pin!(timer);
         let mut is_timer_set = true;
         loop {
             let input = tokio::select! {
-                biased;
-                _ = &mut close => break,
-                input = inbox.recv() => input,
-                () = shared.poke.notified() => None,
-                () = &mut timer, if is_timer_set => None,
-            };
+                           biased;
+                           _ = &mut close => break,
+                           Some(synced) = driver.synced() => Some(synced),
+            input = inbox.recv() => input,
+                           () = shared.poke.notified() => None,
+                           () = &mut timer, if is_timer_set => None,
+                       };
             let is_long = matches!(input, Some(Input::Message(_, ToDevice::Stage(_))));
             let wake_at = driver.step(input);
             is_timer_set = wake_at.is_some();
@@ -78,11 +79,17 @@ impl Driver {
                 task::yield_now().await;
             }
         }
-        while driver.is_syncing {
-            if let Some(input @ Input::Synced(_)) = inbox.recv().await {
-                driver.step(Some(input));
-            }
+        driver.step(None);
+        while let Some(synced) = driver.synced().await {
+            driver.step(Some(synced));
         }
+    }
+
+    /// Waits for the sync that is under way, if one is.
+    async fn synced(&mut self) -> Option<Input> {
+        let result = self.sync.as_mut()?.await;
+        self.sync = None;
+        Some(Input::Synced(result.unwrap_or_else(|error| Err(SyncFailure::Database(error.to_string())))))
     }
 
     fn step(&mut self, input: Option<Input>) -> Option<Moment> {
@@ -93,10 +100,7 @@ impl Driver {
             Some(Input::Connected(connection)) => replica.connected(now, connection),
             Some(Input::Message(connection, message)) => replica.receive(now, connection, message),
             Some(Input::Disconnected(connection, reason)) => self.end(replica, connection, &reason),
-            Some(Input::Synced(result)) => {
-                self.is_syncing = false;
-                replica.synced(now, result);
-            }
+            Some(Input::Synced(result)) => replica.synced(now, result),
             None => {}
         }
         let signals: Vec<_> =
@@ -118,9 +122,8 @@ impl Driver {
             }
             Output::Close(connection) => drop(self.connections.remove(&connection)),
             Output::Sync(witness) => {
-                self.is_syncing = true;
-                let (disk, inputs) = (self.disk.clone(), self.inputs.clone());
-                task::spawn_blocking(move || inputs.blocking_send(Input::Synced(disk.sync(witness))).is_ok());
+                let disk = self.disk.clone();
+                self.sync = Some(task::spawn_blocking(move || disk.sync(witness)));
             }
             Output::Signal(signal) => return Some(signal),
             Output::Event(event) => {
@@ -162,9 +165,7 @@ impl Driver {
 /// However the driver ends, even by a panic or with its runtime, nobody is left waiting for it.
 impl Drop for Driver {
     fn drop(&mut self) {
-        let mut state = self.shared.lock();
-        state.replica = None;
-        state.wake(Signal::Stopped);
+        self.shared.lock().close();
     }
 }
 

@@ -31,12 +31,18 @@ pub(super) struct State {
     /// None once the device is closed.
     pub replica: Option<Replica<Sqlite>>,
     waiters: BTreeMap<Signal, Vec<Waker>>,
+    /// The last group that was saved, and the last that was received, when the device was closed.
+    closed_at: (GroupNumber, GroupNumber),
 }
 
 impl Shared {
     /// Takes a replica that was opened at moment zero, which was `started`.
     pub fn new(replica: Replica<Sqlite>, started: Instant) -> Self {
-        let state = Mutex::new(State { replica: Some(replica), waiters: BTreeMap::new() });
+        let state = Mutex::new(State {
+            replica: Some(replica),
+            waiters: BTreeMap::new(),
+            closed_at: Default::default(),
+        });
         Self { state, started, poke: Notify::new(), events: broadcast::Sender::new(EVENTS_MAX) }
     }
 
@@ -92,6 +98,24 @@ impl Shared {
         .await
     }
 
+    /// Waits until a group is saved, received or covered, as `signal` says.
+    pub async fn passed(&self, signal: Signal) -> Result<(), Error> {
+        let has_passed = |saved, received, covered| match signal {
+            Signal::Saved(number) => number <= saved,
+            Signal::Received(number) => number <= received,
+            Signal::Covered(number) => number <= covered,
+            _ => unreachable!("only groups pass"),
+        };
+        let attempt = |replica: &mut Replica<Sqlite>, _| {
+            has_passed(replica.saved_through(), replica.received_through(), replica.covered_through())
+                .then_some(())
+        };
+        self.until(signal, attempt).await.or_else(|stopped| {
+            let (saved, received) = self.lock().closed_at;
+            if has_passed(saved, received, GroupNumber::default()) { Ok(()) } else { Err(stopped) }
+        })
+    }
+
     /// Runs `end` when the guard is dropped, so that a cancelled call leaves nothing behind.
     pub fn on_drop<F: FnMut(&mut Replica<Sqlite>)>(&self, signal: Signal, end: F) -> Cleanup<'_, F> {
         Cleanup { shared: self, signal, end }
@@ -101,6 +125,13 @@ impl Shared {
 impl State {
     fn open_replica(&mut self) -> Result<&mut Replica<Sqlite>, Error> {
         self.replica.as_mut().ok_or_else(|| Error::Stopped("it was closed".into()))
+    }
+
+    pub fn close(&mut self) {
+        if let Some(replica) = self.replica.take() {
+            self.closed_at = (replica.saved_through(), replica.received_through());
+        }
+        self.wake(Signal::Stopped);
     }
 
     pub fn wake(&mut self, signal: Signal) {

@@ -1,0 +1,380 @@
+//! The test bench: it drives a replica, and lets a test say what its server does.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::protocol::{Bookmark, Cut, Hello, KeyedRow, Progress, ShapeId, Stage, ToDevice, ToServer};
+use seamline_core::rights::{Claim, Right};
+use seamline_core::{Edit, LaneId, Moment, Op, Position, ServerInfo, Topology, codec};
+use seamline_device::*;
+
+pub const WAIT: Duration = Duration::from_secs(4);
+/// A device's first shape is its rights.
+pub const RIGHTS: ShapeId = ShapeId(1);
+pub const FIRST_SHAPE: ShapeId = ShapeId(2);
+
+pub type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(Default)]
+pub struct Platter {
+    pub written: Records,
+    pub synced: Records,
+    pub witness: Option<Witness>,
+    pub is_full: bool,
+    pub writes: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk(pub Rc<RefCell<Platter>>);
+
+impl Storage for Disk {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(self.0.borrow().written.get(key).cloned())
+    }
+
+    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError> {
+        let platter = self.0.borrow();
+        let records = platter.written.range(keys.start.to_vec()..keys.end.to_vec()).take(limit);
+        Ok(records.map(|(key, value)| (key.clone(), value.clone())).collect())
+    }
+
+    fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
+        let mut platter = self.0.borrow_mut();
+        if platter.is_full {
+            return Err(StorageError::Full);
+        }
+        platter.writes += 1;
+        for (key, value) in batch.changes.clone() {
+            match value {
+                Some(value) => platter.written.insert(key, value),
+                None => platter.written.remove(&key),
+            };
+        }
+        Ok(())
+    }
+}
+
+pub struct Bench {
+    pub replica: Replica<Disk>,
+    pub disk: Disk,
+    pub now: Moment,
+    /// Every attempt to connect so far, and those of them that have been closed.
+    pub dialled: Vec<(ConnectionId, ServerId)>,
+    pub closed: BTreeSet<ConnectionId>,
+    pub connection: ConnectionId,
+    pub sent: Vec<ToServer>,
+    pub events: Vec<Event>,
+    /// While this is set, a sync waits in `held_sync` for the test to end it.
+    pub holds_syncs: bool,
+    pub held_sync: Option<Option<Witness>>,
+    runs: u64,
+    grants: u64,
+}
+
+pub fn home() -> Scope {
+    "leeds".parse().unwrap()
+}
+
+pub fn root() -> Scope {
+    "tour".parse().unwrap()
+}
+
+pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> Setup {
+    let ids = [1, 2, 3].map(ServerId);
+    let servers = ids.map(|id| (id, ServerInfo { address: format!("server-{id}"), region: String::new() }));
+    let scopes = [home(), root(), "york".parse().unwrap()].map(|scope| (scope, ids.to_vec()));
+    Setup {
+        identity: Identity {
+            device: DeviceId(device),
+            name: "till".into(),
+            home: home(),
+            role: Role::Member,
+        },
+        topology: Topology { version: 1, root: root(), servers: servers.into(), scopes: scopes.into() },
+        witness,
+        seed,
+        unix_time: now.0,
+    }
+}
+
+pub fn bookmark() -> Bookmark {
+    Bookmark {
+        position: Position { lane: LaneId { server: ServerId(1), nonce: 0 }, number: 1 },
+        includes: Vec::new(),
+    }
+}
+
+/// A register that another device wrote.
+pub fn register(key: &str, value: impl Into<Bytes>) -> KeyedRow {
+    let mut row = Row::default();
+    row.merge(
+        Dot { writer: WriterId([9; 10]), sequence: 1 },
+        &Op::Write { replaces: Vec::new(), value: value.into() },
+    );
+    Arc::new((key.to_owned(), row))
+}
+
+pub fn gone(key: &str) -> KeyedRow {
+    Arc::new((key.to_owned(), Row::default()))
+}
+
+impl Bench {
+    /// A new device that has not connected yet.
+    pub fn new() -> Self {
+        let (disk, now) = (Disk::default(), Moment::default());
+        let mut bench = Self {
+            replica: Replica::open(now, disk.clone(), setup(7, 0, None, now)).unwrap(),
+            disk,
+            now,
+            dialled: Vec::new(),
+            closed: BTreeSet::new(),
+            connection: ConnectionId(0),
+            sent: Vec::new(),
+            events: Vec::new(),
+            holds_syncs: false,
+            held_sync: None,
+            runs: 0,
+            grants: 0,
+        };
+        bench.poll();
+        bench
+    }
+
+    /// A new device that is up to date, and holds all of its home as [`FIRST_SHAPE`], empty.
+    pub fn online() -> Self {
+        let mut bench = Self::new();
+        bench.replica.watch(Shape::new(home(), "")).unwrap();
+        bench.connect();
+        bench
+    }
+
+    /// Kills the process, and opens the device again.
+    pub fn restart(&mut self) {
+        self.runs += 1;
+        let setup = setup(7, self.runs, self.disk.0.borrow().witness, self.now);
+        self.replica = Replica::open(self.now, self.disk.clone(), setup).unwrap();
+        (self.dialled, self.closed, self.sent, self.held_sync) = Default::default();
+        self.poll();
+    }
+
+    pub fn cut_power(&mut self) {
+        let synced = self.disk.0.borrow().synced.clone();
+        self.restore(synced);
+    }
+
+    pub fn backup(&self) -> Records {
+        self.disk.0.borrow().written.clone()
+    }
+
+    pub fn restore(&mut self, backup: Records) {
+        self.disk.0.borrow_mut().written = backup;
+        self.restart();
+    }
+
+    pub fn poll(&mut self) {
+        loop {
+            let outputs = self.replica.poll(self.now);
+            if outputs.is_empty() {
+                assert!(self.replica.wake_at().is_none_or(|at| at > self.now), "the replica would spin");
+                return;
+            }
+            for output in outputs {
+                match output {
+                    Output::Connect { connection, server, .. } => self.dialled.push((connection, server)),
+                    Output::Send(_, message) => self.sent.push(message),
+                    Output::Close(connection) => drop(self.closed.insert(connection)),
+                    Output::Sync(witness) if self.holds_syncs => self.held_sync = Some(witness),
+                    Output::Sync(witness) => self.sync(witness),
+                    Output::Event(event) => self.events.push(event),
+                    Output::Signal(_) => {}
+                }
+            }
+        }
+    }
+
+    pub fn sync(&mut self, witness: Option<Witness>) {
+        let platter = &mut *self.disk.0.borrow_mut();
+        (platter.synced, platter.witness) = (platter.written.clone(), witness.or(platter.witness));
+        self.replica.synced(self.now, Ok(()));
+    }
+
+    /// Lets time pass in silence.
+    pub fn wait_ms(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        self.poll();
+        while self.now < end {
+            self.now = self.replica.wake_at().map_or(end, |at| at.min(end));
+            self.poll();
+        }
+    }
+
+    /// Lets time pass with a server that only heartbeats.
+    pub fn idle_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds / 100 {
+            self.wait_ms(100);
+            self.receive(ToDevice::Heartbeat);
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !self.closed.contains(&self.connection)
+    }
+
+    /// Lets the latest attempt connect, waiting for one if need be.
+    pub fn accept(&mut self) -> Hello {
+        while self.dialled.last().is_none_or(|(connection, _)| self.closed.contains(connection)) {
+            self.wait_ms(10);
+        }
+        self.connection = self.dialled.last().unwrap().0;
+        self.sent.clear();
+        self.replica.connected(self.now, self.connection);
+        self.poll();
+        let [ToServer::Hello(hello)] = &mem::take(&mut self.sent)[..] else {
+            panic!("expected just a hello")
+        };
+        hello.clone()
+    }
+
+    /// Accepts, welcomes, and sends a first cut that makes every shape held.
+    pub fn connect(&mut self) -> Hello {
+        let hello = self.accept();
+        self.receive(ToDevice::Welcome);
+        self.cut(&[], hello.shapes.iter().map(|watched| (watched.id, Vec::new())).collect());
+        hello
+    }
+
+    pub fn go_offline(&mut self) {
+        self.replica.disconnected(self.now, self.connection, "reset");
+        self.wait_ms(2500);
+        assert!(self.replica.is_offline(self.now));
+    }
+
+    pub fn receive(&mut self, message: ToDevice) {
+        self.replica.receive(self.now, self.connection, message);
+        self.poll();
+    }
+
+    pub fn cut(&mut self, marks: &[Dot], shapes: Vec<(ShapeId, Vec<KeyedRow>)>) {
+        self.receive(ToDevice::Cut(Cut { bookmark: bookmark(), marks: marks.to_vec(), shapes }));
+    }
+
+    pub fn stage(&mut self, from_scratch: bool, rows: Vec<KeyedRow>) {
+        let through = rows.last().map(|keyed| keyed.0.clone()).unwrap_or_default();
+        let progress = Progress { through, began: bookmark(), since: None, latest: bookmark().position };
+        self.receive(ToDevice::Stage(Stage { shape: FIRST_SHAPE, from_scratch, rows, progress }));
+    }
+
+    pub fn commit(
+        &mut self,
+        edit: impl FnOnce(&mut Transaction<'_>) -> Result<(), Error>,
+    ) -> Result<Dot, Error> {
+        let committed = self.replica.commit(self.now, edit);
+        self.poll();
+        Ok(committed?.dot.unwrap())
+    }
+
+    /// The home's registers.
+    pub fn shown(&self) -> Vec<String> {
+        let line =
+            |entry: Entry| format!("{}={}", entry.key, str::from_utf8(entry.value().unwrap()).unwrap());
+        self.replica.view().scan(home(), "").unwrap().into_iter().map(line).collect()
+    }
+
+    /// Takes the groups that have been uploaded.
+    pub fn uploads(&mut self) -> Vec<(Dot, Vec<Edit>)> {
+        let mut groups = Vec::new();
+        for message in self.sent.extract_if(.., |message| matches!(message, ToServer::Upload(_))) {
+            let ToServer::Upload(upload) = message else { unreachable!() };
+            let writer = WriterId::of_run(DeviceId(7), upload.run);
+            groups.extend((upload.first..).map(|sequence| Dot { writer, sequence }).zip(upload.groups));
+        }
+        groups
+    }
+
+    /// Takes the uploaded groups and gives a receipt for them. Returns their edits.
+    pub fn receipt(&mut self) -> Vec<Edit> {
+        let groups = self.uploads();
+        groups.last().into_iter().for_each(|(dot, _)| self.receive(ToDevice::Receipt(*dot)));
+        groups.into_iter().flat_map(|(_, edits)| edits).collect()
+    }
+
+    /// Takes the claims that have been sent.
+    pub fn claims(&mut self) -> Vec<Claim> {
+        self.poll();
+        let messages = self.sent.extract_if(.., |message| matches!(message, ToServer::Claims(_)));
+        messages
+            .flat_map(|message| if let ToServer::Claims(claims) = message { claims } else { Vec::new() })
+            .collect()
+    }
+
+    pub fn claim(&mut self) -> Claim {
+        let [claim] = self.claims().try_into().expect("exactly one claim");
+        claim
+    }
+
+    /// The right that a seam would make for a claim.
+    pub fn right(&mut self, claim: &Claim, units: Range<u64>) -> Right {
+        self.grants += 1;
+        let (holder, units) = (self.replica.holder(), Units::from(units));
+        Right {
+            grant: Grant {
+                scope: claim.scope,
+                item: claim.item.clone(),
+                number: self.grants,
+                holder,
+                claim: claim.id,
+            },
+            device: DeviceId(7),
+            for_later: claim.for_later || units.len() > claim.want.count(),
+            units,
+            seats: Vec::new(),
+            recalled: false,
+        }
+    }
+
+    pub fn deliver(&mut self, right: &Right) {
+        self.cut(&[], vec![(RIGHTS, vec![register(&right.grant.right_key(), codec::encode(right))])]);
+    }
+
+    pub fn grant(&mut self, claim: &Claim, units: Range<u64>) -> Right {
+        let right = self.right(claim, units);
+        self.deliver(&right);
+        right
+    }
+
+    /// Gets units of one of the home's items to keep.
+    pub fn stock_up(&mut self, item: &str, units: Range<u64>) -> Right {
+        let need = Need::count(home(), item, units.end - units.start);
+        let basket = self.replica.hold(self.now, need, WAIT).unwrap();
+        let claim = self.claim();
+        let right = self.grant(&claim, units);
+        self.replica.release(basket);
+        self.poll();
+        right
+    }
+
+    pub fn reserve(&mut self, needs: &[Need]) -> BasketId {
+        let basket = self.replica.reserve(self.now, needs, WAIT).unwrap();
+        self.poll();
+        basket
+    }
+
+    /// Returns the units that were sold.
+    pub fn confirm(&mut self, basket: BasketId) -> Result<Vec<u64>, Error> {
+        let committed = self.replica.confirm(self.now, basket, |_, spends| Ok::<_, Error>(spends));
+        self.poll();
+        Ok(committed?.value.iter().flatten().flat_map(|spend| spend.units.iter()).collect())
+    }
+
+    /// A sale that must be answered at once.
+    pub fn sell(&mut self, item: &str, count: u64) -> Result<Vec<u64>, Refusal> {
+        let basket = self.reserve(&[Need::count(home(), item, count)]);
+        let decision = self.replica.decision(basket).expect("an answer at once");
+        decision.map(|()| self.confirm(basket).unwrap()).map_err(|refused| refused.reason)
+    }
+}

@@ -1,0 +1,144 @@
+//! Finding a server, and leaving one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::Moment;
+use seamline_core::protocol::{Goodbye, Page, ToDevice, ToServer};
+use seamline_device::*;
+
+use crate::bench::*;
+
+#[test]
+fn a_silent_server_is_left_after_a_second_and_no_longer_heard() {
+    let mut bench = Bench::online();
+    bench.wait_ms(900);
+    assert!(bench.is_connected());
+    bench.wait_ms(100);
+    assert!(!bench.is_connected());
+    assert_ne!(bench.dialled[0].1, bench.dialled[1].1);
+
+    bench.cut(&[], vec![(FIRST_SHAPE, vec![register("late", "x")])]);
+    assert!(bench.shown().is_empty());
+}
+
+#[test]
+fn a_goodbye_is_acted_on_at_once() {
+    let mut bench = Bench::online();
+    bench.receive(ToDevice::Goodbye(Goodbye::Isolated));
+    assert_eq!(bench.dialled.len(), 2);
+    assert!(bench.replica.status(bench.now).last_error.unwrap().contains("no other server"));
+}
+
+#[test]
+fn a_server_that_only_talks_is_left_too() {
+    let mut bench = Bench::online();
+    bench.idle_ms(5000);
+    assert!(bench.is_connected());
+    bench.commit(|tx| tx.add(home(), "n", 1)).unwrap();
+    bench.idle_ms(1300);
+    assert!(!bench.is_connected(), "it gave no receipt");
+
+    bench.accept();
+    bench.idle_ms(1500);
+    assert!(!bench.is_connected(), "it gave no welcome");
+}
+
+#[test]
+fn a_device_that_was_asleep_does_not_blame_its_server() {
+    let mut bench = Bench::online();
+    bench.now = bench.now + Duration::from_secs(5);
+    bench.poll();
+    assert!(bench.is_connected());
+    bench.wait_ms(400);
+    assert!(!bench.is_connected());
+}
+
+#[test]
+fn a_host_that_swallows_packets_does_not_hold_up_the_next() {
+    let mut bench = Bench::new();
+    bench.wait_ms(300);
+    assert_eq!((bench.dialled.len(), bench.closed.len()), (2, 0));
+    bench.accept();
+    assert!(bench.closed.contains(&bench.dialled[0].0));
+}
+
+#[test]
+fn a_slow_link_stops_flapping() {
+    let mut bench = Bench::online();
+    let mut reconnections = 0;
+    for _ in 0..8 {
+        bench.wait_ms(3000);
+        if !bench.is_connected() {
+            reconnections += 1;
+            bench.connect();
+        }
+        bench.receive(ToDevice::Heartbeat);
+    }
+    assert_eq!(reconnections, 3, "patience goes 1, 1, 2 and then 4 seconds");
+}
+
+#[test]
+fn attempts_back_off_but_never_stop() {
+    let mut bench = Bench::new();
+    let mut per_ten_seconds = Vec::new();
+    for _ in 0..6 {
+        let mut attempts = 0;
+        for _ in 0..1000 {
+            while let Some((connection, _)) = bench.dialled.pop() {
+                bench.replica.disconnected(bench.now, connection, "refused");
+                bench.poll();
+                attempts += 1;
+            }
+            assert!(bench.replica.is_offline(bench.now), "every host has refused");
+            bench.wait_ms(10);
+        }
+        per_ten_seconds.push(attempts);
+    }
+    assert!(per_ten_seconds[1..].iter().all(|attempts| (9..=21).contains(attempts)), "{per_ten_seconds:?}");
+}
+
+#[test]
+fn devices_spread_over_their_hosts() {
+    let mut counts = BTreeMap::<_, u32>::new();
+    for device in 0..900 {
+        let now = Moment::default();
+        let mut replica = Replica::open(now, Disk::default(), setup(device, device, None, now)).unwrap();
+        replica.poll(now);
+        replica.synced(now, Ok(()));
+        for output in replica.poll(now) {
+            if let Output::Connect { server, .. } = output {
+                *counts.entry(server).or_default() += 1;
+            }
+        }
+    }
+    assert!(counts.len() == 3 && counts.values().all(|count| (255..345).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn a_new_topology_survives_a_restart() {
+    let mut bench = Bench::online();
+    let mut topology = bench.replica.topology().clone();
+    topology.version += 1;
+    bench.receive(ToDevice::Topology(topology));
+    bench.cut_power();
+    assert_eq!(bench.accept().topology_version, 2);
+}
+
+#[test]
+fn a_detached_read_follows_a_failover_and_fails_offline() {
+    let mut bench = Bench::online();
+    let read = Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None };
+    let request = bench.replica.request_read(bench.now, read.clone()).unwrap();
+    bench.wait_ms(1000);
+    bench.connect();
+    assert!(bench.sent.contains(&ToServer::Read(request, read.clone())));
+    let page = Page { rows: vec![register("k", "x")], stopped_at: None };
+    bench.receive(ToDevice::Read(request, Ok(page.clone())));
+    assert_eq!(bench.replica.take_reply(request), Some(Ok(Reply::Page(page))));
+
+    bench.go_offline();
+    let request = bench.replica.request_read(bench.now, read).unwrap();
+    bench.poll();
+    assert_eq!(bench.replica.take_reply(request), Some(Err(Error::Offline)));
+}

@@ -1,0 +1,10 @@
+//! A [`seamline_device::Replica`] against a server that is played by hand, and a disk that fails on cue.
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail by panicking too")]
+
+mod bench;
+mod failover;
+mod model;
+mod pending;
+mod restore;
+mod rights;
+mod view;

@@ -1,0 +1,106 @@
+//! Pending transactions.
+
+use seamline_core::codec;
+use seamline_core::protocol::ToDevice;
+use seamline_device::*;
+
+use crate::bench::*;
+
+fn deferred(count: u64) -> Bench {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..1);
+    bench.go_offline();
+    let pending =
+        Pending { key: "p".into(), needs: vec![Need::count(home(), "cap", count)], intent: "for Ada".into() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    bench.poll();
+    bench
+}
+
+fn state(bench: &Bench) -> PendingState {
+    PendingRow::decode(&bench.replica.view().get(home(), "p").unwrap().unwrap()).unwrap().state
+}
+
+fn settle(bench: &mut Bench) -> Result<Spends, Refused> {
+    let settled = bench.replica.settle(bench.now, |_, pending, answer| {
+        assert_eq!(pending.intent, "for Ada");
+        Ok::<_, Error>(answer)
+    });
+    bench.poll();
+    settled.unwrap().value
+}
+
+#[test]
+fn a_pending_one_blocks_nothing_survives_a_restart_and_settles_once() {
+    let mut bench = deferred(2);
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+    bench.cut_power();
+    assert_eq!((state(&bench), bench.replica.pendings().unwrap().len()), (PendingState::Pending, 1));
+
+    bench.connect();
+    let claim = bench.claim();
+    bench.grant(&claim, 5..7);
+    let failed = bench.replica.settle(bench.now, |_, _, _| Err::<(), _>(Error::Busy));
+    assert!(failed.is_err() && bench.replica.can_settle());
+    assert_eq!(settle(&mut bench).unwrap()[0][0].units, Units::from(5..7));
+
+    bench.cut_power();
+    bench.connect();
+    assert_eq!((state(&bench), bench.replica.status(bench.now).pending), (PendingState::Confirmed, 0));
+}
+
+#[test]
+fn only_a_definite_no_declines_it() {
+    let mut bench = deferred(2);
+    bench.connect();
+    bench.receipt();
+    for reason in [Refusal::Unavailable, Refusal::SoldOut] {
+        assert!(!bench.replica.can_settle());
+        let claim = bench.claim();
+        bench.receive(ToDevice::Refused(vec![(claim.id, reason)]));
+        bench.idle_ms(500);
+    }
+    assert_eq!(settle(&mut bench), Err(Refused { need: 0, reason: Refusal::SoldOut }));
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+}
+
+#[test]
+fn a_restored_copy_never_confirms_what_its_lost_future_declined() {
+    let mut bench = deferred(2);
+    let backup = bench.backup();
+    bench.connect();
+    let claim = bench.claim();
+    bench.receive(ToDevice::Refused(vec![(claim.id, Refusal::SoldOut)]));
+    settle(&mut bench).unwrap_err();
+
+    bench.restore(backup);
+    bench.connect();
+    assert_eq!(bench.claims(), []);
+    settle(&mut bench).unwrap_err();
+}
+
+#[test]
+fn a_restored_copy_drops_what_it_finds_settled() {
+    let mut bench = deferred(1);
+    let backup = bench.backup();
+    bench.connect();
+    settle(&mut bench).unwrap();
+    let row = bench.replica.view().entry(home(), "p").unwrap().unwrap().row;
+    let (mark, _) = bench.uploads().pop().unwrap();
+
+    bench.restore(backup);
+    bench.accept();
+    bench.receive(ToDevice::Welcome);
+    bench.cut(&[mark], vec![(FIRST_SHAPE, vec![("p".to_owned(), row).into()])]);
+    assert_eq!((state(&bench), bench.replica.status(bench.now).pending), (PendingState::Confirmed, 0));
+}
+
+#[test]
+fn confirmed_beats_declined_beats_pending() {
+    let bytes = |state, intent: &'static str| {
+        codec::encode(&PendingRow { state, needs: Vec::new(), intent: intent.into() })
+    };
+    let declined = PendingState::Declined(Refused { need: 200, reason: Refusal::UnknownSeat });
+    assert!(bytes(PendingState::Confirmed, "") > bytes(declined, "z"));
+    assert!(bytes(declined, "") > bytes(PendingState::Pending, "z"));
+}

@@ -1,0 +1,95 @@
+//! The witness: which old databases may go on selling, and which may not.
+
+use seamline_device::*;
+
+use crate::bench::*;
+
+fn stocked() -> Bench {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..10);
+    bench
+}
+
+fn is_restored(bench: &Bench) -> bool {
+    let restored = bench.replica.status(bench.now).restored;
+    assert_eq!(restored, bench.replica.holdings().is_empty());
+    restored
+}
+
+#[test]
+fn a_restored_copy_uploads_its_outbox_and_touches_no_old_right() {
+    let mut bench = stocked();
+    let (holder, mut late) = (bench.replica.holder(), bench.stock_up("mug", 0..1));
+    bench.sell("cap", 1).unwrap();
+    let (backup, outbox) = (bench.backup(), bench.uploads());
+    bench.sell("cap", 1).unwrap();
+
+    bench.restore(backup);
+    assert!(is_restored(&bench));
+    assert_ne!(bench.replica.holder(), holder);
+    bench.connect();
+    late.recalled = true;
+    bench.deliver(&late);
+    assert_eq!((bench.uploads(), bench.replica.holdings()), (outbox, Vec::new()));
+}
+
+#[test]
+fn a_database_without_its_witness_is_a_copy() {
+    let mut bench = stocked();
+    bench.disk.0.borrow_mut().witness = None;
+    bench.restart();
+    assert!(is_restored(&bench));
+}
+
+#[test]
+fn a_backup_that_misses_no_use_of_a_right_keeps_its_rights() {
+    let mut bench = stocked();
+    let backup = bench.backup();
+    bench.commit(|tx| tx.put(home(), "note", "x")).unwrap();
+    bench.restore(backup);
+    assert!(!is_restored(&bench));
+}
+
+#[test]
+fn crashes_between_the_database_and_the_witness_are_not_a_restore() {
+    let mut bench = stocked();
+    bench.holds_syncs = true;
+    bench.sell("cap", 1).unwrap();
+    for _ in 0..3 {
+        bench.restart();
+        assert!(!is_restored(&bench));
+        assert!(bench.dialled.is_empty(), "a run is not heard of before the witness names it");
+    }
+    assert_eq!(bench.sell("cap", 1), Ok(vec![1]));
+}
+
+#[test]
+fn a_backup_from_ahead_of_the_witness_is_caught_once_another_run_has_sold() {
+    let mut bench = stocked();
+    bench.stock_up("mug", 0..1);
+    let before = bench.backup();
+    bench.holds_syncs = true;
+    bench.sell("cap", 1).unwrap();
+    let ahead = bench.backup();
+
+    bench.holds_syncs = false;
+    bench.restore(before);
+    assert_eq!(bench.sell("mug", 1), Ok(vec![0]));
+    bench.restore(ahead);
+    assert!(is_restored(&bench), "both have used one right, but this copy could sell the mug again");
+}
+
+#[test]
+fn a_sale_is_not_saved_until_the_witness_is() {
+    let mut bench = stocked();
+    bench.holds_syncs = true;
+    bench.sell("cap", 1).unwrap();
+    let witness = bench.held_sync.take().unwrap();
+    bench.replica.synced(bench.now, Err(SyncFailure::Witness("full".into())));
+    bench.idle_ms(1000);
+    assert_eq!((bench.replica.saved_through(), bench.uploads()), (GroupNumber(0), Vec::new()));
+
+    assert!(witness.is_some() && bench.held_sync == Some(witness));
+    bench.sync(witness);
+    assert_eq!(bench.replica.saved_through(), GroupNumber(1));
+}

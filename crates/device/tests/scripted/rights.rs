@@ -1,0 +1,200 @@
+//! Baskets, claims, prefetching and handing back.
+
+use seamline_core::protocol::ToDevice;
+use seamline_core::rights::Return;
+use seamline_core::{Edit, Op, codec};
+use seamline_device::*;
+
+use crate::bench::*;
+
+/// The units and `closes` of each return among some edits.
+fn returns(edits: &[Edit]) -> Vec<(Vec<u64>, bool)> {
+    let notice = |edit: &Edit| match &edit.op {
+        Op::Write { value, .. } => codec::decode::<Return>(value).ok(),
+        _ => None,
+    };
+    edits.iter().filter_map(notice).map(|notice| (notice.units.iter().collect(), notice.closes)).collect()
+}
+
+fn forecast(item: &str, expect: Expect) -> [Forecast; 1] {
+    [Forecast { scope: home(), item: item.into(), expect }]
+}
+
+#[test]
+fn held_rights_sell_offline_once_each_across_restarts() {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 10..13);
+    bench.go_offline();
+    assert_eq!(bench.sell("cap", 2), Ok(vec![10, 11]));
+    bench.cut_power();
+    bench.go_offline();
+    assert_eq!(bench.sell("cap", 2), Err(Refusal::Offline));
+    assert_eq!(bench.sell("cap", 1), Ok(vec![12]));
+    assert_eq!(bench.sell("cap", 1), Err(Refusal::Offline));
+
+    bench.connect();
+    assert_eq!(returns(&bench.receipt()), [(vec![], true)], "the last unit closes the grant");
+}
+
+#[test]
+fn concurrent_baskets_get_different_units() {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..3);
+    let needs = [Need::count(home(), "cap", 2)];
+    let (first, second) = (bench.reserve(&needs), bench.reserve(&needs));
+    assert_eq!(bench.replica.decision(second), None);
+    let claim = bench.claim();
+    assert_eq!(claim.want, Want::Count(1));
+    bench.grant(&claim, 50..51);
+    assert_eq!((bench.confirm(second), bench.confirm(first)), (Ok(vec![2, 50]), Ok(vec![0, 1])));
+}
+
+#[test]
+fn a_refused_basket_hands_back_what_it_got_before_and_after() {
+    let mut bench = Bench::online();
+    let basket = bench.reserve(&["cap", "mug", "pin"].map(|item| Need::count(root(), item, 1)));
+    let [cap, mug, pin] = bench.claims().try_into().unwrap();
+    bench.grant(&cap, 1..2);
+    assert_eq!(bench.receipt(), []);
+
+    bench.receive(ToDevice::Refused(vec![(mug.id, Refusal::SoldOut)]));
+    assert_eq!(bench.replica.decision(basket), Some(Err(Refused { need: 1, reason: Refusal::SoldOut })));
+    bench.grant(&pin, 3..4);
+    assert_eq!(returns(&bench.receipt()), [(vec![1], true), (vec![3], true)]);
+    assert_eq!(bench.replica.holdings(), []);
+}
+
+#[test]
+fn a_claim_is_repeated_until_its_time_is_up_and_its_id_never_after() {
+    let mut bench = Bench::online();
+    let needs = [Need::count(home(), "cap", 1)];
+    let basket = bench.reserve(&needs);
+    let claim = bench.claim();
+    bench.idle_ms(1000);
+    assert_eq!(bench.claim(), claim);
+    bench.wait_ms(1000);
+    bench.connect();
+    assert_eq!(bench.claim(), claim);
+    bench.idle_ms(2000);
+    assert_eq!(bench.replica.decision(basket), Some(Err(Refused { need: 0, reason: Refusal::Unavailable })));
+
+    bench.cut_power();
+    bench.connect();
+    bench.reserve(&needs);
+    assert!(bench.claim().id > claim.id);
+}
+
+#[test]
+fn every_request_of_a_rush_goes_to_the_server_and_none_to_the_disk() {
+    let mut bench = Bench::online();
+    let writes = bench.disk.0.borrow().writes;
+    for _ in 0..100 {
+        let basket = bench.reserve(&[Need::count(root(), "final", 1)]);
+        let claim = bench.claim();
+        assert_eq!(claim.extra, 0);
+        bench.receive(ToDevice::Refused(vec![(claim.id, Refusal::SoldOut)]));
+        bench.replica.release(basket);
+    }
+    assert_eq!(bench.disk.0.borrow().writes, writes);
+}
+
+#[test]
+fn a_recall_spares_only_what_a_basket_has_reserved() {
+    let mut bench = Bench::online();
+    let mut right = bench.stock_up("cap", 0..3);
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+    right.recalled = true;
+    bench.deliver(&right);
+    assert_eq!(returns(&bench.receipt()), [(vec![1, 2], false)]);
+    assert_eq!(bench.confirm(basket), Ok(vec![0]));
+    assert_eq!(returns(&bench.receipt()), [(vec![], true)]);
+}
+
+#[test]
+fn a_sale_that_the_disk_fails_spends_nothing() {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..1);
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+    bench.disk.0.borrow_mut().is_full = true;
+    assert_eq!(bench.confirm(basket), Err(StorageError::Full.into()));
+    bench.disk.0.borrow_mut().is_full = false;
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+}
+
+#[test]
+fn seats_are_picked_by_name_or_side_by_side_and_never_prefetched() {
+    let mut bench = Bench::online();
+    let labels = ["1C", "2A", "2B", "2C"];
+    let basket = bench.replica.hold(bench.now, Need::seats(home(), "arena", labels), WAIT).unwrap();
+    let claim = bench.claim();
+    let mut right = bench.right(&claim, 2..6);
+    right.seats = labels.map(|label| (label.to_owned(), u32::from(label != "1C"))).into();
+    bench.deliver(&right);
+    bench.replica.release(basket);
+
+    let basket = bench.reserve(&[Need::together(home(), "arena", 2)]);
+    assert_eq!(bench.confirm(basket), Ok(vec![3, 4]), "1C and 2A are in different rows");
+    let basket = bench.reserve(&[Need::count(home(), "arena", 1), Need::seats(home(), "arena", ["1C"])]);
+    assert_eq!(bench.confirm(basket), Ok(vec![5, 2]));
+    bench.reserve(&[Need::count(home(), "arena", 1)]);
+    assert_eq!(bench.claim().extra, 0);
+}
+
+#[test]
+fn one_sale_hoards_nothing_and_steady_sales_never_wait() {
+    let mut bench = Bench::online();
+    let needs = [Need::count(home(), "cap", 1)];
+    let (mut next_unit, mut extras, mut waits) = (0, Vec::new(), 0);
+    for _ in 0..200 {
+        let basket = bench.reserve(&needs);
+        waits += usize::from(bench.replica.decision(basket).is_none());
+        for claim in bench.claims() {
+            let first = next_unit;
+            next_unit += claim.want.count() + claim.extra;
+            bench.grant(&claim, first..next_unit);
+            extras.push(claim.extra);
+        }
+        bench.confirm(basket).unwrap();
+        bench.receipt();
+    }
+    assert_eq!((extras[0], waits), (0, 2));
+    assert!(extras.len() < 15, "{extras:?}");
+}
+
+#[test]
+fn a_forecast_has_headroom_survives_a_restart_and_ends_with_the_shift() {
+    let mut bench = Bench::online();
+    bench.replica.prepare(&forecast("cap", Expect::Rate { units_per_hour: 25.0, hours: 4.0 })).unwrap();
+    let claim = bench.claim();
+    assert!((130..170).contains(&claim.extra) && claim.for_later);
+    bench.grant(&claim, 0..claim.extra);
+    assert!(!bench.replica.is_restocking(home(), "cap"));
+    bench.go_offline();
+    bench.sell("cap", 100).unwrap();
+
+    bench.cut_power();
+    bench.connect();
+    let top_up = bench.claim();
+    assert_eq!(top_up.extra, 100);
+    bench.receipt();
+    bench.replica.hand_back(bench.now, None).unwrap();
+    bench.grant(&top_up, 500..600);
+    assert_eq!(returns(&bench.receipt()).len(), 2);
+    assert_eq!((bench.replica.holdings(), bench.claims()), (Vec::new(), Vec::new()));
+}
+
+#[test]
+fn a_refused_prefetch_rests_but_a_customer_still_asks() {
+    let mut bench = Bench::online();
+    bench.replica.prepare(&forecast("cap", Expect::Units(5))).unwrap();
+    let claim = bench.claim();
+    bench.receive(ToDevice::Refused(vec![(claim.id, Refusal::SoldOut)]));
+    bench.idle_ms(14_000);
+    assert_eq!(bench.claims(), []);
+
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+    assert_eq!(bench.claim().want, Want::Count(1));
+    bench.replica.release(basket);
+    bench.idle_ms(1000);
+    assert_eq!(bench.claim().extra, 5);
+}
