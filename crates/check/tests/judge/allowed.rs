@@ -1,0 +1,111 @@
+//! What the promises allow, however wrong it may look.
+
+use seamline_check::record::Clock;
+use serde_json::{Value, json};
+
+use crate::festival::*;
+use crate::story::STEP_US;
+
+#[test]
+fn the_clean_record_passes_and_tests_every_rule() {
+    let verdict = clean().assert_passes();
+    assert!(verdict.tallies.iter().all(|tally| tally.checked > 0), "{verdict}");
+    assert_eq!(verdict.converged, Some(true));
+    assert_eq!((verdict.stranded_units, verdict.leaked_units), (Some(2), Some(0)));
+    assert_eq!(verdict.edits_lost_with_devices, 1);
+}
+
+#[test]
+fn a_sale_may_die_in_a_rollback_to_before_it() {
+    let mut story = clean();
+    let rollback = json!({"rollback": {"as_of_us": story.time_us("sell doomed?")}});
+    *story.at("fault 5", "/fault/kind") = rollback.clone();
+    *story.at("healed 5", "/healed/kind") = rollback;
+    assert_eq!(story.assert_passes().stranded_units, Some(2));
+}
+
+#[test]
+fn a_till_that_is_still_away_keeps_its_sale_and_strands_its_rights() {
+    let mut story = clean();
+    *story.at("fault 5", "/fault/kind") = json!("isolate");
+    story.remove("healed 5");
+    story.remove("enrol");
+    // What it reads after the others are quiet is not the final state.
+    let audit = json!({"op": "audit", "day": "d1", "stall": "south"});
+    story.ask("read", DOOMED_TILL, audit, json!({"sales": [parts(DOOMED, &[shirts(4, 1)])]}));
+    assert_eq!(story.assert_passes().stranded_units, Some(2));
+}
+
+#[test]
+fn a_request_that_a_kill_cut_short_may_also_leave_nothing() {
+    let mut story = clean();
+    story.before("fault 1").send("nothing", TILL, request("leeds/d1/north/nothing", &shirts(8, 1)));
+    story.assert_passes();
+}
+
+#[test]
+fn a_settled_event_may_be_lost_in_a_kill() {
+    let mut story = clean();
+    story.remove("settled");
+    story.assert_passes();
+}
+
+#[test]
+fn a_wiped_gate_starts_from_nothing() {
+    let mut story = clean();
+    let list = json!({"op": "gate_list", "day": "d1"});
+    let tickets = json!({"tickets": [parts(SEAT, &[seat("1", 0)])["gate"]]});
+    story.before("refusal?").ask("before", DOOMED_TILL, list.clone(), tickets);
+    story.before("quiet").ask("after", DOOMED_TILL, list, json!({"tickets": []}));
+    story.assert_passes();
+}
+
+#[test]
+fn two_tills_may_refund_one_line() {
+    let mut story = clean();
+    story.before("refund?").ask(
+        "also",
+        TILL,
+        json!({"op": "refund", "sale": SEAT}),
+        json!({"group": "w1:4", "lines": ["1"]}),
+    );
+    for (label, pointer, group) in
+        [("resell", "/ok/group", "w1:5"), ("pend", "/ok/group", "w1:6"), ("settled", "/group", "w1:7")]
+    {
+        *story.at(label, pointer) = json!(group);
+    }
+    story.assert_passes();
+}
+
+#[test]
+fn a_read_of_several_pages_may_be_torn_while_sales_go_on() {
+    let mut story = clean();
+    let torn = with(parts(SEAT, &[seat("1", 0)]), "ledger", Value::Null);
+    let audit = json!({"op": "audit", "day": "d1", "detached": true});
+    story.before("refusal?").ask("paged", OTHER_GATE, audit, json!({"sales": [torn], "pages": 2}));
+    story.assert_passes();
+}
+
+#[test]
+fn rights_may_move_between_the_final_reads() {
+    let mut story = clean();
+    *story.at("final holdings", "/ok/rights") = json!([]);
+    let mut later = story.at("final stock", "/ok").clone();
+    let shirts = &mut later["items"][1];
+    (shirts["free"], shirts["held"], shirts["free_units"]) = (json!(5), json!(2), json!([[0, 2], [6, 3]]));
+    shirts["holders"] = json!([{"holder": "h5", "units": [[4, 2]]}]);
+    story.ask("again", TILL, json!({"op": "stock", "touched": true}), later);
+    story.assert_passes();
+}
+
+#[test]
+fn a_host_may_be_as_far_off_as_it_admits() {
+    let judge = |claimed: Clock| {
+        clean().judge_with_clocks(
+            |device| if device == TILL { (8 * STEP_US, claimed) } else { (0, Clock::default()) },
+        )
+    };
+    assert!(!judge(Clock::default()).passed());
+    assert!(judge(Clock { offset_us: -8 * STEP_US, uncertainty_us: 0 }).passed());
+    assert!(judge(Clock { offset_us: 0, uncertainty_us: 8 * STEP_US as u32 }).passed());
+}

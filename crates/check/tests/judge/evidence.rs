@@ -1,0 +1,58 @@
+//! A record that shows too little, or cannot be read, must not pass.
+
+use seamline_check::{Error, Verdict, check};
+
+use crate::festival::clean;
+
+/// Takes lines out of the clean record, and expects a gap but no violation.
+#[track_caller]
+fn without(labels: &[&str], gap: &str) -> Verdict {
+    let mut story = clean();
+    labels.iter().for_each(|label| story.remove(label));
+    let verdict = story.judge();
+    assert!(!verdict.passed() && verdict.violation_count() == 0, "{verdict}");
+    assert!(verdict.gaps.iter().any(|found| found.contains(gap)), "{verdict}");
+    verdict
+}
+
+#[test]
+fn without_final_reads_there_are_no_figures() {
+    for verdict in [without(&["quiet"], "no `quiet`"), without(&["final"], "sales with no final read: 6")] {
+        assert_eq!((verdict.converged, verdict.stranded_units, verdict.leaked_units), (None, None, None));
+    }
+}
+
+#[test]
+fn each_missing_read_is_named() {
+    without(&["audit"], "no audit showed a sale");
+    without(&["gate"], "no gate showed a sale");
+    without(&["receipt"], "no edit got a receipt");
+    without(&["final york"], "sales with no final read: 1, such as leeds/d1/north/resale");
+    without(&["final sync 3"], "watches with no `sync`");
+    without(&["catalog"], "in no catalog");
+    without(&["refusal?"], "belong to no recorded");
+    assert_eq!(without(&["final stock"], "items with no final `stock`: 3").leaked_units, None);
+    assert_eq!(without(&["final holdings"], "no final `holdings`").leaked_units, None);
+}
+
+#[test]
+fn a_record_that_cannot_be_read_is_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(matches!(check(folder.path()), Err(Error::Empty(_))));
+
+    let header = |format| {
+        format!(
+            r#"{{"at_us":0,"remark":{{"header":{{"format":{format},"clock":{{"offset_us":0,"uncertainty_us":0}}}}}}}}"#
+        )
+    };
+    let no_header = r#"{"at_us":0,"remark":"quiet"}"#.to_owned();
+    for (text, bad_line) in [(header(2), 1), (no_header, 1), (header(1) + "\n{\"at_us\":", 2)] {
+        std::fs::write(folder.path().join("a.jsonl"), text).unwrap();
+        assert!(matches!(check(folder.path()), Err(Error::Malformed { line, .. }) if line == bad_line));
+    }
+
+    let whole = zstd::encode_all(header(1).as_bytes(), 1).unwrap();
+    let cut_short = folder.path().join("b.jsonl.zst");
+    std::fs::write(&cut_short, &whole[..whole.len() - 1]).unwrap();
+    assert!(matches!(check(&cut_short), Err(Error::Unreadable { .. })));
+}
