@@ -15,6 +15,7 @@
 mod cuts;
 pub mod disk;
 mod event;
+mod keeping;
 mod lanes;
 mod message;
 mod records;
@@ -40,5 +41,5 @@ pub use message::PeerMessage;
 pub use seam::{SeamCondition, SeamStatus, decide};
 pub use server::Server;
 pub use settings::{Settings, Tuning};
-pub use status::{Condition, Counters, PeerStatus, Status};
+pub use status::{Condition, Counters, PeerStatus, ScopeStatus, Status};
 pub use wire::{PeerDecoder, PeerEncoder, Traffic};

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::ReadMessage;
+use crate::keeping::CopyMessage;
 use crate::lanes::LaneMessage;
 use crate::seam::SeamMessage;
 
@@ -15,6 +16,7 @@ pub struct PeerMessage(pub(crate) Topic);
 pub(crate) enum Topic {
     Lanes(LaneMessage),
     Reads(ReadMessage),
+    Copies(CopyMessage),
     Seam(SeamMessage),
 }
 
@@ -33,5 +35,11 @@ impl From<SeamMessage> for PeerMessage {
 impl From<ReadMessage> for PeerMessage {
     fn from(message: ReadMessage) -> Self {
         Self(Topic::Reads(message))
+    }
+}
+
+impl From<CopyMessage> for PeerMessage {
+    fn from(message: CopyMessage) -> Self {
+        Self(Topic::Copies(message))
     }
 }

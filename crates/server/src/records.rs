@@ -114,8 +114,9 @@ impl Records {
         *self.lengths.back().expect("there is always a current file")
     }
 
-    pub fn total_bytes(&self) -> u64 {
-        self.lengths.iter().map(|(_, length)| length).sum()
+    /// The size of the files from `file` on.
+    pub fn bytes_from(&self, file: u64) -> u64 {
+        self.lengths.iter().filter(|(number, _)| *number >= file).map(|(_, length)| length).sum()
     }
 
     /// A count that [`Self::durable`] reaches once all that was appended so far is synced.

@@ -7,6 +7,7 @@ use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
+use crate::keeping::{CopyMessage, Keeping};
 use crate::lanes::{Frontier, Lanes};
 use crate::message::Topic;
 use crate::seam::Seams;
@@ -30,10 +31,9 @@ pub struct Server {
     lanes: Lanes,
     sessions: Sessions,
     seams: Seams,
+    keeping: Keeping,
     output: Output,
     tick_at: Moment,
-    /// When the state is next to be made durable. None while that is under way.
-    checkpoint_at: Option<Moment>,
 }
 
 /// Borrows all that the parts share, and leaves the parts themselves free to be borrowed beside it.
@@ -54,9 +54,10 @@ impl Server {
     pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
         let seams = Seams::open(&settings, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
-        let state = State::open(disk.state, id, &topology, tuning.tombstones)?;
+        let state = State::open(disk.state, tuning.tombstones)?;
+        let keeping = Keeping::new(&state, topology.root, tuning.clone(), now)?;
         let lanes = Lanes::open(LaneId { server: id, nonce: seed }, disk.lanes, &state, tuning.clone(), now)?;
-        Ok(Self {
+        let mut server = Self {
             id,
             topology,
             state,
@@ -65,9 +66,11 @@ impl Server {
             seams,
             output: Output::default(),
             tick_at: now,
-            checkpoint_at: Some(now + tuning.checkpoint_interval),
+            keeping,
             tuning,
-        })
+        };
+        server.keep(now)?;
+        Ok(server)
     }
 
     /// Takes in one event.
@@ -88,11 +91,18 @@ impl Server {
             Event::Peer(from, message) => match message.0 {
                 Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
                 Topic::Seam(message) => self.seams.on_message(from, message, context),
+                Topic::Copies(CopyMessage::Ask { scope, ask }) => {
+                    self.keeping.on_ask(from, scope, ask, context)?
+                }
+                Topic::Copies(message) => {
+                    let is_done = self.keeping.on_answer(from, message, &mut self.state, now)?;
+                    self.output.counters.scopes_copied += u64::from(is_done);
+                }
                 Topic::Reads(message) => self.sessions.on_read_message(from, message, now),
             },
             Event::Synced(Volume::Lanes) => self.lanes.on_synced(context),
             Event::Synced(Volume::Seams) => self.seams.on_synced()?,
-            Event::Synced(Volume::State) => self.checkpoint_at = Some(now + self.tuning.checkpoint_interval),
+            Event::Synced(Volume::State) => self.keeping.on_checkpoint(),
         }
         Ok(())
     }
@@ -100,6 +110,7 @@ impl Server {
     /// Does a bounded amount of what is due. Returns the actions to carry out, in order, and when to call again
     /// if no event comes first. That may be `now`.
     pub fn poll(&mut self, now: Moment) -> Result<(Vec<Action>, Moment)> {
+        let keeping_at = self.keep(now)?;
         let stepped = self.apply_step(now)?;
         if self.tick_at <= now {
             self.tick(now)?;
@@ -110,15 +121,25 @@ impl Server {
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
             groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
-            let position = self.lanes.seal(groups, context!(self, now))?;
+            let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
             self.sessions.on_sealed(position);
         }
         let lanes_at = self.lanes.poll(context!(self, now));
 
         let actions = std::mem::take(&mut self.output.actions);
         self.sessions.on_sent(&actions, now);
-        let wishes = [stepped.then_some(now), cuts_at, Some(seams_at), lanes_at, self.seal_at()];
+        let wishes = [stepped.then_some(now), keeping_at, cuts_at, Some(seams_at), lanes_at, self.seal_at()];
         Ok((actions, wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now)))
+    }
+
+    /// Works towards hosting the scopes that this server should, and no others.
+    fn keep(&mut self, now: Moment) -> Result<Option<Moment>> {
+        let progress = self.keeping.advance(self.id, &self.topology, &mut self.lanes, &mut self.state)?;
+        if progress.has_dropped {
+            self.sessions.dismiss_homeless(context!(self, now));
+        }
+        let copy_at = self.keeping.poll(&self.lanes, context!(self, now));
+        Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 
     /// Moves to the next cut, if a batch has become safe.
@@ -127,6 +148,7 @@ impl Server {
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
+        self.keeping.on_cut(&applied, self.topology.root)?;
         self.seams.on_cut(&applied);
         self.sessions.on_cut(&applied, context!(self, now))?;
         Ok(true)
@@ -139,13 +161,17 @@ impl Server {
     fn tick(&mut self, now: Moment) -> Result<()> {
         self.tick_at = now + TICK_INTERVAL;
         self.output.awaited = Frontier::default();
-        self.lanes.tick(context!(self, now));
+        self.lanes.tick(self.keeping.checkpoint(), self.keeping.floor(), context!(self, now))?;
         if let Some(reason) = self.refusal() {
             self.sessions.dismiss_all(&reason, context!(self, now));
         }
         self.sessions.tick(context!(self, now))?;
-        if self.checkpoint_at.take_if(|at| *at <= now).is_some() {
-            self.output.actions.push(Action::Sync(Volume::State));
+        self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;
+        let root = self.topology.root;
+        if self.seams.leads(root)
+            && let Some(decree) = self.keeping.raise_floor(&self.lanes, context!(self, now))
+        {
+            self.decree(root, &decree, now);
         }
         Ok(())
     }
@@ -175,9 +201,11 @@ impl Server {
         Status {
             id: self.id,
             condition: self.lanes.condition(),
-            repaired: peers().all(|peer| self.lanes.has_caught_up_with(peer)),
+            repaired: peers().all(|peer| self.lanes.has_caught_up_with(peer))
+                && self.keeping.is_whole(self.id, &self.topology),
             cut: self.state.position().map(|position| position.to_string()),
-            scopes: self.state.scopes().collect(),
+            scopes: self.state.kept().map(|(scope, kept)| kept.status(scope)).collect(),
+            floor: self.keeping.floor().edition.number,
             sessions: self.sessions.len(),
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),

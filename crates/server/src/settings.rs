@@ -40,6 +40,12 @@ pub struct Tuning {
     pub segment_bytes: u64,
     /// How often the state is made durable. A restart replays the log from there.
     pub checkpoint_interval: Duration,
+    /// How much log is kept even below the floor, so that a disk that is only a little old needs no copying.
+    pub log_bytes_min: u64,
+    /// How long the log may grow before the floor leaves an absent server behind.
+    pub log_bytes_max: u64,
+    /// How fast a server copies a scope from another.
+    pub copy_bytes_per_s: u64,
 }
 
 impl Default for Tuning {
@@ -54,6 +60,9 @@ impl Default for Tuning {
             tombstones: 100_000,
             segment_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(15),
+            log_bytes_min: 64 << 20,
+            log_bytes_max: 2 << 30,
+            copy_bytes_per_s: 64 << 20,
         }
     }
 }

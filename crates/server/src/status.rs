@@ -12,13 +12,15 @@ pub struct Status {
     pub id: ServerId,
     /// Whether it takes devices, and if not, why.
     pub condition: Condition,
-    /// Whether it has caught up with *every* peer since it started, and so holds again whatever it may have
-    /// acknowledged and lost.
+    /// Whether it has caught up with *every* peer since it started and has all its scopes on disk, and so holds
+    /// again whatever it may have acknowledged and lost.
     pub repaired: bool,
     /// The name of its latest cut.
     pub cut: Option<String>,
-    /// The scopes that it hosts.
-    pub scopes: Vec<Scope>,
+    /// The scopes that it hosts, or is on its way to hosting.
+    pub scopes: Vec<ScopeStatus>,
+    /// How many times the floor has been raised, as far as it knows.
+    pub floor: u64,
     /// How many devices are connected.
     pub sessions: usize,
     /// The size of its lane log.
@@ -41,6 +43,19 @@ pub enum Condition {
     Serving,
     /// No peer acknowledges its batches.
     Isolated,
+}
+
+/// One scope on one server.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ScopeStatus {
+    /// The scope.
+    pub scope: Scope,
+    /// Whether the server answers for it.
+    pub hosted: bool,
+    /// How much of its live data is here, before compression.
+    pub bytes: u64,
+    /// While it is being copied, how much there is in all.
+    pub copying_bytes: Option<u64>,
 }
 
 /// How a server sees one other.
@@ -85,4 +100,10 @@ pub struct Counters {
     pub seam_entries: u64,
     /// Edits that used a unit of a right for a second time. Each is an alarm.
     pub double_spends: u64,
+    /// Times that a scope was compared with another host's after merging the same groups.
+    pub digests_compared: u64,
+    /// Times that the two differed. Each is an alarm, and a bug.
+    pub digests_differed: u64,
+    /// Scopes copied from another host.
+    pub scopes_copied: u64,
 }

@@ -33,6 +33,12 @@ impl Frontier {
         self.positions().filter(|&position| !other.includes(position))
     }
 
+    /// What both include.
+    pub fn meet(&self, other: &Self) -> Self {
+        let lower = |Position { lane, number }| Position { lane, number: number.min(other.number(lane)) };
+        self.positions().map(lower).filter(|position| position.number > 0).collect()
+    }
+
     pub fn advance(&mut self, position: Position) {
         let number = self.0.entry(position.lane).or_default();
         *number = position.number.max(*number);

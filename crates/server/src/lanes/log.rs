@@ -17,8 +17,9 @@ use crate::disk::{DiskError, Files, Result, Volume};
 use crate::records::{Place, Records};
 
 #[derive(Serialize, Deserialize)]
-enum Entry {
-    /// All that came before. Every file opens with one, so that older files can be deleted.
+pub(super) enum Entry {
+    /// All that came before. Every file opens with one, so that older files can be deleted. One that is ahead of
+    /// the batches before it stands for history below the floor, which this log never had.
     Base(Frontier),
     Batch(Arc<Batch>),
 }
@@ -38,25 +39,26 @@ struct Index {
     held: Frontier,
     /// For each lane, the places of its latest batches, up to the last one held.
     places: BTreeMap<LaneId, VecDeque<Place>>,
+    /// Each file's number, and what came before it.
+    files: VecDeque<(u64, Frontier)>,
 }
 
 impl LaneLog {
-    /// Calls `replay` with every batch that survived, in order.
-    pub fn open(files: Box<dyn Files>, segment_bytes: u64, mut replay: impl FnMut(&Batch)) -> Result<Self> {
+    /// Calls `replay` with every entry that survived, in order.
+    pub fn open(files: Box<dyn Files>, segment_bytes: u64, mut replay: impl FnMut(&Entry)) -> Result<Self> {
         let mut index = Index::default();
         let records = Records::open(Volume::Lanes, files, |place, bytes| {
-            match codec::decode(bytes).map_err(Volume::Lanes.damaged())? {
-                Entry::Base(base) => index.rebase(&base),
-                Entry::Batch(batch) => {
-                    index.add(batch.position, place);
-                    replay(&batch);
-                }
+            let entry = codec::decode(bytes).map_err(Volume::Lanes.damaged())?;
+            match &entry {
+                Entry::Base(base) => index.rebase(base, place),
+                Entry::Batch(batch) => index.add(batch.position, place),
             }
+            replay(&entry);
             Ok(())
         })?;
         let (durable, syncing) = Default::default();
         let mut log = Self { records, index, durable, syncing, segment_bytes };
-        log.append_base()?;
+        log.rebase(&Frontier::default())?;
         Ok(log)
     }
 
@@ -69,14 +71,14 @@ impl LaneLog {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.records.total_bytes()
+        self.records.bytes_from(0)
     }
 
     pub fn append(&mut self, batch: &Arc<Batch>) -> Result<()> {
         assert!(batch.follows(self.held()), "a batch is appended only after its causes");
         if self.records.current_file().1 >= self.segment_bytes {
             self.records.start_file()?;
-            self.append_base()?;
+            self.rebase(&Frontier::default())?;
         }
         let buffer = Vec::with_capacity(batch.contents.body.len() + 512);
         let place = self.records.append(&codec::encode_onto(buffer, &Entry::Batch(batch.clone())))?;
@@ -84,8 +86,37 @@ impl LaneLog {
         Ok(())
     }
 
-    fn append_base(&mut self) -> Result<()> {
-        self.records.append(&codec::encode(&Entry::Base(self.held().clone()))).map(drop)
+    /// Goes on as if it held `base` too, which must be at or below the floor.
+    pub fn rebase(&mut self, base: &Frontier) -> Result<()> {
+        let base: Frontier = self.held().positions().chain(base.positions()).collect();
+        let place = self.records.append(&codec::encode(&Entry::Base(base.clone())))?;
+        self.index.rebase(&base, place);
+        Ok(())
+    }
+
+    /// What the log stands for but no longer has, or never had.
+    pub fn base(&self) -> Frontier {
+        let kept = |lane| self.index.places.get(&lane).map_or(0, |places| places.len() as u64);
+        let bases = self
+            .held()
+            .positions()
+            .map(|Position { lane, number }| Position { lane, number: number - kept(lane) });
+        bases.filter(|position| position.number > 0).collect()
+    }
+
+    /// Deletes the oldest file if `bound` covers all of it and at least `bytes_min` would be left.
+    pub fn prune(&mut self, bound: &Frontier, bytes_min: u64) -> Result<()> {
+        let Some((next, before)) = self.index.files.get(1) else { return Ok(()) };
+        if !bound.covers(before) || self.records.bytes_from(*next) < bytes_min {
+            return Ok(());
+        }
+        self.records.remove_before(*next)?;
+        self.index.places.retain(|_, places| {
+            places.drain(..places.partition_point(|place| place.file < *next));
+            !places.is_empty()
+        });
+        self.index.files.pop_front();
+        Ok(())
     }
 
     /// A batch that is known to be in the log.
@@ -126,7 +157,10 @@ impl Index {
         self.places.entry(position.lane).or_default().push_back(place);
     }
 
-    fn rebase(&mut self, base: &Frontier) {
+    fn rebase(&mut self, base: &Frontier, place: Place) {
+        if self.files.back().is_none_or(|(file, _)| *file < place.file) {
+            self.files.push_back((place.file, base.clone()));
+        }
         for position in base.positions() {
             if !self.held.includes(position) {
                 self.places.remove(&position.lane);

@@ -8,26 +8,29 @@
 mod batch;
 mod early;
 mod frontier;
+mod gossip;
 mod log;
 mod own;
 mod peers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use frontier::Frontier;
-use seamline_core::{Group, LaneId, Moment, Position, ServerId, codec};
+use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::batch::Packer;
 use self::early::Early;
-use self::log::LaneLog;
+use self::gossip::{Gossip, Report};
+use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
 use self::peers::Peers;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
+use crate::keeping::{Checkpoint, Floor};
 use crate::state::State;
 use crate::{Condition, PeerStatus, Tuning};
 
@@ -39,6 +42,8 @@ const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
 const STALL_MAX: Duration = Duration::from_millis(1000);
 /// How long a starting server waits to hear from every peer before it makes do with those it has heard.
 const ROLL_CALL: Duration = Duration::from_millis(1000);
+/// How often gossip includes a report.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A reply to a pull is this many pages, since the source may be a long round trip away.
 const PULL_PAGES: usize = 4;
 
@@ -54,12 +59,8 @@ pub(crate) enum LaneMessage {
     Pull(Frontier),
     /// Answers a pull, in causal order.
     Supply { batches: Vec<Arc<Batch>>, more: bool },
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Gossip {
-    /// What the sender has on disk. It stands in for any acknowledgement that was lost or not asked for.
-    held: Frontier,
+    /// Answers a pull from further back than the sender's log, which starts here, at or below the floor.
+    Pruned(Frontier),
 }
 
 /// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
@@ -84,6 +85,9 @@ pub(crate) struct Lanes {
     condition: Condition,
     /// When the server started, or was last isolated.
     away_until: Moment,
+    report_at: Moment,
+    /// Whether the log has skipped batches that the state never had.
+    has_skipped: bool,
     tuning: Tuning,
 }
 
@@ -98,8 +102,18 @@ impl Lanes {
         now: Moment,
     ) -> Result<Self> {
         let mut own = OwnLane::new(id, state.frontier().clone(), now);
-        let log =
-            LaneLog::open(files, tuning.segment_bytes, |batch| own.add_cause(batch, is_news(batch, state)))?;
+        let mut has_skipped = false;
+        let mut held = Frontier::default();
+        let log = LaneLog::open(files, tuning.segment_bytes, |entry| match entry {
+            Entry::Batch(batch) => {
+                held.advance(batch.position);
+                own.add_cause(batch, is_news(batch, state));
+            }
+            Entry::Base(base) => {
+                has_skipped |= own.skip_to(&base.beyond(&held).collect());
+                held.extend(base.positions());
+            }
+        })?;
         Ok(Self {
             log,
             own,
@@ -110,6 +124,8 @@ impl Lanes {
             needs_sync: true,
             condition: Condition::CatchingUp,
             away_until: now,
+            report_at: now,
+            has_skipped,
             tuning,
         })
     }
@@ -137,29 +153,60 @@ impl Lanes {
                 }
                 self.peers.on_supplied(from, more, self.log.held(), context);
             }
+            LaneMessage::Pruned(base) => {
+                self.skip_to(&base)?;
+                self.append_early(context)?;
+                self.peers.on_supplied(from, true, self.log.held(), context);
+            }
         }
         Ok(())
     }
 
-    fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
-        if !batch.follows(self.log.held()) {
-            if !self.log.held().includes(batch.position) {
-                self.early.keep(batch, from, context.now);
-            }
-            return Ok(());
+    /// Gives up on history that is below the floor. Whatever the log does have, it keeps: it may be a second copy.
+    fn skip_to(&mut self, base: &Frontier) -> Result<()> {
+        let missing: Frontier = base.beyond(self.log.held()).collect();
+        if missing != Frontier::default() {
+            tracing::warn!("this server is below the floor");
+            self.log.rebase(&missing)?;
+            self.has_skipped |= self.own.skip_to(&missing);
         }
-        let mut next = Some(batch);
-        while let Some(batch) = next {
-            self.log.append(&batch)?;
-            self.own.add_cause(&batch, is_news(&batch, context.state));
-            self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
-            next = self.early.take_ready(self.log.held(), context.now);
+        Ok(())
+    }
+
+    /// Whether the log has skipped batches since the last call. If so, every scope here is out of date for good.
+    pub fn take_skipped(&mut self) -> bool {
+        std::mem::take(&mut self.has_skipped)
+    }
+
+    fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
+        if batch.follows(self.log.held()) {
+            self.append(&batch, context)?;
+            self.append_early(context)?;
+        } else if !self.log.held().includes(batch.position) {
+            self.early.keep(batch, from, context.now);
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
+        self.log.append(batch)?;
+        self.own.add_cause(batch, is_news(batch, context.state));
+        self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
+        Ok(())
+    }
+
+    fn append_early(&mut self, context: &Context) -> Result<()> {
+        while let Some(batch) = self.early.take_ready(self.log.held(), context.now) {
+            self.append(&batch, context)?;
         }
         Ok(())
     }
 
     fn supply(&mut self, to: ServerId, have: &Frontier, context: &mut Context) -> Result<()> {
-        let Some(mut missing) = self.log.after(have) else { return Ok(()) };
+        let Some(mut missing) = self.log.after(have) else {
+            context.tell_peer(to, LaneMessage::Pruned(self.log.base()).into());
+            return Ok(());
+        };
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while bytes < PULL_PAGES * self.tuning.page_bytes
             && let Some(position) = missing.next()
@@ -178,14 +225,15 @@ impl Lanes {
     }
 
     /// Appends a batch to this server's lane, and sends it out while it is still being synced here.
-    pub fn seal(&mut self, groups: Vec<Group>, context: &mut Context) -> Result<Position> {
+    pub fn seal(&mut self, groups: Vec<Group>, floor: &Floor, context: &mut Context) -> Result<Position> {
         let contents = self.packer.pack(&groups);
         let counters = &mut context.output.counters;
         counters.sealed_batches += 1;
         counters.sealed_groups += groups.len() as u64;
         counters.sealed_metadata_bytes += groups.iter().map(Group::metadata_bytes).sum::<u64>();
 
-        let (position, after) = self.own.seal(groups, contents.bytes as usize, context.now, &self.tuning);
+        let (position, after) =
+            self.own.seal(groups, contents.bytes as usize, &floor.frontier, context.now, &self.tuning);
         let batch = Arc::new(Batch { position, after, contents });
         self.log.append(&batch)?;
         self.needs_sync = true;
@@ -228,6 +276,58 @@ impl Lanes {
         Ok(Some(Step { position: sealed.position, causes, groups }))
     }
 
+    /// For a scope that is whole as of `from`, about `bytes_max` of the groups that bring it to `to`, and whether
+    /// there are more. Advances `from` past them. None if the log no longer reaches back that far.
+    pub fn replay(
+        &mut self,
+        scope: Scope,
+        from: &mut Frontier,
+        to: &Frontier,
+        bytes_max: usize,
+    ) -> Result<Option<(Vec<Group>, bool)>> {
+        let Some(missing) = self.log.after(from) else { return Ok(None) };
+        let mut missing = missing.filter(|&position| to.includes(position));
+        let (mut groups, mut bytes) = (Vec::new(), 0);
+        while bytes < bytes_max
+            && let Some(position) = missing.next()
+        {
+            let batch = self.log.read(position)?;
+            bytes += codec::encoded_len(&batch);
+            if batch.contents.scopes.contains(&scope) {
+                bytes += batch.contents.bytes as usize;
+                groups.extend(self.packer.unpack(&batch.contents).map_err(Volume::Lanes.damaged())?);
+            }
+            from.advance(position);
+        }
+        Ok(Some((groups, missing.next().is_some())))
+    }
+
+    /// What the log no longer has, or never had.
+    pub fn base(&self) -> Frontier {
+        self.log.base()
+    }
+
+    /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
+    pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
+        self.log.prune(bound, self.tuning.log_bytes_min)
+    }
+
+    /// Must be called when a scope becomes hosted, before the next step is taken.
+    pub fn on_hosted(&mut self) {
+        self.own.reconsider_news();
+    }
+
+    /// The peers that are present and say that they host a scope.
+    pub fn hosts_of(&self, scope: Scope, now: Moment) -> Vec<ServerId> {
+        let hosts = |report: &Report| report.digests.iter().any(|(hosted, _)| *hosted == scope);
+        self.peers.reports(now).filter(|(_, report)| hosts(report)).map(|(peer, _)| peer).collect()
+    }
+
+    /// The checkpoints of the peers that are present and above the floor.
+    pub fn checkpoints(&self, floor: &Floor, now: Moment) -> BTreeMap<ServerId, Checkpoint> {
+        self.peers.reports(now).filter_map(|(peer, report)| Some((peer, report.checkpoint(floor)?))).collect()
+    }
+
     /// Syncs the log and asks for overdue causes. Returns when it next wants to be called.
     pub fn poll(&mut self, context: &mut Context) -> Option<Moment> {
         if self.needs_sync
@@ -249,12 +349,16 @@ impl Lanes {
     }
 
     /// Gossips, and judges whether this server is fit to serve devices.
-    pub fn tick(&mut self, context: &mut Context) {
-        let ready = self.early.take_ready(self.log.held(), context.now);
-        assert!(ready.is_none(), "a batch leaves the early ones as soon as its causes are held");
+    pub fn tick(&mut self, checkpoint: &Checkpoint, floor: &Floor, context: &mut Context) -> Result<()> {
+        self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
+        let mut gossip = Gossip { held: self.log.durable().beyond(&floor.frontier).collect(), report: None };
+        if self.report_at <= context.now {
+            self.report_at = context.now + REPORT_INTERVAL;
+            gossip.report = Some(Report::new(context.state, checkpoint, floor));
+        }
         for peer in context.peers() {
-            context.tell_peer(peer, LaneMessage::Gossip(Gossip { held: self.log.durable().clone() }).into());
+            context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()).into());
         }
         let condition = self.judge(context);
         if condition == Condition::Isolated {
@@ -265,6 +369,7 @@ impl Lanes {
             tracing::info!(?condition, "condition changed");
             self.condition = condition;
         }
+        Ok(())
     }
 
     /// Caught up means having applied all that every reachable peer held when this server came back.
@@ -274,6 +379,10 @@ impl Lanes {
             peers.iter().copied().filter(|&peer| self.peers.is_present(peer, now)).collect();
         if (present.is_empty() && !peers.is_empty()) || self.own.stalled_for(now) > STALL_MAX {
             return Condition::Isolated;
+        }
+        if !context.state.hosts(context.topology.root) {
+            context.output.awaited.extend(self.log.held().beyond(context.state.frontier()));
+            return Condition::CatchingUp;
         }
         if self.condition == Condition::Serving {
             return Condition::Serving;

@@ -25,8 +25,9 @@ const CAUSE_OVERHEAD_BYTES: usize = 64;
 pub(super) struct Cause {
     pub position: Position,
     pub bytes: usize,
-    /// Whether any of its groups touches a scope that is hosted here.
+    /// Whether any of its groups may touch a scope that is hosted here.
     pub is_news: bool,
+    has_groups: bool,
 }
 
 /// An own batch that is not yet applied.
@@ -78,12 +79,41 @@ impl OwnLane {
         }
         let cause = Cause {
             position: *position,
-            bytes: CAUSE_OVERHEAD_BYTES + if is_news { contents.bytes as usize } else { 0 },
+            bytes: CAUSE_OVERHEAD_BYTES + contents.bytes as usize,
             is_news,
+            has_groups: contents.groups > 0,
         };
         self.last_news = cause.is_news.then_some(*position).or(self.last_news);
-        self.last_groups = (contents.groups > 0).then_some(*position).or(self.last_groups);
+        self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
         self.unnamed.push_back(cause);
+    }
+
+    /// Notes that the log has skipped ahead in some lanes. Returns whether that passes over batches that the state
+    /// never had, in which case no scope may be hosted until it has been copied anew.
+    pub fn skip_to(&mut self, base: &Frontier) -> bool {
+        let skipped: Vec<_> = base.beyond(&self.named).collect();
+        if skipped.is_empty() {
+            return false;
+        }
+        for cause in self.causes_mut() {
+            cause.is_news = false;
+            cause.has_groups &= !base.includes(cause.position);
+        }
+        // They weigh nothing, so one batch names them all, and its cut is causally whole.
+        let weightless = |&position| Cause { position, bytes: 0, is_news: false, has_groups: false };
+        self.unnamed.extend(skipped.iter().map(weightless));
+        self.last_news = skipped.last().copied().or(self.last_news);
+        true
+    }
+
+    /// A scope has become hosted, so batches that were not news when they came may be now.
+    pub fn reconsider_news(&mut self) {
+        self.causes_mut().for_each(|cause| cause.is_news = cause.has_groups);
+        self.last_news = self.last_groups.or(self.last_news);
+    }
+
+    fn causes_mut(&mut self) -> impl Iterator<Item = &mut Cause> {
+        self.sealed.iter_mut().flat_map(|sealed| &mut sealed.causes).chain(&mut self.unnamed)
     }
 
     /// When the next batch should be sealed, if there is a reason to.
@@ -120,6 +150,7 @@ impl OwnLane {
         &mut self,
         groups: Vec<Group>,
         bytes: usize,
+        floor: &Frontier,
         now: Moment,
         tuning: &Tuning,
     ) -> (Position, Vec<Position>) {
@@ -133,7 +164,8 @@ impl OwnLane {
         }
         let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
         if self.sealed_number == 0 {
-            after.extend(self.named.positions());
+            // The floor is in the past of the batch that raised it, which is itself beyond the floor.
+            after.extend(self.named.beyond(floor));
         }
         self.named.extend(after.positions());
         self.sealed_number += 1;

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Moment, ServerId};
+use seamline_core::{Moment, Scope, ServerId};
 
-use super::{Frontier, Gossip, LaneMessage};
+use super::gossip::{Gossip, Report};
+use super::{Frontier, LaneMessage};
 use crate::PeerStatus;
 use crate::event::Context;
 
@@ -30,6 +31,7 @@ struct Peer {
     pull_ends_at: Option<Moment>,
     /// Whether that pull continues an earlier one.
     in_bulk: bool,
+    report: Report,
 }
 
 impl Peers {
@@ -42,6 +44,10 @@ impl Peers {
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
         peer.held = gossip.held;
+        if let Some(report) = gossip.report {
+            compare_digests(from, &report, context);
+            peer.report = report;
+        }
         if is_behind {
             self.pull(from, held, context);
         }
@@ -78,6 +84,11 @@ impl Peers {
         self.0.get(&peer).and_then(|peer| peer.goal.as_ref()).is_some_and(|goal| applied.covers(goal))
     }
 
+    /// The latest reports of the peers that are present.
+    pub fn reports(&self, now: Moment) -> impl Iterator<Item = (ServerId, &Report)> {
+        self.0.iter().filter(move |(id, _)| self.is_present(**id, now)).map(|(&id, peer)| (id, &peer.report))
+    }
+
     pub fn forget_goals(&mut self) {
         self.0.values_mut().for_each(|peer| peer.goal = None);
     }
@@ -90,6 +101,20 @@ impl Peers {
             id,
             silent_ms: peer.and_then(|peer| peer.heard_at).map(|at| (now - at).as_millis() as u64),
             batches_missing: peer.map_or(0, missing),
+        }
+    }
+}
+
+/// Hosts can be compared only when they have merged the very same groups, which any lull brings about.
+fn compare_digests(peer: ServerId, report: &Report, context: &mut Context) {
+    let state = context.state;
+    let ours = |scope: Scope| state.digest(scope).filter(|_| state.hosts(scope));
+    for &(scope, theirs) in &report.digests {
+        let Some(ours) = ours(scope).filter(|ours| ours.marks == theirs.marks) else { continue };
+        context.output.counters.digests_compared += 1;
+        if ours.rows != theirs.rows {
+            tracing::error!(%scope, %peer, "alarm: two hosts have merged the same groups into different rows");
+            context.output.counters.digests_differed += 1;
         }
     }
 }

@@ -218,6 +218,11 @@ impl Seams {
         Ok(due_at)
     }
 
+    /// Whether this server leads a scope's seam.
+    pub fn leads(&self, scope: Scope) -> bool {
+        self.voters.get(&scope).is_some_and(|voter| voter.leader.is_some())
+    }
+
     /// Whether decisions are waiting for the next batch.
     pub fn has_groups(&self) -> bool {
         !self.post.groups.is_empty()

@@ -57,7 +57,7 @@ impl SeamLog {
         &mut self,
         memories: impl Iterator<Item = (GroupId, &'a Memory)>,
     ) -> Result<Option<Action>> {
-        if self.rewriting.is_none() && self.records.total_bytes() >= self.rewrite_at_bytes {
+        if self.rewriting.is_none() && self.records.bytes_from(0) >= self.rewrite_at_bytes {
             let file = self.records.start_file()?;
             for (group, memory) in memories {
                 self.write(group, &Change::Reset(memory.clone()))?;

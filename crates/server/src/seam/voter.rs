@@ -185,7 +185,9 @@ impl Voter {
 
     fn lead(&mut self, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
         let Phase::Running(node) = &mut self.phase else { return Ok(None) };
-        let (Some(term), Some(position)) = (node.leading_term(), context.state.position()) else {
+        // A scope that is still being copied has rows and a mark, but they are not those of the cut.
+        let position = context.state.position().filter(|_| context.state.hosts(self.scope));
+        let (Some(term), Some(position)) = (node.leading_term(), position) else {
             self.leader = None;
             return Ok(None);
         };

@@ -95,12 +95,24 @@ impl Sessions {
     }
 
     pub fn on_connected(&mut self, id: SessionId, identity: Identity, context: &mut Context) {
-        let is_host = context.state.hosts(identity.home);
         let now = context.now;
         self.sessions.insert(id, Session { identity, phase: Phase::Connected, heard_at: now, told_at: now });
-        if !is_host {
-            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+        self.dismiss_if_homeless(id, context);
+    }
+
+    /// Sends away the devices that this server can no longer serve, now that it hosts less.
+    pub fn dismiss_homeless(&mut self, context: &mut Context) {
+        let ids: Vec<_> = self.sessions.keys().copied().collect();
+        ids.into_iter().for_each(|id| self.dismiss_if_homeless(id, context));
+    }
+
+    fn dismiss_if_homeless(&mut self, id: SessionId, context: &mut Context) {
+        let (home, topology) = (self.sessions[&id].identity.home, context.topology);
+        if !topology.is_host(context.me, home) {
+            context.tell_device(id, ToDevice::Topology(topology.clone()));
             self.dismiss(id, Goodbye::NotAHost, context);
+        } else if !context.state.hosts(home) || !context.state.hosts(topology.root) {
+            self.dismiss(id, Goodbye::CatchingUp, context);
         }
     }
 

@@ -44,7 +44,6 @@ impl Graveyard {
             changes.push((slot, Some(codec::encode(&(stamp, key)))));
             self.buried += 1;
         }
-        changes.push((layout::graveyard(scope), Some(codec::encode(self))));
         Ok(())
     }
 }

@@ -5,10 +5,10 @@
 //! | `version` | the format's version |
 //! | `cut` | the latest cut: see [`super::history`] |
 //! | `earlier` | the frontier as of this server's last start |
+//! | `kept/<scope>` | how far a scope is from being hosted: see [`super::kept`] |
 //! | `/<scope>/r<key>` | a row, and the stamp of its last change |
 //! | `/<scope>/m<writer>` | a mark |
 //! | `/<scope>/t<slot>` | a tombstone that waits to be collected |
-//! | `/<scope>/g` | the scope's [`super::graveyard::Graveyard`] |
 
 use seamline_core::{Scope, WriterId, codec};
 use serde::de::DeserializeOwned;
@@ -20,6 +20,7 @@ pub(super) const FORMAT_VERSION: u32 = 1;
 pub(super) const VERSION: &[u8] = b"version";
 pub(super) const CUT: &[u8] = b"cut";
 pub(super) const EARLIER: &[u8] = b"earlier";
+pub(super) const KEPT: &[u8] = b"kept/";
 
 /// Changes to write all at once.
 pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
@@ -52,8 +53,21 @@ pub(super) fn grave(scope: Scope, slot: u64) -> Vec<u8> {
     in_scope(scope, b't', &slot.to_be_bytes())
 }
 
-pub(super) fn graveyard(scope: Scope) -> Vec<u8> {
-    in_scope(scope, b'g', &[])
+pub(super) fn kept(scope: Scope) -> Vec<u8> {
+    [KEPT, scope.as_str().as_bytes()].concat()
+}
+
+pub(super) fn is_row(scope: Scope, stored: &[u8]) -> bool {
+    stored[scope.as_str().len() + 2] == b'r'
+}
+
+/// The range of keys that a copy of a scope consists of.
+pub(super) fn marks_and_rows(scope: Scope) -> (Vec<u8>, Vec<u8>) {
+    (in_scope(scope, b'm', &[]), in_scope(scope, b's', &[]))
+}
+
+pub(super) fn everything_in(scope: Scope) -> (Vec<u8>, Vec<u8>) {
+    (in_scope(scope, 0, &[]), in_scope(scope, 0xff, &[]))
 }
 
 pub(super) fn load<T: DeserializeOwned>(store: &dyn Snapshot, key: &[u8]) -> Result<Option<T>> {

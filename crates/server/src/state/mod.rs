@@ -1,50 +1,38 @@
 //! The rows of the scopes that this server hosts, as of its latest cut.
 //!
 //! Each step of the lane is one atomic write, so the state is always exactly some cut, also after a crash.
-//! A group may come by twice, when its device uploaded it through two servers. Each scope keeps a *mark* for
-//! each writer and skips what is at or below it, which works because a writer's groups always arrive in order.
 
+mod digest;
 mod graveyard;
 mod history;
+mod kept;
 mod layout;
+mod merge;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
+pub(crate) use digest::Digest;
 use foldhash::HashMap;
 pub(crate) use history::Stamp;
-use seamline_core::protocol::{Bookmark, KeyedRow};
+pub(crate) use kept::{Entries, ScopeSnapshot, Stage};
+pub(crate) use merge::Applied;
+use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
-use seamline_core::{Dot, Edit, Group, Op, Position, Row, Scope, ServerId, Topology, WriterId, codec, key};
+use seamline_core::{Position, Row, Scope, Topology, WriterId, codec, key};
 use serde::de::DeserializeOwned;
 
-use self::graveyard::Graveyard;
 use self::history::History;
-use self::layout::Changes;
+use self::kept::Kept;
 use crate::disk::{DiskError, Result, Store, Volume};
 use crate::lanes::{Frontier, Step};
-
-const CACHED_MARKS_MAX: usize = 1 << 18;
 
 /// The seam's own books come and go all the time. Nobody may watch them, so they leave no tombstones.
 pub(crate) const UNWATCHABLE_PREFIXES: [&str; 3] = [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX];
 
-/// What changed from one cut to the next.
-#[derive(Default)]
-pub(crate) struct Applied {
-    /// The rows' new values, in order of scope and key.
-    pub rows: Vec<(Scope, KeyedRow)>,
-    /// The marks that advanced in their writers' homes.
-    pub marks: Vec<Dot>,
-    pub groups: u64,
-    pub double_spends: u64,
-}
-
 pub(crate) struct State {
     store: Box<dyn Store>,
-    hosted: BTreeMap<Scope, Graveyard>,
+    scopes: BTreeMap<Scope, Kept>,
     history: History,
     frontier: Frontier,
     /// None until the first batch of this run's lane is applied.
@@ -54,12 +42,7 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn open(
-        mut store: Box<dyn Store>,
-        me: ServerId,
-        topology: &Topology,
-        tombstones: u64,
-    ) -> Result<Self> {
+    pub fn open(mut store: Box<dyn Store>, tombstones: u64) -> Result<Self> {
         let version = layout::load(&*store, layout::VERSION)?.unwrap_or(layout::FORMAT_VERSION);
         if version != layout::FORMAT_VERSION {
             return Err(DiskError::UnknownVersion(Volume::State, version));
@@ -71,13 +54,18 @@ impl State {
             (layout::VERSION.into(), Some(codec::encode(&version))),
             (layout::EARLIER.into(), Some(codec::encode(&frontier))),
         ])?;
-        let mut hosted = BTreeMap::new();
-        for &scope in topology.scopes.keys().filter(|&&scope| topology.is_host(me, scope)) {
-            hosted.insert(scope, layout::load(&*store, &layout::graveyard(scope))?.unwrap_or_default());
-        }
+        let mut stored = Vec::new();
+        store.scan(layout::KEPT, &[layout::KEPT, &[0xff]].concat(), &mut |key, value| {
+            stored.push((String::from_utf8_lossy(&key[layout::KEPT.len()..]).parse(), codec::decode(value)));
+            ControlFlow::Continue(())
+        })?;
+        let scopes =
+            stored.into_iter().map(|(scope, kept)| Some((scope.ok()?, kept.ok()?))).collect::<Option<_>>();
+        let scopes = scopes
+            .ok_or_else(|| DiskError::Damaged(Volume::State, "a scope's record is malformed".into()))?;
         Ok(Self {
             store,
-            hosted,
+            scopes,
             history,
             frontier,
             position: None,
@@ -88,103 +76,14 @@ impl State {
 
     /// Moves to the next cut.
     pub fn apply(&mut self, step: Step) -> Result<Applied> {
-        let mut applied = Applied::default();
-        let mut rows = BTreeMap::new();
-        let mut marks = BTreeMap::new();
-        for group in step.groups {
-            let scopes = self.advance_marks(&group, &mut marks)?;
-            if scopes.contains(&group.home) {
-                applied.marks.push(group.dot);
-            }
-            applied.groups += u64::from(!scopes.is_empty());
-            for edit in group.edits.into_iter().filter(|edit| scopes.contains(&edit.scope)) {
-                applied.double_spends += u64::from(self.merge(group.dot, edit, &mut rows)?);
-            }
-        }
-        applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
-
         self.history.step(step.position, &step.causes);
         self.frontier.extend(step.causes.into_iter().chain([step.position]));
         self.position = Some(step.position);
-
-        let mut changes = self.row_changes(&applied.rows)?;
-        for (&(scope, writer), mark) in &marks {
-            changes.push((layout::mark(scope, writer), Some(codec::encode(mark))));
-        }
+        let hosted: Vec<Scope> = self.scopes().collect();
+        let (applied, mut changes) = self.merge(step.groups, &hosted)?;
         changes.push((layout::CUT.into(), Some(codec::encode(&self.history))));
         self.store.write(changes)?;
-        if self.cached_marks.len() > CACHED_MARKS_MAX {
-            self.cached_marks.clear();
-        }
-        self.cached_marks.extend(marks);
         Ok(applied)
-    }
-
-    /// Returns the hosted scopes to which the group is new.
-    fn advance_marks(
-        &self,
-        group: &Group,
-        marks: &mut BTreeMap<(Scope, WriterId), u64>,
-    ) -> Result<Vec<Scope>> {
-        let Dot { writer, sequence } = group.dot;
-        let mut fresh = Vec::new();
-        for scope in group.scopes().into_iter().filter(|&scope| self.hosts(scope)) {
-            let mark = marks.get(&(scope, writer)).copied().map_or_else(|| self.mark(scope, writer), Ok)?;
-            if sequence > mark {
-                marks.insert((scope, writer), sequence);
-                fresh.push(scope);
-            }
-        }
-        Ok(fresh)
-    }
-
-    /// Returns whether the edit used a unit of a right for a second time.
-    fn merge(&self, dot: Dot, edit: Edit, rows: &mut BTreeMap<(Scope, String), Row>) -> Result<bool> {
-        let row = match rows.entry((edit.scope, edit.key)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let row = self.row(edit.scope, &entry.key().1)?;
-                entry.insert(row)
-            }
-        };
-        let twice = match (&edit.op, &row.usage) {
-            (Op::Spend(units) | Op::HandBack(units), Some(usage)) => !(&usage.used() & units).is_empty(),
-            _ => false,
-        };
-        if twice {
-            tracing::error!(%dot, scope = %edit.scope, "alarm: a right was used twice; both uses are kept");
-        }
-        row.merge(dot, &edit.op);
-        Ok(twice)
-    }
-
-    fn row_changes(&mut self, rows: &[(Scope, KeyedRow)]) -> Result<Changes> {
-        let stamp = self.history.stamp;
-        let is_watchable = |key: &str| !UNWATCHABLE_PREFIXES.iter().any(|prefix| key.starts_with(prefix));
-        let mut changes = Changes::with_capacity(2 * rows.len() + 1);
-        for rows in rows.chunk_by(|one, other| one.0 == other.0) {
-            let scope = rows[0].0;
-            let removed = rows.iter().filter(|(_, keyed)| keyed.1.is_empty() && is_watchable(&keyed.0));
-            let removed: Vec<&str> = removed.map(|(_, keyed)| keyed.0.as_str()).collect();
-            if !removed.is_empty() {
-                let graveyard = self.hosted.get_mut(&scope).expect("only hosted scopes change");
-                graveyard.bury(&*self.store, (scope, stamp), &removed, self.tombstones, &mut changes)?;
-            }
-        }
-        for (scope, keyed) in rows {
-            let (key, row) = &**keyed;
-            let value = (!row.is_empty() || is_watchable(key)).then(|| codec::encode(&(stamp, row)));
-            changes.push((layout::row(*scope, key), value));
-        }
-        Ok(changes)
-    }
-
-    pub fn hosts(&self, scope: Scope) -> bool {
-        self.hosted.contains_key(&scope)
-    }
-
-    pub fn scopes(&self) -> impl Iterator<Item = Scope> + '_ {
-        self.hosted.keys().copied()
     }
 
     /// The name of this cut. None until the server has applied a batch of its new lane.
@@ -221,7 +120,7 @@ impl State {
 
     /// Whether every row of a scope that was removed after `stamp` still has its tombstone.
     pub fn remembers_since(&self, scope: Scope, stamp: Stamp) -> bool {
-        self.hosted.get(&scope).is_some_and(|graveyard| graveyard.horizon <= stamp)
+        self.scopes.get(&scope).is_some_and(|kept| kept.graveyard.horizon <= stamp)
     }
 
     /// The sequence number of the last of a writer's groups that touched a scope.

@@ -1,0 +1,221 @@
+//! What a server keeps and what it forgets.
+//!
+//! It comes to host a scope in the same way on a new cluster, after losing its disk, and when a scope is moved:
+//!
+//! 1. It **copies** the scope's rows and marks from a host's snapshot. If its log reaches back to before the
+//!    scope's first edit, there is nothing to copy.
+//! 2. It **replays** its own log from that snapshot's cut up to its own, which has moved on meanwhile. The marks
+//!    skip whatever the copy already had.
+//!
+//! Only then does it answer for the scope or lead its seam. All along it keeps the log, acknowledges batches and
+//! serves its other scopes, so scopes that were copied at different cuts end up at the same one.
+//!
+//! It forgets by making its state durable now and then, and deleting the log below both that and the [`floor`].
+
+mod copy;
+mod floor;
+mod source;
+
+use std::time::Duration;
+
+pub(crate) use copy::CopyMessage;
+pub(crate) use floor::{Checkpoint, Floor};
+use seamline_core::{Moment, Scope, ServerId, Topology};
+
+use self::copy::{Ask, Copier};
+use self::floor::FLOOR_KEY;
+use self::source::Source;
+use crate::disk::{Result, Volume};
+use crate::event::{Context, Output};
+use crate::lanes::{Frontier, Lanes};
+use crate::state::{Applied, Stage, State};
+use crate::{Action, Decree, Tuning};
+
+/// The least time between two attempts to raise the floor.
+const RAISE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Keeping {
+    floor: Floor,
+    raise_at: Moment,
+    /// The last checkpoint of this run, the one under way, and when the next is due.
+    checkpoint: Checkpoint,
+    syncing: Option<Checkpoint>,
+    checkpoint_at: Moment,
+    /// The scopes that this server should host and does not yet, the root first.
+    missing: Vec<Scope>,
+    copier: Copier,
+    source: Source,
+    tuning: Tuning,
+}
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// A scope that was hosted no longer is.
+    pub has_dropped: bool,
+    /// There is more to do at once.
+    pub has_more: bool,
+}
+
+impl Keeping {
+    pub fn new(state: &State, root: Scope, tuning: Tuning, now: Moment) -> Result<Self> {
+        Ok(Self {
+            floor: Floor::load(state, root)?,
+            raise_at: now,
+            checkpoint: Checkpoint::default(),
+            syncing: None,
+            checkpoint_at: now,
+            missing: Vec::new(),
+            copier: Copier::new(tuning.copy_bytes_per_s),
+            source: Source::default(),
+            tuning,
+        })
+    }
+
+    pub fn floor(&self) -> &Floor {
+        &self.floor
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    /// Whether every scope that this server should host is on its disk.
+    pub fn is_whole(&self, me: ServerId, topology: &Topology) -> bool {
+        assigned(me, topology).all(|scope| self.checkpoint.scopes.contains(&scope))
+    }
+
+    /// Does the part of the work that changes the state. It must come before each step of the lane.
+    pub fn advance(
+        &mut self,
+        me: ServerId,
+        topology: &Topology,
+        lanes: &mut Lanes,
+        state: &mut State,
+    ) -> Result<Progress> {
+        let mut progress = Progress::default();
+        let has_skipped = lanes.take_skipped();
+        let is_unwanted = |&scope: &Scope| has_skipped || !topology.is_host(me, scope);
+        for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
+            tracing::info!(%scope, "dropping a scope");
+            progress.has_dropped |= state.hosts(scope);
+            state.drop_scope(scope)?;
+            for checkpoint in self.syncing.iter_mut().chain([&mut self.checkpoint]) {
+                checkpoint.scopes.retain(|&other| other != scope);
+            }
+            if scope == topology.root {
+                self.floor = Floor::default();
+            }
+        }
+        self.missing = assigned(me, topology).filter(|&scope| !state.hosts(scope)).collect();
+        self.missing.sort_by_key(|&scope| scope != topology.root);
+        for scope in self.missing.clone() {
+            if state.stage(scope).is_none() && lanes.base() == Frontier::default() {
+                state.start_scope(scope, Stage::Replaying(Frontier::default()))?;
+            }
+            if !progress.has_more {
+                progress.has_more = self.replay(scope, lanes, state)?;
+            }
+            if state.hosts(scope) {
+                lanes.on_hosted();
+                if scope == topology.root {
+                    self.floor = Floor::load(state, scope)?;
+                }
+            }
+        }
+        Ok(progress)
+    }
+
+    /// Replays a page of the log into a scope, if it is at that stage. Returns whether there is more.
+    fn replay(&self, scope: Scope, lanes: &mut Lanes, state: &mut State) -> Result<bool> {
+        let mut frontier = match state.stage(scope) {
+            Some(Stage::Replaying(frontier)) if state.frontier().covers(frontier) => frontier.clone(),
+            // While a copy is ahead of the server's own cut, it is the server that has to catch up.
+            _ => return Ok(false),
+        };
+        match lanes.replay(scope, &mut frontier, state.frontier(), self.tuning.page_bytes)? {
+            Some((groups, has_more)) => state.replay(scope, groups, frontier).map(|()| has_more),
+            None => state.drop_scope(scope).map(|()| false),
+        }
+    }
+
+    /// Does the part of the work that talks to others. Returns when it next wants to be called.
+    pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Option<Moment> {
+        for &scope in &self.missing {
+            if let Some(Stage::Replaying(frontier)) = context.state.stage(scope) {
+                context.output.awaited.extend(frontier.beyond(context.state.frontier()));
+            }
+        }
+        self.copier.poll(&self.missing, lanes, context)
+    }
+
+    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) -> Result<()> {
+        self.source.on_ask(from, scope, ask, self.tuning.page_bytes, context)
+    }
+
+    /// Returns whether that completed a copy.
+    pub fn on_answer(
+        &mut self,
+        from: ServerId,
+        answer: CopyMessage,
+        state: &mut State,
+        now: Moment,
+    ) -> Result<bool> {
+        match answer {
+            CopyMessage::Page { scope, page } => self.copier.on_page(from, scope, page, state, now),
+            CopyMessage::Lost { scope, at } => self.copier.on_lost(scope, at, state).map(|()| false),
+            CopyMessage::Ask { .. } => Ok(false),
+        }
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied, root: Scope) -> Result<()> {
+        self.floor.on_cut(applied, root)
+    }
+
+    pub fn on_checkpoint(&mut self) {
+        self.checkpoint = self.syncing.take().expect("a checkpoint was asked for");
+    }
+
+    pub fn tick(
+        &mut self,
+        lanes: &mut Lanes,
+        state: &mut State,
+        output: &mut Output,
+        now: Moment,
+    ) -> Result<()> {
+        self.source.tick(now);
+        self.copier.tick(state, now)?;
+
+        let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
+        let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
+        if self.syncing.is_none() && (has_new_scope || (has_changed && self.checkpoint_at <= now)) {
+            self.syncing =
+                Some(Checkpoint { frontier: state.frontier().clone(), scopes: state.scopes().collect() });
+            self.checkpoint_at = now + self.tuning.checkpoint_interval;
+            output.actions.push(Action::Sync(Volume::State));
+        }
+        // A scope on its way here will replay the log from an earlier cut, and so may one whose arrival a crash undoes.
+        if self.missing.is_empty() && !has_new_scope {
+            lanes.prune(&self.floor.frontier.meet(&self.checkpoint.frontier))?;
+        }
+        Ok(())
+    }
+
+    /// The decree that raises the floor, if it is time for one. Only the root seam's leader need ask.
+    pub fn raise_floor(&mut self, lanes: &Lanes, context: &mut Context) -> Option<Decree> {
+        if context.now < self.raise_at || !context.state.hosts(context.topology.root) {
+            return None;
+        }
+        self.raise_at = context.now + RAISE_INTERVAL;
+        let mut checkpoints = lanes.checkpoints(&self.floor, context.now);
+        // With its own checkpoint among them, the decree comes after all that it lets servers forget.
+        checkpoints.insert(context.me, self.checkpoint.clone());
+        let is_long = lanes.log_bytes() > self.tuning.log_bytes_max;
+        let writes = self.floor.raise(&checkpoints, context.me, context.topology, is_long)?;
+        let writes = writes.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        Some(Decree { guard: FLOOR_KEY.into(), expected: self.floor.guard(), writes })
+    }
+}
+
+fn assigned(me: ServerId, topology: &Topology) -> impl Iterator<Item = Scope> {
+    topology.scopes.keys().copied().filter(move |&scope| topology.is_host(me, scope))
+}

@@ -1,0 +1,47 @@
+//! What every server tells every other, ten times a second.
+//!
+//! Its frontiers leave out the lanes that stand exactly at the floor, which is where dead lanes end up. So gossip
+//! follows the number of live servers, not how often they have restarted.
+
+use seamline_core::Scope;
+use serde::{Deserialize, Serialize};
+
+use super::Frontier;
+use crate::keeping::{Checkpoint, Floor};
+use crate::state::{Digest, State};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Gossip {
+    /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
+    pub(super) held: Frontier,
+    /// Sent only now and then, being larger and less urgent.
+    pub(super) report: Option<Report>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Report {
+    /// The scopes that the sender hosts.
+    pub digests: Vec<(Scope, Digest)>,
+    /// Its checkpoint, as a difference from this edition of the floor. None if it is not above the floor.
+    checkpoint: Option<(u64, Checkpoint)>,
+}
+
+impl Report {
+    pub fn new(state: &State, checkpoint: &Checkpoint, floor: &Floor) -> Self {
+        let digests =
+            state.kept().filter(|(_, kept)| kept.is_hosted()).map(|(scope, kept)| (scope, kept.digest));
+        let beyond = Checkpoint {
+            frontier: checkpoint.frontier.beyond(&floor.frontier).collect(),
+            scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),
+        };
+        let is_above = checkpoint.frontier.covers(&floor.frontier);
+        Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.edition.number, beyond)) }
+    }
+
+    /// The sender's checkpoint, if it was given against this same floor.
+    pub fn checkpoint(&self, floor: &Floor) -> Option<Checkpoint> {
+        let (_, beyond) = self.checkpoint.as_ref().filter(|(number, _)| *number == floor.edition.number)?;
+        let frontier = floor.frontier.positions().chain(beyond.frontier.positions()).collect();
+        Some(Checkpoint { frontier, scopes: beyond.scopes.clone() })
+    }
+}

@@ -1,0 +1,39 @@
+//! A running summary of a scope, by which its hosts would notice if they diverged.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Sums of hashes, so that a change costs one subtraction and one addition, in any order.
+///
+/// A scope's marks say exactly which groups it has merged. So two hosts with equal `marks` must have equal `rows`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    pub marks: Sum,
+    pub rows: Sum,
+}
+
+/// The sum over some keys and their values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sum {
+    hash: u64,
+    pub bytes: u64,
+}
+
+impl Sum {
+    pub fn add(&mut self, key: &[u8], value: &[u8]) {
+        self.hash = self.hash.wrapping_add(xxh3_64_with_seed(value, xxh3_64(key)));
+        self.bytes = self.bytes.wrapping_add((key.len() + value.len()) as u64);
+    }
+
+    pub fn subtract(&mut self, key: &[u8], value: &[u8]) {
+        self.hash = self.hash.wrapping_sub(xxh3_64_with_seed(value, xxh3_64(key)));
+        self.bytes = self.bytes.wrapping_sub((key.len() + value.len()) as u64);
+    }
+}
+
+impl Digest {
+    /// The size of the scope's live data, before compression.
+    pub fn bytes(&self) -> u64 {
+        self.marks.bytes.wrapping_add(self.rows.bytes)
+    }
+}

@@ -1,0 +1,150 @@
+//! Merging groups into the store.
+//!
+//! A group may come by twice: its device may upload it through two servers, and a copied scope replays part of the
+//! log that the copy already had. Each scope keeps a *mark* for each writer and skips what is at or below it,
+//! which works because a writer's groups always arrive in order.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use seamline_core::protocol::KeyedRow;
+use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec};
+
+use super::layout::{self, Changes};
+use super::{Stamp, State, StoredRow, UNWATCHABLE_PREFIXES};
+use crate::disk::Result;
+
+const CACHED_MARKS_MAX: usize = 1 << 18;
+
+/// What some groups changed.
+#[derive(Default)]
+pub(crate) struct Applied {
+    /// The rows' new values, in order of scope and key.
+    pub rows: Vec<(Scope, KeyedRow)>,
+    /// The marks that advanced in their writers' homes.
+    pub marks: Vec<Dot>,
+    pub groups: u64,
+    pub double_spends: u64,
+}
+
+/// Marks as they were and as they will be.
+type Marks = BTreeMap<(Scope, WriterId), (u64, u64)>;
+type Rows = BTreeMap<(Scope, String), Row>;
+
+impl State {
+    /// Merges groups into `scopes`, and returns the changes that the caller must write.
+    pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
+        let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::new(), Marks::new());
+        for group in groups {
+            let mut fresh = Vec::new();
+            for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
+                if self.advance_mark(scope, group.dot, &mut marks)? {
+                    fresh.push(scope);
+                }
+            }
+            if fresh.contains(&group.home) {
+                applied.marks.push(group.dot);
+            }
+            applied.groups += u64::from(!fresh.is_empty());
+            for edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
+                applied.double_spends += u64::from(self.merge_edit(group.dot, edit, &mut rows)?);
+            }
+        }
+        applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
+
+        let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
+        for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
+            self.change_rows(rows, &mut changes)?;
+        }
+        self.change_marks(marks, &mut changes);
+        Ok((applied, changes))
+    }
+
+    /// Returns whether the group is new to the scope.
+    fn advance_mark(&self, scope: Scope, dot: Dot, marks: &mut Marks) -> Result<bool> {
+        match marks.entry((scope, dot.writer)) {
+            Entry::Occupied(mut entry) if dot.sequence > entry.get().1 => entry.get_mut().1 = dot.sequence,
+            Entry::Occupied(_) => return Ok(false),
+            Entry::Vacant(entry) => match self.mark(scope, dot.writer)? {
+                mark if dot.sequence > mark => drop(entry.insert((mark, dot.sequence))),
+                _ => return Ok(false),
+            },
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the edit used a unit of a right for a second time.
+    fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
+        let row = match rows.entry((edit.scope, edit.key)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let row = self.take_out_row(edit.scope, &entry.key().1)?;
+                entry.insert(row)
+            }
+        };
+        let twice = match (&edit.op, &row.usage) {
+            (Op::Spend(units) | Op::HandBack(units), Some(usage)) => !(&usage.used() & units).is_empty(),
+            _ => false,
+        };
+        if twice {
+            tracing::error!(%dot, scope = %edit.scope, "alarm: a right was used twice; both uses are kept");
+        }
+        row.merge(dot, &edit.op);
+        Ok(twice)
+    }
+
+    /// Reads a row that is about to change, and takes it out of its scope's digest.
+    fn take_out_row(&mut self, scope: Scope, key: &str) -> Result<Row> {
+        let stored_key = layout::row(scope, key);
+        let Some(value) = self.store.get(&stored_key)? else { return Ok(Row::default()) };
+        let stored = StoredRow::parse(key.as_bytes(), &value)?;
+        let row = stored.decode()?;
+        if !row.is_empty() {
+            self.kept_mut(scope).digest.rows.subtract(&stored_key, stored.encoded);
+        }
+        Ok(row)
+    }
+
+    fn change_rows(&mut self, rows: &[(Scope, KeyedRow)], changes: &mut Changes) -> Result<()> {
+        let (scope, stamp): (Scope, Stamp) = (rows[0].0, self.history.stamp);
+        let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
+        // No device has seen a scope that is not hosted yet, so none needs to be told of its removals.
+        let is_hosted = kept.is_hosted();
+        let needs_tombstone =
+            |key: &str| is_hosted && !UNWATCHABLE_PREFIXES.iter().any(|prefix| key.starts_with(prefix));
+        let removed = rows.iter().filter(|(_, keyed)| keyed.1.is_empty() && needs_tombstone(&keyed.0));
+        let removed: Vec<&str> = removed.map(|(_, keyed)| keyed.0.as_str()).collect();
+        kept.graveyard.bury(&*self.store, (scope, stamp), &removed, self.tombstones, changes)?;
+
+        for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
+            let stored_key = layout::row(scope, key);
+            let value = codec::encode_onto(Vec::with_capacity(256), &(stamp, row));
+            if !row.is_empty() {
+                kept.digest.rows.add(&stored_key, &value[codec::encoded_len(&stamp)..]);
+            }
+            changes.push((stored_key, (!row.is_empty() || needs_tombstone(key)).then_some(value)));
+        }
+        Ok(())
+    }
+
+    fn change_marks(&mut self, marks: Marks, changes: &mut Changes) {
+        if self.cached_marks.len() > CACHED_MARKS_MAX {
+            self.cached_marks.clear();
+        }
+        let mut scopes = Vec::new();
+        for ((scope, writer), (old, new)) in marks {
+            let (key, value) = (layout::mark(scope, writer), codec::encode(&new));
+            let digest = &mut self.kept_mut(scope).digest;
+            if old > 0 {
+                digest.marks.subtract(&key, &codec::encode(&old));
+            }
+            digest.marks.add(&key, &value);
+            changes.push((key, Some(value)));
+            self.cached_marks.insert((scope, writer), new);
+            scopes.push(scope);
+        }
+        scopes.dedup();
+        changes.extend(scopes.into_iter().map(|scope| self.kept_change(scope)));
+    }
+}
