@@ -178,3 +178,65 @@ fn unframe(bytes: &[u8]) -> Option<&[u8]> {
 fn checksum(length: u32, body: &[u8]) -> u32 {
     crc32c::crc32c_append(crc32c::crc32c(&length.to_le_bytes()), body)
 }
+
+#[cfg(test)]
+#[cfg(feature = "shell")]
+mod tests {
+    use std::fs;
+    use std::path::{Path, PathBuf};
+
+    use super::*;
+    use crate::storage::Folder;
+
+    fn open(path: &Path) -> Result<(Records, Vec<u8>)> {
+        let mut replayed = Vec::new();
+        let files = Box::new(Folder::open(path.into())?);
+        let records = Records::open(Volume::Lanes, files, |_, body| {
+            replayed.push(body[0]);
+            Ok(())
+        })?;
+        Ok((records, replayed))
+    }
+
+    /// Writes records 0, 1 and 2 to one file and 3 to the next, and returns the first file.
+    fn write_two_files(path: &Path) -> Result<PathBuf> {
+        let (mut records, _) = open(path)?;
+        (0..3).try_for_each(|byte| records.append(&[byte; 4]).map(drop))?;
+        records.start_file()?;
+        records.append(&[3; 4])?;
+        Ok(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()).min().unwrap())
+    }
+
+    #[test]
+    fn whatever_byte_is_flipped_or_cut_off_a_prefix_survives_and_the_log_goes_on() -> Result<()> {
+        const HEADER_BYTES: usize = FRAME_BYTES + 12;
+        const RECORD_BYTES: usize = FRAME_BYTES + 4;
+        for (at, is_cut) in (0..HEADER_BYTES + 3 * RECORD_BYTES).flat_map(|at| [(at, false), (at, true)]) {
+            let directory = tempfile::tempdir().unwrap();
+            let first = write_two_files(directory.path())?;
+            let mut bytes = fs::read(&first).unwrap();
+            bytes[at] ^= 0x10;
+            fs::write(first, if is_cut { &bytes[..at] } else { &bytes }).unwrap();
+
+            let mut expected: Vec<u8> = (0..(at.saturating_sub(HEADER_BYTES) / RECORD_BYTES) as u8).collect();
+            let (mut records, replayed) = open(directory.path())?;
+            assert_eq!(replayed, expected);
+            records.append(&[9])?;
+            expected.push(9);
+            assert_eq!(open(directory.path())?.1, expected);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_from_a_later_release_is_refused_and_left_alone() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let first = write_two_files(directory.path())?;
+        let version = 2u32.to_le_bytes();
+        let header = [4u32.to_le_bytes(), checksum(4, &version).to_le_bytes(), version].concat();
+        fs::write(&first, &header).unwrap();
+        assert_eq!(open(directory.path()).err(), Some(DiskError::UnknownVersion(Volume::Lanes, 2)));
+        assert_eq!(fs::read(first).unwrap(), header);
+        Ok(())
+    }
+}

@@ -165,3 +165,61 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
     *bytes = rest;
     Ok(value)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use seamline_core::ServerId;
+
+    use super::*;
+    use crate::lanes::Frontier;
+
+    fn position(lane: u16, number: u64) -> Position {
+        Position { lane: LaneId { server: ServerId(lane % 7), nonce: lane.into() }, number }
+    }
+
+    fn message(position: Position, after: &Frontier) -> PeerMessage {
+        let batch = Batch { position, after: after.positions().collect(), contents: Contents::default() };
+        LaneMessage::Batch { batch: batch.into(), wants_ack: true }.into()
+    }
+
+    fn any_position() -> impl Strategy<Value = Position> {
+        (0..600u16, prop_oneof![1..40u64, 1..u64::MAX]).prop_map(|(lane, number)| position(lane, number))
+    }
+
+    proptest! {
+        #[test]
+        fn positions_survive_however_they_move(
+            batches in prop::collection::vec((any_position(), prop::collection::vec(any_position(), 0..40)), 0..40),
+        ) {
+            let (mut encoder, mut decoder) = (PeerEncoder::default(), PeerDecoder::default());
+            for (position, after) in batches {
+                let after: Frontier = after.into_iter().collect();
+                let decoded = decoder.decode(&encoder.encode(&message(position, &after))).unwrap();
+                let Topic::Lanes(LaneMessage::Batch { batch, wants_ack: true }) = decoded.0 else { panic!() };
+                prop_assert_eq!((batch.position, batch.after.iter().copied().collect()), (position, after));
+            }
+        }
+
+        #[test]
+        fn no_bytes_make_the_decoder_panic(frames in prop::collection::vec((0..3u8, any::<Vec<u8>>()), 0..8)) {
+            let mut decoder = PeerDecoder::default();
+            for (tag, rest) in frames {
+                decoder.decode(&[&[tag], &rest[..]].concat()).ok();
+            }
+        }
+    }
+
+    #[test]
+    fn a_header_costs_a_byte_for_each_live_lane() {
+        let mut encoder = PeerEncoder::default();
+        for number in 1_000_000..1_000_002 {
+            encoder.take_traffic();
+            encoder.encode(&message(
+                position(0, number),
+                &(1..30).map(|lane| position(lane, number * 2)).collect(),
+            ));
+        }
+        assert_eq!(encoder.take_traffic().header_bytes, 31);
+    }
+}

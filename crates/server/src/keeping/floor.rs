@@ -127,3 +127,55 @@ impl Floor {
         Some(lanes.chain([(FLOOR_KEY.to_owned(), codec::encode(&edition).into())]).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{LaneId, ServerInfo};
+
+    use super::*;
+
+    const LANE: LaneId = LaneId { server: ServerId(1), nonce: 1 };
+
+    /// Four servers, of which 1, 2 and 3 host the site. Returns how far the floor would rise in [`LANE`].
+    fn raised(durable: &[(u16, u64)], may_leave_behind: bool) -> Option<u64> {
+        let (tour, site) = ("tour".parse().unwrap(), "site".parse().unwrap());
+        let info = |id| ServerInfo { address: format!("host:{id}"), region: String::new() };
+        let topology = Topology {
+            version: 1,
+            root: tour,
+            servers: (1..=4).map(|id| (ServerId(id), info(id))).collect(),
+            scopes: [tour, site].map(|scope| (scope, (1..=3).map(ServerId).collect())).into(),
+        };
+        let checkpoint = |number| Checkpoint {
+            frontier: [Position { lane: LANE, number }].into_iter().collect(),
+            scopes: vec![tour, site],
+        };
+        let checkpoints = durable.iter().map(|&(id, number)| (ServerId(id), checkpoint(number))).collect();
+        let floor = Floor { edition: Edition::default(), frontier: checkpoint(100).frontier };
+        let writes = floor.raise(&checkpoints, ServerId(1), &topology, may_leave_behind)?;
+        Some(codec::decode::<Position>(&writes[0].1).unwrap().number)
+    }
+
+    #[test]
+    fn rises_to_what_all_have() {
+        assert_eq!(raised(&[(1, 900), (2, 500), (3, 700), (4, 800)], false), Some(500));
+    }
+
+    #[test]
+    fn waits_for_a_server_that_is_absent_or_below_it_until_logs_grow_long() {
+        for durable in [&[(1, 900), (2, 500), (4, 800)][..], &[(1, 900), (2, 500), (3, 50), (4, 800)]] {
+            assert_eq!(raised(durable, false), None);
+            assert_eq!(raised(durable, true), Some(500));
+        }
+    }
+
+    #[test]
+    fn never_leaves_a_scope_with_one_host_above_it() {
+        assert_eq!(raised(&[(1, 900), (4, 800)], true), None);
+    }
+
+    #[test]
+    fn does_not_rise_for_the_batches_that_raised_it() {
+        assert_eq!(raised(&[(1, 105), (2, 105), (3, 105), (4, 105)], false), None);
+    }
+}

@@ -17,7 +17,7 @@ use crate::disk::{Files, Result};
 
 const EXTENSION: &str = ".log";
 
-pub(super) struct Folder {
+pub(crate) struct Folder {
     path: PathBuf,
     /// The file last appended to. Most reads are of it too, and the rest can afford to open theirs.
     current: Option<(u64, Arc<File>)>,

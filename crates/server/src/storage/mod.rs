@@ -14,7 +14,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use self::files::Folder;
+pub(crate) use self::files::Folder;
 use self::store::Database;
 use crate::disk::{self, Disk, DiskError, Volume};
 
