@@ -1,0 +1,27 @@
+# Catching a device up
+
+## The problem
+
+A device returns after seconds or days, perhaps to another host, and watches up to 200,000 rows. It must be sent only what changed, show none of it until
+it is whole, and be able to resume after a kill. The server must do this for 450 devices at once without holding up live sales.
+
+## Options
+
+These were reasoned about, not built side by side.
+
+- **Replay the log from the device's position.** No stamps and no tombstones. But four hours of the whole cluster's log is tens of gigabytes, to find the changes to one stall.
+- **An index by time of change.** Exact, but it doubles the writes of every sale, on the main job, to speed up a rare one.
+- **A stamp on each row, and a scan of the shape.** Free on the main job. A resume costs a scan of the shape, which is too slow for the common case: when a
+  server fails, its 15 gates of each site would each scan 200,000 rows to find the last second's.
+- **Stamps, and the recent changes of each watched shape in memory.** Chosen. A site's gates are spread over its three hosts, so the host that they fail over to
+  already has their shape's last seconds.
+
+## No snapshots
+
+The first idea was to scan a snapshot. But a snapshot can't be resumed on another host, and a sleeping device would pin it. A scan of the *moving* state leaves every row no older than
+the cut at which the scan began, and that is the same claim that a bookmark makes. So the end of a scan is just a device that is a little behind, and the same code finishes the job.
+
+## Tombstones by count, not by age
+
+Keeping tombstones for a day needs a clock that survives restarts, and lets their number follow the rate of removals. A ring of 100,000 for each scope needs no clock and no
+sweep, bounds the space, and never forces a resend in a quiet scope however long a device is away. The cost: in a scope that removes rows quickly, a short absence can mean a full resend.
