@@ -11,7 +11,6 @@ use crate::keeping::{CopyMessage, Keeping};
 use crate::lanes::{Frontier, Lanes};
 use crate::message::Topic;
 use crate::seam::Seams;
-use crate::seam::decide::Decree;
 use crate::sessions::Sessions;
 use crate::state::State;
 use crate::{Action, Condition, Event, Settings, Status, Tuning};
@@ -171,7 +170,7 @@ impl Server {
         if self.seams.leads(root)
             && let Some(decree) = self.keeping.raise_floor(&self.lanes, context!(self, now))
         {
-            self.decree(root, &decree, now);
+            self.seams.decree(root, &decree, context!(self, now));
         }
         Ok(())
     }
@@ -183,11 +182,6 @@ impl Server {
             Condition::CatchingUp => Some(Goodbye::CatchingUp),
             Condition::Isolated => Some(Goodbye::Isolated),
         }
-    }
-
-    /// Submits a decree to a scope's seam at the next [`Self::poll`]. It may be lost, so watch for its effect.
-    pub fn decree(&mut self, scope: Scope, decree: &Decree, now: Moment) {
-        self.seams.decree(scope, decree, context!(self, now));
     }
 
     /// The cluster as this server knows it.

@@ -28,8 +28,9 @@ use self::source::Source;
 use crate::disk::{Result, Volume};
 use crate::event::{Context, Output};
 use crate::lanes::{Frontier, Lanes};
+use crate::seam::decide::Decree;
 use crate::state::{Applied, Stage, State};
-use crate::{Action, Decree, Tuning};
+use crate::{Action, Tuning};
 
 /// The least time between two attempts to raise the floor.
 const RAISE_INTERVAL: Duration = Duration::from_secs(1);
