@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::protocol::Goodbye;
-use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
+use seamline_core::{LaneId, Moment, ServerId, Topology};
 
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
