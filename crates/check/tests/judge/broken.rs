@@ -191,9 +191,15 @@ fn a_gate_admits_a_ticket_that_it_knows_was_admitted() {
     story.assert_breaks(&[SecondScansFlagged]);
 }
 
+fn doomed_sale_takes(unit: u64) -> Story {
+    let mut story = doctored("sell doomed", "/ok/lines/0", shirts(unit, 1));
+    *story.at("audit own sale", "/ok/sales/0") = parts(DOOMED, &[shirts(unit, 1)]);
+    story
+}
+
 #[test]
 fn a_unit_is_sold_twice_even_if_one_sale_is_lost() {
-    doctored("sell doomed", "/ok/lines/0/units", json!([[2, 1]])).assert_breaks(&[OneOwner]);
+    doomed_sale_takes(2).assert_breaks(&[OneOwner]);
 }
 
 #[test]
@@ -206,7 +212,7 @@ fn a_seat_is_resold_before_anyone_asks_to_refund_it() {
 
 #[test]
 fn the_unit_of_a_lost_sale_goes_back_on_sale() {
-    doctored("sell doomed", "/ok/lines/0/units", json!([[8, 1]])).assert_breaks(&[OneOwner]);
+    doomed_sale_takes(8).assert_breaks(&[OneOwner]);
     doctored("final holdings", "/ok/rights/0/units", json!([[4, 4]])).assert_breaks(&[OneOwner]);
 }
 
