@@ -78,7 +78,7 @@ pub enum EnrolError {
 
 /// Joins the token's cluster, trying each of its hosts once. Only [`EnrolError::Unreachable`] is worth a retry.
 pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Result<Enrolled, EnrolError> {
-    let dialer = Dialer::trusting(token.root(), None, proxy.cloned())?;
+    let dialer = Dialer::for_enrolment(token, proxy.cloned())?;
     let request = Request { token: token.clone(), public_key: key.public.clone() };
     let hosts = token.hosts();
     let first = rand::random_range(0..hosts.len().max(1));

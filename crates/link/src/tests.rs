@@ -119,6 +119,16 @@ async fn one_server_cannot_answer_for_another() {
 }
 
 #[tokio::test]
+async fn both_ends_are_told_of_a_version_mismatch() {
+    let cluster = Cluster::new().await;
+    for protocols in [&["seamline/2"][..], &[]] {
+        let dialer = Dialer::new(cluster.identity.credentials(), None).unwrap().speaking(protocols);
+        let ends = tokio::join!(dialer.connect::<(), ()>(SERVER, cluster.address()), cluster.accept());
+        assert!(matches!(ends, (Err(LinkError::Version), Err(LinkError::Version))));
+    }
+}
+
+#[tokio::test]
 async fn an_expired_token_is_refused() {
     let cluster = Cluster::new().await;
     let late = cluster.enrol(&cluster.token(), SystemTime::now() + 2 * DAY).await;

@@ -22,7 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::{
     Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender, ServerIdentity,
 };
-use crate::{certificate, proxy};
+use crate::{Token, certificate, proxy};
 
 /// The wire format's version, agreed in the handshake (by ALPN) before any message is read.
 pub const PROTOCOL: &str = "seamline/1";
@@ -52,7 +52,12 @@ impl Dialer {
         Self::trusting(&credentials.root, Some(credentials), proxy)
     }
 
-    pub(crate) fn trusting(
+    /// A dialer with no certificate yet, which trusts the cluster that made `token`.
+    pub fn for_enrolment(token: &Token, proxy: Option<Proxy>) -> Result<Self, InvalidCredentials> {
+        Self::trusting(token.root(), None, proxy)
+    }
+
+    fn trusting(
         root: &[u8],
         credentials: Option<&Credentials>,
         proxy: Option<Proxy>,
@@ -148,4 +153,14 @@ fn root_store(root: &[u8]) -> Result<Arc<RootCertStore>, InvalidCredentials> {
     let mut store = RootCertStore::empty();
     store.add(root.into()).map_err(InvalidCredentials::because)?;
     Ok(Arc::new(store))
+}
+
+#[cfg(test)]
+impl Dialer {
+    /// As another release would dial.
+    pub(crate) fn speaking(self, protocols: &[&str]) -> Self {
+        let mut config = ClientConfig::clone(self.connector.config());
+        config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
+        Self { connector: Arc::new(config).into(), ..self }
+    }
 }

@@ -1,0 +1,200 @@
+//! Real server processes, set up through the command line as an operator would.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use seamline_core::{Scope, ServerId};
+use seamline_device::{Device, Options};
+use seamline_link::Token;
+use seamline_server::shell::Report;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::process::{Child, Command};
+
+use super::network::Network;
+use super::{eventually, in_time, output_of, seamline};
+
+/// Servers 1 to N. `north` is on the first three, `south` on the last three, and the root is `tour`.
+pub struct Cluster {
+    running: BTreeMap<u16, Child>,
+    /// Each server's own address, and its admin address.
+    addresses: BTreeMap<u16, [SocketAddr; 2]>,
+    network: Network,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// A cluster whose servers all serve.
+    pub async fn start(server_count: u16) -> Self {
+        let mut cluster = Self::configure(server_count).await;
+        for server in 1..=server_count {
+            cluster.spawn(server, cluster.server_command(server).arg("--found"));
+        }
+        cluster.until_all_serve().await;
+        cluster
+    }
+
+    /// A cluster that has its files, and has never run.
+    pub async fn configure(server_count: u16) -> Self {
+        let addresses: BTreeMap<_, _> = (1..=server_count).map(|server| (server, free_addresses())).collect();
+        let mut config = "root = \"tour\"\n".to_owned();
+        for (server, [address, _]) in &addresses {
+            config += &format!("[[server]]\nid = {server}\naddress = \"{address}\"\n");
+        }
+        let servers: Vec<_> = (1..=server_count).collect();
+        let (first, last) = (&servers[..3], &servers[servers.len() - 3..]);
+        for (name, hosts) in [("tour", first), ("north", first), ("south", last)] {
+            config += &format!("[[scope]]\nname = \"{name}\"\nhosts = {hosts:?}\n");
+        }
+        let network =
+            Network::start(addresses.iter().map(|(&server, &[address, _])| (address, server)).collect())
+                .await;
+        let cluster =
+            Self { running: BTreeMap::new(), addresses, network, directory: TempDir::new().unwrap() };
+        fs::write(cluster.path("draft.toml"), config).unwrap();
+        output_of(&mut cluster.command("init", ". --config draft.toml")).await;
+        cluster
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn address(&self, server: u16) -> SocketAddr {
+        self.addresses[&server][0]
+    }
+
+    /// A command that runs in the cluster's directory.
+    pub fn command(&self, subcommand: &str, arguments: &str) -> Command {
+        let mut command = seamline(subcommand);
+        command.current_dir(&self.directory).args(arguments.split_whitespace());
+        command
+    }
+
+    pub fn server_command(&self, server: u16) -> Command {
+        let (admin, proxy) = (self.addresses[&server][1], self.network.url_for(&server.to_string()));
+        let files = format!("--config cluster.toml --identity server-{server}.pem --data data-{server}");
+        self.command("server", &format!("{files} --admin {admin} --proxy {proxy}"))
+    }
+
+    /// Starts a server again, without waiting for it.
+    pub fn restart(&mut self, server: u16) {
+        self.spawn(server, &mut self.server_command(server));
+    }
+
+    pub fn spawn(&mut self, server: u16, command: &mut Command) {
+        let log =
+            File::options().create(true).append(true).open(self.path(&format!("{server}.log"))).unwrap();
+        let command = command.arg("--supervised").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        assert!(self.running.insert(server, command.kill_on_drop(true).spawn().unwrap()).is_none());
+    }
+
+    pub fn signal(&self, server: u16, signal: Signal) {
+        kill(Pid::from_raw(self.running[&server].id().unwrap().cast_signed()), signal).unwrap();
+    }
+
+    pub async fn kill(&mut self, server: u16) {
+        self.signal(server, Signal::SIGKILL);
+        self.until_stopped(server).await;
+    }
+
+    pub async fn until_stopped(&mut self, server: u16) -> ExitStatus {
+        let mut child = self.running.remove(&server).unwrap();
+        // Waiting would close it, and that alone stops the server.
+        let _lifeline = child.stdin.take();
+        in_time("a server to stop", child.wait()).await.unwrap()
+    }
+
+    pub fn log(&self, server: u16) -> String {
+        fs::read_to_string(self.path(&format!("{server}.log"))).unwrap_or_default()
+    }
+
+    /// A server's `GET /status`, if it answers.
+    pub async fn report(&self, server: u16) -> Option<Report> {
+        let mut stream = TcpStream::connect(self.addresses[&server][1]).await.ok()?;
+        let mut response = String::new();
+        stream.write_all(b"GET /status HTTP/1.0\r\n\r\n").await.ok()?;
+        stream.read_to_string(&mut response).await.ok()?;
+        Some(serde_json::from_str(response.split_once("\r\n\r\n")?.1).unwrap())
+    }
+
+    pub async fn until_all_serve(&self) {
+        for &server in self.running.keys() {
+            let serves = async || self.report(server).await.is_some_and(|report| report.serving);
+            eventually(&format!("server {server} to serve"), serves).await;
+        }
+    }
+
+    /// Cuts or mends every link between two sets of servers.
+    pub fn set_linked(&self, these: &[u16], those: &[u16], is_linked: bool) {
+        for (&this, &that) in these.iter().flat_map(|this| those.iter().map(move |that| (this, that))) {
+            self.network.set_reachable(&this.to_string(), that, is_linked);
+            self.network.set_reachable(&that.to_string(), this, is_linked);
+        }
+    }
+
+    pub async fn token(&self, name: &str, home: Scope) -> Token {
+        let arguments = format!("--cluster . --home {home} --name {name}");
+        output_of(&mut self.command("token", &arguments)).await.parse().unwrap()
+    }
+
+    /// A new device that holds all of its home and the root.
+    pub async fn device(&self, name: &str, home: Scope) -> Device {
+        let proxy = Some(self.network.url_for(name).parse().unwrap());
+        let options = Options { proxy, ..Options::new(self.path(name)).token(self.token(name, home).await) };
+        let device = Device::open(options).await.unwrap();
+        for scope in [home, device.root()] {
+            device.watch(scope, "").unwrap();
+            in_time("a first sync", device.held(scope, "")).await.unwrap();
+        }
+        device
+    }
+
+    /// A new device that can reach only one server, and has.
+    pub async fn device_at(&self, name: &str, home: Scope, server: u16) -> Device {
+        let device = self.device(name, home).await;
+        self.move_to(&device, server).await;
+        device
+    }
+
+    /// Cuts a device off from all servers but these. With none, it is offline.
+    pub fn let_reach(&self, device: &Device, servers: &[u16]) {
+        for server in self.addresses.keys() {
+            self.network.set_reachable(&device.identity().name, *server, servers.contains(server));
+        }
+    }
+
+    pub async fn move_to(&self, device: &Device, server: u16) {
+        self.let_reach(device, &[server]);
+        let is_there = async || device.status().unwrap().server == Some(ServerId(server));
+        eventually(&format!("{device:?} to reach server {server}"), is_there).await;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for &server in self.addresses.keys() {
+                eprintln!("--- server {server}\n{}", self.log(server));
+            }
+        } else {
+            for (server, child) in &mut self.running {
+                assert_eq!(child.try_wait().unwrap(), None, "server {server} stopped by itself");
+            }
+        }
+    }
+}
+
+/// Each server has a loopback address to itself, so that nothing takes its ports while it is down.
+fn free_addresses() -> [SocketAddr; 2] {
+    let [second, third, fourth] = std::array::from_fn(|_| rand::random_range(1..255));
+    let listeners =
+        [(); 2].map(|()| TcpListener::bind((Ipv4Addr::new(127, second, third, fourth), 0)).unwrap());
+    listeners.map(|listener| listener.local_addr().unwrap())
+}

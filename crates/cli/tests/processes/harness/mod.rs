@@ -1,0 +1,90 @@
+//! What the tests share: a cluster of server processes, a network that can be cut, and patient waiting.
+
+mod cluster;
+mod network;
+mod raw;
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use seamline_core::Scope;
+use seamline_device::{Commit, Device, Error};
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
+
+pub use self::cluster::Cluster;
+pub use self::raw::{RawDevice, add};
+
+pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
+/// Long enough for a machine that is busy with much else. No test measures speed.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub fn tour() -> Scope {
+    "tour".parse().unwrap()
+}
+
+pub fn north() -> Scope {
+    "north".parse().unwrap()
+}
+
+pub fn south() -> Scope {
+    "south".parse().unwrap()
+}
+
+/// Waits for a future, and fails the test if it never ends.
+pub async fn in_time<T>(what: &str, future: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    in_time(what, async {
+        while !holds().await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+/// A `seamline` command that does not outlive its test.
+pub fn seamline(subcommand: &str) -> Command {
+    let mut command = Command::new(SEAMLINE);
+    command.arg(subcommand).stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+pub async fn output_of(command: &mut Command) -> String {
+    let output = in_time("a command to end", command.output()).await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs a command that must fail, without a crash, and with a message that contains `expected`.
+pub async fn assert_fails(command: &mut Command, expected: &str) {
+    let output = in_time("a command to fail", command.output()).await.unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{message}");
+    assert!(message.contains(expected), "expected {expected:?} in: {message}");
+}
+
+/// Adds one to a counter, and returns once that is saved.
+pub async fn bump(device: &Device, scope: Scope, key: &str) -> Commit {
+    device.transact(|tx| tx.add(scope, key, 1)).await.unwrap()
+}
+
+pub async fn receipt(commit: &Commit) {
+    in_time("a receipt", commit.received()).await.unwrap();
+}
+
+pub fn count(device: &Device, scope: Scope, key: &str) -> i64 {
+    device.read(|view| Ok::<_, Error>(view.count(scope, key).unwrap())).unwrap()
+}
+
+/// Waits until a counter has reached `expected`, and checks that it has not passed it.
+pub async fn until_count(device: &Device, scope: Scope, key: &str, expected: i64) {
+    eventually(&format!("{key} to reach {expected} on {device:?}"), async || {
+        count(device, scope, key) >= expected
+    })
+    .await;
+    assert_eq!(count(device, scope, key), expected);
+}

@@ -1,0 +1,82 @@
+//! A SOCKS5 proxy that every server and device dials through, under its own name, so that links can be cut.
+//!
+//! A cut link is a black hole, which is the hard case: its connections go silent for good, and are not closed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, sink};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+/// Who cannot reach which server.
+type Cuts = BTreeSet<(String, u16)>;
+
+pub struct Network {
+    address: SocketAddr,
+    cuts: watch::Sender<Cuts>,
+}
+
+impl Network {
+    pub async fn start(servers: BTreeMap<SocketAddr, u16>) -> Self {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let (address, (cuts, watcher)) = (listener.local_addr().unwrap(), watch::channel(Cuts::new()));
+        tokio::spawn(async move {
+            while let Ok((caller, _)) = listener.accept().await {
+                tokio::spawn(relay(caller, servers.clone(), watcher.clone()));
+            }
+        });
+        Self { address, cuts }
+    }
+
+    pub fn url_for(&self, name: &str) -> String {
+        format!("socks5://{name}:password@{}", self.address)
+    }
+
+    pub fn set_reachable(&self, name: &str, server: u16, is_reachable: bool) {
+        let link = (name.to_owned(), server);
+        self.cuts.send_if_modified(|cuts| if is_reachable { cuts.remove(&link) } else { cuts.insert(link) });
+    }
+}
+
+async fn relay(
+    mut caller: TcpStream,
+    servers: BTreeMap<SocketAddr, u16>,
+    mut cuts: watch::Receiver<Cuts>,
+) -> io::Result<()> {
+    caller.set_nodelay(true)?;
+    let (name, target) = read_request(&mut caller).await?;
+    let link = (name, servers[&target]);
+    cuts.wait_for(|cuts| !cuts.contains(&link)).await.map_err(io::Error::other)?;
+    let mut server = TcpStream::connect(target).await?;
+    server.set_nodelay(true)?;
+    caller.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
+    tokio::select! {
+        biased;
+        _ = cuts.wait_for(|cuts| cuts.contains(&link)) => {}
+        ended = copy_bidirectional(&mut caller, &mut server) => return ended.map(drop),
+    }
+    let swallow = async |mut stream: TcpStream| copy(&mut stream, &mut sink()).await.ok();
+    tokio::join!(swallow(caller), swallow(server));
+    Ok(())
+}
+
+/// The user name and the IPv4 target, as RFCs 1928 and 1929 have them.
+async fn read_request(caller: &mut TcpStream) -> io::Result<(String, SocketAddr)> {
+    let _version = caller.read_u8().await?;
+    let _methods = read_field(caller).await?;
+    caller.write_all(&[5, 2]).await?;
+    let _version = caller.read_u8().await?;
+    let (name, _password) = (read_field(caller).await?, read_field(caller).await?);
+    caller.write_all(&[1, 0]).await?;
+    let _command = caller.read_u32().await?;
+    let target = (Ipv4Addr::from(caller.read_u32().await?), caller.read_u16().await?);
+    Ok((String::from_utf8_lossy(&name).into_owned(), target.into()))
+}
+
+async fn read_field(caller: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut field = vec![0; caller.read_u8().await?.into()];
+    caller.read_exact(&mut field).await?;
+    Ok(field)
+}

@@ -1,0 +1,111 @@
+//! An enrolled device without the library, which can say what the library never would.
+
+use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Upload};
+use seamline_core::{Edit, LifeId, Op, RunId, Scope, ServerId};
+use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
+use serde::Serialize;
+
+use super::{Cluster, in_time};
+
+const RUN: RunId = RunId(1);
+
+pub struct RawDevice(Dialer);
+
+/// One connection, over which it sends frames of type `Sent`.
+pub struct RawSession<Sent> {
+    pub sender: Sender<Sent>,
+    pub receiver: Receiver<ToDevice>,
+}
+
+pub fn add(scope: Scope, key: &str) -> Edit {
+    Edit { scope, key: key.to_owned(), op: Op::Add(1) }
+}
+
+impl RawDevice {
+    pub async fn join(cluster: &Cluster, home: Scope) -> Self {
+        let enrolled = Self::enrol(&cluster.token("raw", home).await, &DeviceKey::generate()).await.unwrap();
+        Self(Dialer::new(&enrolled.credentials, None).unwrap())
+    }
+
+    /// Asks until it gets a verdict.
+    pub async fn enrol(token: &Token, key: &DeviceKey) -> Result<Enrolled, EnrolError> {
+        in_time("a verdict on a token", async {
+            loop {
+                match enrol(token, key, None).await {
+                    Err(EnrolError::Unreachable(_)) => {}
+                    verdict => return verdict,
+                }
+            }
+        })
+        .await
+    }
+
+    pub async fn connect<Sent>(&self, cluster: &Cluster, server: u16) -> RawSession<Sent> {
+        let (sender, receiver) =
+            self.0.connect(ServerId(server), &cluster.address(server).to_string()).await.unwrap();
+        RawSession { sender, receiver }
+    }
+
+    /// A session that the server has welcomed. On a busy machine, a server may be out of touch for a moment.
+    pub async fn welcomed(&self, cluster: &Cluster, server: u16) -> RawSession<ToServer> {
+        let hello =
+            Hello { shown: None, shapes: Vec::new(), runs: vec![RUN], life: LifeId(1), topology_version: 1 };
+        in_time("a welcome", async {
+            loop {
+                let mut session = self.connect(cluster, server).await;
+                session.sender.send(&ToServer::Hello(hello.clone())).await.unwrap();
+                if session.until(|message| *message == ToDevice::Welcome).await.is_ok() {
+                    return session;
+                }
+            }
+        })
+        .await
+    }
+
+    /// Uploads its first group until the server either takes it or rejects it.
+    pub async fn upload(&self, cluster: &Cluster, server: u16, edits: Vec<Edit>) -> Result<(), String> {
+        let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![edits] });
+        in_time("a verdict on a group", async {
+            loop {
+                let mut session = self.welcomed(cluster, server).await;
+                session.sender.send(&upload).await.unwrap();
+                match session.until(|message| matches!(message, ToDevice::Receipt(_))).await {
+                    Ok(()) => return Ok(()),
+                    Err(Goodbye::Rejected(reason)) => return Err(reason),
+                    Err(_) => {}
+                }
+            }
+        })
+        .await
+    }
+
+    /// Sends one frame on a new connection, and returns why the server rejected it.
+    pub async fn rejection_of(&self, cluster: &Cluster, frame: &impl Serialize) -> String {
+        in_time("a rejection", async {
+            loop {
+                let mut session = self.connect(cluster, 1).await;
+                session.sender.send(frame).await.unwrap();
+                if let Goodbye::Rejected(reason) = session.goodbye().await {
+                    return reason;
+                }
+            }
+        })
+        .await
+    }
+}
+
+impl<Sent> RawSession<Sent> {
+    pub async fn goodbye(&mut self) -> Goodbye {
+        in_time("a goodbye", self.until(|_| false)).await.unwrap_err()
+    }
+
+    async fn until(&mut self, is_wanted: impl Fn(&ToDevice) -> bool) -> Result<(), Goodbye> {
+        loop {
+            match self.receiver.receive().await.expect("a server says why before it hangs up") {
+                ToDevice::Goodbye(reason) => return Err(reason),
+                message if is_wanted(&message) => return Ok(()),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Only the cluster's own servers and enrolled devices get in, each as what it is.
+
+use std::fs;
+
+use seamline_core::protocol::ToServer;
+use seamline_core::{Bytes, ServerId, Topology, codec};
+use seamline_link::{Credentials, DeviceKey, Dialer, EnrolError, EnrolRefusal, LinkError, ServerIdentity};
+
+use crate::harness::*;
+
+/// The parts of [`Credentials`], as an attacker would take them apart: root, chain and key.
+type Parts = (Vec<u8>, Vec<Vec<u8>>, Vec<u8>);
+
+fn credentials_of_server(cluster: &Cluster) -> Credentials {
+    let pem = fs::read_to_string(cluster.path("server-2.pem")).unwrap();
+    ServerIdentity::from_pem(&pem).unwrap().credentials().clone()
+}
+
+#[tokio::test]
+async fn a_token_works_for_one_key_only_even_after_a_restart() {
+    let mut cluster = Cluster::start(3).await;
+    let (token, key) = (cluster.token("till", north()).await, DeviceKey::generate());
+    RawDevice::enrol(&token, &key).await.unwrap();
+    for server in 1..=3 {
+        cluster.kill(server).await;
+    }
+    for server in 1..=3 {
+        cluster.restart(server);
+    }
+    cluster.until_all_serve().await;
+
+    let thief = RawDevice::enrol(&token, &DeviceKey::generate()).await;
+    assert!(matches!(thief, Err(EnrolError::Refused(EnrolRefusal::Used))), "{thief:?}");
+    let retry = RawDevice::enrol(&token, &key).await.unwrap();
+    assert_eq!(retry.credentials.identity().as_ref(), Some(token.identity()));
+}
+
+#[tokio::test]
+async fn of_many_that_race_for_one_token_one_wins() {
+    let cluster = Cluster::start(3).await;
+    let token = cluster.token("till", north()).await;
+    let racers = (0..12).map(async |_| RawDevice::enrol(&token, &DeviceKey::generate()).await);
+    let verdicts = futures::future::join_all(racers).await;
+    assert_eq!(verdicts.iter().filter(|verdict| verdict.is_ok()).count(), 1, "{verdicts:?}");
+}
+
+#[tokio::test]
+async fn another_clusters_certificate_is_refused_by_both_ends() {
+    let (cluster, other) = tokio::join!(Cluster::start(3), Cluster::configure(3));
+    let (address, foreign) = (cluster.address(1).to_string(), credentials_of_server(&other));
+    let honest = Dialer::new(&foreign, None).unwrap().connect::<(), ()>(ServerId(1), &address).await;
+    assert!(matches!(honest, Err(LinkError::Untrusted(_))));
+
+    // An intruder would trust anyone.
+    let (root, ..): Parts = codec::decode(&codec::encode(&credentials_of_server(&cluster))).unwrap();
+    let (_, chain, key): Parts = codec::decode(&codec::encode(&foreign)).unwrap();
+    let intruder = Dialer::new(&codec::decode(&codec::encode(&(root, chain, key))).unwrap(), None).unwrap();
+    let (_sender, mut receiver) = intruder.connect::<(), ()>(ServerId(1), &address).await.unwrap();
+    assert!(matches!(in_time("a refusal", receiver.receive()).await, Err(LinkError::Refused)));
+}
+
+#[tokio::test]
+async fn a_caller_without_a_certificate_may_only_ask_to_enrol() {
+    let cluster = Cluster::start(3).await;
+    let dialer = Dialer::for_enrolment(&cluster.token("till", north()).await, None).unwrap();
+    let (mut sender, mut receiver) =
+        dialer.connect(ServerId(1), &cluster.address(1).to_string()).await.unwrap();
+    sender.send(&ToServer::Heartbeat).await.unwrap();
+    let answer: Result<Topology, _> = in_time("a refusal", receiver.receive()).await.unwrap();
+    assert_eq!(answer, Err(EnrolRefusal::Malformed));
+}
+
+#[tokio::test]
+async fn a_device_that_speaks_as_a_server_is_still_a_device() {
+    let cluster = Cluster::start(3).await;
+    // Gossip from a server that holds nothing, which is a peer's first message.
+    let gossip = Bytes::from_static(&[0, 0, 2, 0]);
+    RawDevice::join(&cluster, north()).await.rejection_of(&cluster, &gossip).await;
+}
+
+#[tokio::test]
+async fn a_devices_certificate_cannot_run_a_server() {
+    let cluster = Cluster::start(3).await;
+    let enrolled =
+        RawDevice::enrol(&cluster.token("till", north()).await, &DeviceKey::generate()).await.unwrap();
+    let (_, chain, key): Parts = codec::decode(&codec::encode(&enrolled.credentials)).unwrap();
+    let mut blocks = pem::parse_many(fs::read(cluster.path("server-2.pem")).unwrap()).unwrap();
+    blocks.splice(..2, [pem::Pem::new("CERTIFICATE", chain[0].clone()), pem::Pem::new("PRIVATE KEY", key)]);
+    fs::write(cluster.path("posing.pem"), pem::encode_many(&blocks)).unwrap();
+
+    let mut posing = cluster.command("server", "--config cluster.toml --identity posing.pem --data posing");
+    assert_fails(&mut posing, "does not name a server").await;
+}

@@ -1,0 +1,10 @@
+//! Tests on real `seamline` processes, with real TLS, disks and signals.
+
+#![allow(clippy::unwrap_used, reason = "the harness fails a test by panicking, as the tests do")]
+
+mod bad_input;
+mod faults;
+mod harness;
+mod identity;
+mod replication;
+mod up;
