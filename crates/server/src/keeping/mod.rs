@@ -25,7 +25,6 @@ use seamline_core::{Moment, Scope, ServerId, Topology};
 use self::copy::{Ask, Copier};
 use self::floor::FLOOR_KEY;
 use self::source::Source;
-use crate::decide::Decree;
 use crate::disk::{Result, Volume};
 use crate::event::{Context, Output};
 use crate::lanes::{Frontier, Lanes};
