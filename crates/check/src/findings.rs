@@ -45,6 +45,11 @@ struct Broken {
 }
 
 impl Findings {
+    /// Counts one check of `rule` whose failures, if any, are reported one by one.
+    pub fn count(&mut self, rule: Rule) {
+        self.checked[rule as usize] += 1;
+    }
+
     /// Counts one check of `rule`, and a violation unless it `holds`.
     pub fn require(
         &mut self,
@@ -53,7 +58,7 @@ impl Findings {
         subject: Subject,
         explain: impl FnOnce() -> Explanation,
     ) {
-        self.checked[rule as usize] += 1;
+        self.count(rule);
         if !holds {
             let broken = self.broken.entry(rule).or_default();
             if broken.subjects.insert(subject) && broken.explained.len() < EXPLAINED_PER_RULE {

@@ -16,19 +16,19 @@ impl Loader {
         &mut self,
         origin: Origin,
         request: &Request,
-        reply: Option<(Moment, Result<Answer, Failure>)>,
+        reply: Option<&(Moment, Result<Answer, Failure>)>,
     ) {
         let Some((sale, deed)) = self.deed(request) else { return };
         let outcome = match reply {
-            Some((told, Ok(Answer::Written(written)))) => {
-                let outcome = self.outcome(sale, &deed, told, &written);
+            Some(&(told, Ok(Answer::Written(ref written)))) => {
+                let outcome = self.outcome(sale, &deed, told, written);
                 if let Outcome::Saved(saved) = &outcome {
-                    self.match_request(origin, sale, request, saved, &written);
+                    self.match_request(origin, sale, request, saved, written);
                 }
                 outcome
             }
-            Some((told, Err(Failure { code }))) if code != "failed" => {
-                Outcome::Refused { told, why: self.name(&code) }
+            Some(&(told, Err(Failure { ref code }))) if code != "failed" => {
+                Outcome::Refused { told, why: self.name(code) }
             }
             Some(_) => Outcome::Failed,
             None => Outcome::Unanswered,
@@ -41,10 +41,10 @@ impl Loader {
         self.push_act(origin, sale, deed, outcome);
     }
 
-    pub(super) fn settled(&mut self, origin: Origin, written: Written) {
+    pub(super) fn settled(&mut self, origin: Origin, written: &Written) {
         // One without a sale is of a plain `spend`, which no rule is about.
         let Some(sale) = written.sale.as_deref().map(|name| self.sale(name)) else { return };
-        let outcome = self.outcome(sale, &Deed::Settle, origin.moment, &written);
+        let outcome = self.outcome(sale, &Deed::Settle, origin.moment, written);
         self.push_act(origin, sale, Deed::Settle, outcome);
     }
 

@@ -25,8 +25,8 @@ use crate::record::{DeviceNumber, FaultKind, Remark, Target};
 pub fn load(files: &[PathBuf]) -> Result<(History, Findings), Error> {
     let mut loader = Loader::default();
     reader::read(files, |entry| match entry {
-        Entry::Remark(moment, remark) => loader.remark(moment, remark),
-        Entry::Traffic(device, moment, traffic) => loader.traffic(device, moment, traffic),
+        Entry::Remark(moment, remark) => loader.remark(*moment, remark),
+        Entry::Traffic(device, moment, traffic) => loader.traffic(*device, *moment, traffic),
     })?;
     Ok(loader.finish())
 }
@@ -63,18 +63,18 @@ impl Origin {
 }
 
 impl Loader {
-    fn remark(&mut self, moment: Moment, remark: Remark) {
+    fn remark(&mut self, moment: Moment, remark: &Remark) {
         let history = &mut self.history;
-        match remark {
+        match *remark {
             Remark::Header { clock, .. } => {
                 history.uncertainty_us.insert(moment.file, clock.uncertainty_us);
             }
-            Remark::Catalog { scope, items } => {
+            Remark::Catalog { ref scope, ref items } => {
                 for (item, stock) in items {
-                    *history.catalog.entry(history.names.item(&scope, &item)).or_default() += stock;
+                    *history.catalog.entry(history.names.item(scope, item)).or_default() += stock;
                 }
             }
-            Remark::Preloaded { sale, lines } => self.preloaded(moment, &sale, &lines),
+            Remark::Preloaded { ref sale, ref lines } => self.preloaded(moment, sale, lines),
             Remark::Fault { target: Target::Device(device), kind } => {
                 history.devices.entry(device).or_default().suffer(kind);
             }
@@ -96,10 +96,10 @@ impl Loader {
         }
     }
 
-    fn traffic(&mut self, device: DeviceNumber, moment: Moment, traffic: Traffic) {
+    fn traffic(&mut self, device: DeviceNumber, moment: Moment, traffic: &Traffic) {
         let History { devices, names, .. } = &mut self.history;
         let state = devices.entry(device).or_default();
-        if let Traffic::Ready(ready) = &traffic {
+        if let Traffic::Ready(ready) = traffic {
             state.start(moment, names.intern(&ready.home), names.intern(&ready.holder));
             self.watches.remove(&device);
         }
@@ -108,21 +108,21 @@ impl Loader {
             Origin { device, run: state.runs.len() as u32 - 1, epoch: run.epoch, home: run.home, moment };
         match traffic {
             Traffic::Ready(_) => {}
-            Traffic::Connection(server) => state.server = server,
+            Traffic::Connection(server) => state.server = *server,
             Traffic::Received(group) => {
-                let Some(group) = self.group(&group) else { return self.strays.push(moment) };
+                let Some(group) = self.group(group) else { return self.strays.push(moment) };
                 let highest = self.receipts.entry(group.writer).or_default();
                 *highest = group.sequence.max(*highest);
             }
-            Traffic::Settled(written) => self.settled(origin, *written),
-            Traffic::Watching(id, kind, selection) => self.watching(origin, id, kind, &selection),
-            Traffic::Shown(tickets) => self.shown(origin, &tickets),
-            Traffic::Exchange(exchange) => self.exchange(origin, *exchange),
+            Traffic::Settled(written) => self.settled(origin, written),
+            Traffic::Watching(id, kind, selection) => self.watching(origin, id, *kind, selection),
+            Traffic::Shown(tickets) => self.shown(origin, tickets),
+            Traffic::Exchange(exchange) => self.exchange(origin, exchange),
             Traffic::StrayAnswer => self.strays.push(moment),
         }
     }
 
-    fn exchange(&mut self, origin: Origin, Exchange { id, request, reply }: Exchange) {
+    fn exchange(&mut self, origin: Origin, Exchange { id, request, reply }: &Exchange) {
         match (request, reply) {
             (
                 request @ (Request::Sell(_)
@@ -131,12 +131,12 @@ impl Loader {
                 | Request::Scan { .. }
                 | Request::Note { .. }),
                 reply,
-            ) => self.edit(origin, &request, reply),
+            ) => self.edit(origin, request, reply.as_ref()),
             (
                 Request::WatchGate(_) | Request::WatchOrders(_) | Request::WatchAudit(_),
                 Some((told, Ok(_))),
             ) => {
-                self.watch_granted(origin, &id, told);
+                self.watch_granted(origin, id, *told);
             }
             (Request::Unwatch, _) => self.unwatched(origin),
             (Request::Sync, Some((_, Ok(_)))) => {
@@ -144,7 +144,7 @@ impl Loader {
                 device.synced_us = device.synced_us.max(Some(origin.moment.at_us));
             }
             (_, Some((_, Ok(Answer::Done)))) => {}
-            (request, Some((told, Ok(answer)))) => self.read(origin, request, told, answer),
+            (request, Some((told, Ok(answer)))) => self.read(origin, request, *told, answer),
             _ => {}
         }
     }

@@ -33,7 +33,13 @@ struct Gathered {
 }
 
 impl Loader {
-    pub(super) fn watching(&mut self, origin: Origin, id: RequestId, kind: WatchKind, selection: &Selection) {
+    pub(super) fn watching(
+        &mut self,
+        origin: Origin,
+        id: &RequestId,
+        kind: WatchKind,
+        selection: &Selection,
+    ) {
         let shape = if selection.initial && selection.events {
             self.shape(origin, kind, selection)
         } else {
@@ -43,7 +49,7 @@ impl Loader {
         let ordinal = others.filter(|other| self.history.views[other.view].shape == shape).count() as u32;
         let view = self.view(origin, shape, Source::Watch { ordinal });
         let watch = Watch { view, asked_us: origin.moment.at_us, begun: false };
-        self.watches.entry(origin.device).or_default().insert(id, watch);
+        self.watches.entry(origin.device).or_default().insert(id.clone(), watch);
     }
 
     pub(super) fn watch_granted(&mut self, origin: Origin, id: &RequestId, told: Moment) {
@@ -82,30 +88,30 @@ impl Loader {
         self.look(Origin { moment: asked, ..origin }, view, origin.moment, extent, tickets);
     }
 
-    pub(super) fn read(&mut self, origin: Origin, request: Request, told: Moment, answer: Answer) {
+    pub(super) fn read(&mut self, origin: Origin, request: &Request, told: Moment, answer: &Answer) {
         match (request, answer) {
             (request, Answer::Tickets(tickets)) => {
-                let (shape, detached) = match &request {
+                let (shape, detached) = match request {
                     Request::Audit(of) => (self.shape(origin, WatchKind::Audit, of), of.detached),
                     Request::GateList(of) => (self.shape(origin, WatchKind::Gate, of), of.detached),
                     _ => (Shape::Glimpse, false),
                 };
                 let view = self.view(origin, shape, if detached { Source::Detached } else { Source::Local });
                 let extent = if tickets.pages > 1 { Extent::Paged } else { Extent::Complete };
-                self.look(origin, view, told, extent, &tickets);
+                self.look(origin, view, told, extent, tickets);
             }
             (Request::Read(rows), Answer::Digest { digest }) => {
-                self.digest(origin, "read", &rows, told, digest)
+                self.digest(origin, "read", rows, told, digest)
             }
             (Request::Fetch(rows), Answer::Digest { digest }) => {
-                self.digest(origin, "fetch", &rows, told, digest)
+                self.digest(origin, "fetch", rows, told, digest)
             }
             (Request::Stock(read), Answer::Stock(reports)) => {
-                let scope = read.scope.map_or(origin.home, |scope| self.name(&scope));
+                let scope = read.scope.as_deref().map_or(origin.home, |scope| self.name(scope));
                 let names = &mut self.history.names;
                 let reports = reports
-                    .into_iter()
-                    .map(|report| (names.item(&report.scope, &report.item), report))
+                    .iter()
+                    .map(|report| (names.item(&report.scope, &report.item), report.clone()))
                     .collect();
                 let stock = Stock {
                     scope: read.item.is_none().then_some(scope),
@@ -118,20 +124,20 @@ impl Loader {
                 let names = &mut self.history.names;
                 let rights = holdings
                     .rights
-                    .into_iter()
-                    .map(|right| (names.item(&right.scope, &right.item), right.units));
+                    .iter()
+                    .map(|right| (names.item(&right.scope, &right.item), right.units.clone()));
                 self.history.holdings.push(origin.reading(told, rights.collect()));
             }
             _ => {}
         }
     }
 
-    fn digest(&mut self, origin: Origin, op: &str, rows: &RowRead, told: Moment, value: String) {
+    fn digest(&mut self, origin: Origin, op: &str, rows: &RowRead, told: Moment, value: &str) {
         let scope = rows.scope.as_deref().unwrap_or(self.history.names.text(origin.home));
         let [keys, prefixes] = [&rows.keys, &rows.prefixes].map(|list| serde_json::Value::from(list.clone()));
         let of = format!("{op} in {scope} of keys {keys} and prefixes {prefixes}");
         let server = self.history.devices[&origin.device].server;
-        self.history.digests.push(origin.reading(told, Digest { of, value, server }));
+        self.history.digests.push(origin.reading(told, Digest { of, value: value.to_owned(), server }));
     }
 
     fn shape(&mut self, origin: Origin, kind: WatchKind, selection: &Selection) -> Shape {

@@ -2,11 +2,11 @@
 //!
 //! Files are parsed side by side, and taken from in turn, so the order of entries depends only on the record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{channel, sync_channel};
 
 use foldhash::HashMap;
 use serde::Deserialize;
@@ -105,31 +105,40 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>, Error> {
 type Batch = Result<Vec<Entry>, Error>;
 
 /// Hands every entry of `files` to `take`. Those of one file keep their order.
-pub fn read(files: &[PathBuf], mut take: impl FnMut(Entry)) -> Result<(), Error> {
+pub fn read(files: &[PathBuf], mut take: impl FnMut(&Entry)) -> Result<(), Error> {
     std::thread::scope(|threads| {
         let mut waiting = (0..).zip(files);
-        let mut open = std::collections::VecDeque::<Receiver<Batch>>::new();
+        let mut open = VecDeque::new();
         loop {
             for (file, path) in waiting.by_ref().take(FILES_AT_ONCE - open.len()) {
-                let (sender, receiver) = sync_channel(BATCHES_AHEAD);
+                let (sender, batches) = sync_channel::<Batch>(BATCHES_AHEAD);
+                // Batches go back to be freed by the thread that made them. Freeing them here took this
+                // thread, which sets the pace, longer than all its other work.
+                let (give_back, spent) = channel::<Vec<Entry>>();
                 threads.spawn(move || {
-                    if let Err(error) = read_file(path, file, &sender) {
-                        // Nobody listens if another file has failed already.
-                        sender.send(Err(error)).ok();
+                    let mut deliver = |batch| {
+                        spent.try_iter().for_each(drop);
+                        sender.send(batch).is_ok()
+                    };
+                    if let Err(error) = read_file(path, file, &mut deliver) {
+                        deliver(Err(error));
                     }
                 });
-                open.push_back(receiver);
+                open.push_back((batches, give_back));
             }
-            let Some(receiver) = open.pop_front() else { return Ok(()) };
-            if let Ok(batch) = receiver.recv() {
-                batch?.into_iter().for_each(&mut take);
-                open.push_back(receiver);
+            let Some((batches, give_back)) = open.pop_front() else { return Ok(()) };
+            if let Ok(batch) = batches.recv() {
+                let batch = batch?;
+                batch.iter().for_each(&mut take);
+                give_back.send(batch).ok();
+                open.push_back((batches, give_back));
             }
         }
     })
 }
 
-fn read_file(path: &Path, file: u32, batches: &SyncSender<Batch>) -> Result<(), Error> {
+/// Stops early if `deliver` says that nobody is listening, as happens once another file has failed.
+fn read_file(path: &Path, file: u32, deliver: &mut impl FnMut(Batch) -> bool) -> Result<(), Error> {
     let unreadable = |source| Error::Unreadable { path: path.into(), source };
     let raw = File::open(path).map_err(unreadable)?;
     let mut input: Box<dyn BufRead> = if path.extension().is_some_and(|extension| extension == "zst") {
@@ -150,7 +159,7 @@ fn read_file(path: &Path, file: u32, batches: &SyncSender<Batch>) -> Result<(), 
         text.clear();
         if batch_bytes >= BATCH_BYTES {
             batch_bytes = 0;
-            if batches.send(Ok(std::mem::take(&mut parser.entries))).is_err() {
+            if !deliver(Ok(std::mem::take(&mut parser.entries))) {
                 return Ok(());
             }
         }
@@ -158,7 +167,7 @@ fn read_file(path: &Path, file: u32, batches: &SyncSender<Batch>) -> Result<(), 
     while let Some(&device) = parser.open.keys().next() {
         parser.abandon_requests(device);
     }
-    batches.send(Ok(parser.entries)).ok();
+    deliver(Ok(parser.entries));
     Ok(())
 }
 

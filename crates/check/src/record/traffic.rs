@@ -270,7 +270,7 @@ pub struct Scan {
     pub flagged: bool,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct StockReport {
     pub scope: String,
     pub item: String,
@@ -286,7 +286,7 @@ pub struct StockReport {
     pub alarms: Vec<HolderUnits>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct HolderUnits {
     pub holder: String,
     pub units: Ranges,

@@ -130,6 +130,7 @@ impl<'a> Viewer<'a> {
                 Subject::Sale(fact.sale),
                 || because("a sale is in a list that it was not sold for", [self.cite(look, "showed", fact)]),
             );
+            findings.count(Rule::CausalOrder);
             walk.back_from_fact(fact, |need| {
                 if covers(&need) {
                     findings.require(
