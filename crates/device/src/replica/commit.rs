@@ -74,6 +74,16 @@ impl<S: Storage> Replica<S> {
         Ok(self.append(now, value, edits, Batch::default(), false)?)
     }
 
+    /// Runs a transaction and checks its edits as [`Self::commit`] would, then throws them away.
+    pub fn rehearse<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (value, edits) = self.draft(transaction)?;
+        check_edits(&edits, self.identity.home, &self.topology).map_err(Error::from)?;
+        Ok(value)
+    }
+
     /// Reports the end of an [`Output::Sync`].
     pub fn synced(&mut self, now: Moment, result: Result<(), SyncFailure>) {
         let Some((saved, witness)) = self.durability.syncing.take() else { return };

@@ -139,6 +139,15 @@ impl Device {
             .map(|committed| self.track(committed))
     }
 
+    /// Says whether a transaction could be committed now, and commits nothing. Use it before deferring one
+    /// with [`Self::spend_or_defer`]: edits that can never be made would keep it pending for ever.
+    pub fn rehearse<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.shared().look(|replica| replica.rehearse(transaction))
+    }
+
     /// Reads from one state of the view, however many keys, prefixes and scopes that takes.
     ///
     /// ```no_run
