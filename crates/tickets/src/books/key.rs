@@ -1,0 +1,195 @@
+//! Where a sale's rows are. This is the only file that knows what a key looks like.
+//!
+//! ```text
+//! order/<day>/<stall>/<id>/<slot>                    in the seller's site
+//! stock/<day>/<stall>/<id>/<slot>                    in the seller's site
+//! ledger/<day>/<stall>/<id>/<slot>                   in the seller's site
+//! gate/<gate day>/<site>/<day>/<stall>/<id>/<slot>   in the site that it admits to
+//! ```
+//!
+//! The parts are ordered so that all that a device wants to watch is a prefix.
+
+use std::fmt;
+
+use seamline_core::{Scope, Shape};
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, SaleName};
+
+/// Who may come in at one site on one day.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GateList {
+    /// The site.
+    pub site: Scope,
+    /// The day.
+    pub day: Name,
+}
+
+/// Some of the sales that one site made on one day.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sample {
+    site: Scope,
+    day: Name,
+    /// What their keys go on with, after the day.
+    rest: String,
+}
+
+/// One of the four places in which a sale is written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Book<'a> {
+    Orders,
+    Stock,
+    Ledger,
+    Gate(&'a GateList),
+}
+
+/// Which of a sale's rows in a book.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Slot {
+    Sale,
+    Pending,
+    Added(Name),
+    Ended(Name),
+    Note(Name),
+    Scan(Name),
+}
+
+impl GateList {
+    /// The list that a sale is on unless it says otherwise.
+    pub fn of(sale: &SaleName) -> Self {
+        Self { site: sale.site, day: sale.day.clone() }
+    }
+
+    /// All of its rows.
+    pub fn shape(&self) -> Shape {
+        Shape::new(self.site, format!("gate/{}/", self.day))
+    }
+}
+
+impl Sample {
+    /// All the sales of a day.
+    pub fn day(site: Scope, day: Name) -> Self {
+        Self { site, day, rest: String::new() }
+    }
+
+    /// One stall's sales of a day: those whose ids start with `id_prefix`, or all.
+    pub fn stall(site: Scope, day: Name, stall: &Name, id_prefix: Option<&Name>) -> Self {
+        Self { site, day, rest: format!("{stall}/{}", id_prefix.map_or("", Name::as_str)) }
+    }
+
+    /// Just one sale.
+    pub fn sale(sale: &SaleName) -> Self {
+        Self { site: sale.site, day: sale.day.clone(), rest: format!("{}/{}/", sale.stall, sale.id) }
+    }
+
+    /// Their orders.
+    pub fn orders(&self) -> Shape {
+        self.shape(Book::Orders)
+    }
+
+    /// Their rows in all four books. The gate list is that of their own site and day.
+    pub fn all_books(&self) -> Vec<Shape> {
+        Book::all(&self.gate_list()).map(|book| self.shape(book)).into()
+    }
+
+    pub(crate) fn gate_list(&self) -> GateList {
+        GateList { site: self.site, day: self.day.clone() }
+    }
+
+    pub(crate) fn shape(&self, book: Book<'_>) -> Shape {
+        let Self { site, day, rest } = self;
+        match book {
+            Book::Orders => Shape::new(*site, format!("order/{day}/{rest}")),
+            Book::Stock => Shape::new(*site, format!("stock/{day}/{rest}")),
+            Book::Ledger => Shape::new(*site, format!("ledger/{day}/{rest}")),
+            Book::Gate(list) => Shape::new(list.site, format!("gate/{}/{site}/{day}/{rest}", list.day)),
+        }
+    }
+}
+
+impl<'a> Book<'a> {
+    pub fn all(list: &'a GateList) -> [Self; 4] {
+        [Self::Orders, Self::Stock, Self::Ledger, Self::Gate(list)]
+    }
+
+    /// All of one sale's rows in this book.
+    pub fn shape(self, sale: &SaleName) -> Shape {
+        Sample::sale(sale).shape(self)
+    }
+
+    /// The scope and key of one row.
+    pub fn place(self, sale: &SaleName, slot: &Slot) -> (Scope, String) {
+        let Shape { scope, prefix } = self.shape(sale);
+        (scope, format!("{prefix}{slot}"))
+    }
+}
+
+/// Whose row this is, and which, in whatever book. None if ticketing did not write it.
+pub(crate) fn parse(scope: Scope, key: &str) -> Option<(SaleName, Slot)> {
+    let parts: Vec<_> = key.split('/').collect();
+    let (site, rest) = match &parts[..] {
+        ["order" | "stock" | "ledger", rest @ ..] => (scope, rest),
+        ["gate", _day, site, rest @ ..] => (site.parse().ok()?, rest),
+        _ => return None,
+    };
+    let [day, stall, id, slot @ ..] = rest else { return None };
+    let slot = match slot {
+        [""] => Slot::Sale,
+        ["pending"] => Slot::Pending,
+        ["add", line] => Slot::Added(line.parse().ok()?),
+        ["end", line] => Slot::Ended(line.parse().ok()?),
+        ["note", id] => Slot::Note(id.parse().ok()?),
+        ["scan", id] => Slot::Scan(id.parse().ok()?),
+        _ => return None,
+    };
+    Some((SaleName { site, day: day.parse().ok()?, stall: stall.parse().ok()?, id: id.parse().ok()? }, slot))
+}
+
+impl Slot {
+    pub fn id(&self) -> Option<&Name> {
+        match self {
+            Self::Sale | Self::Pending => None,
+            Self::Added(id) | Self::Ended(id) | Self::Note(id) | Self::Scan(id) => Some(id),
+        }
+    }
+}
+
+impl fmt::Display for Slot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Sale => Ok(()),
+            Self::Pending => f.write_str("pending"),
+            Self::Added(line) => write!(f, "add/{line}"),
+            Self::Ended(line) => write!(f, "end/{line}"),
+            Self::Note(id) => write!(f, "note/{id}"),
+            Self::Scan(id) => write!(f, "scan/{id}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_names_its_sale_and_slot() {
+        let sale: SaleName = "leeds/fri/north/s1".parse().unwrap();
+        let list = GateList { site: "york".parse().unwrap(), day: "sat".parse().unwrap() };
+        let slots = [Slot::Added, Slot::Ended, Slot::Note, Slot::Scan].map(|slot| slot(Name::random()));
+        for book in Book::all(&list) {
+            for slot in slots.iter().chain([&Slot::Sale, &Slot::Pending]) {
+                let (scope, key) = book.place(&sale, slot);
+                assert_eq!(parse(scope, &key), Some((sale.clone(), slot.clone())));
+            }
+        }
+    }
+
+    #[test]
+    fn a_sale_does_not_cover_one_with_a_longer_id() {
+        let [short, long] = ["leeds/fri/north/s1", "leeds/fri/north/s10"].map(|name| name.parse().unwrap());
+        let (scope, key) = Book::Orders.place(&long, &Slot::Sale);
+        assert!(!Book::Orders.shape(&short).covers(scope, &key));
+        let sample = Sample::stall(short.site, short.day, &short.stall, Some(&short.id));
+        assert!(sample.orders().covers(scope, &key));
+    }
+}

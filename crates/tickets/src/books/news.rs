@@ -1,0 +1,48 @@
+//! What a change to the books means, told from the changed rows alone.
+//!
+//! Every gate of a site hears of every sale, so this is the busiest path on a device. It reads nothing more.
+
+use seamline_device::{Entry, PendingRow, PendingState};
+
+use super::{Slot, key};
+use crate::{Name, SaleName};
+
+/// One thing that has happened to a sale.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum News {
+    /// It is confirmed.
+    Sold,
+    /// It is waiting for rights.
+    Pending,
+    /// It was pending, and the rights could not be had.
+    Declined,
+    /// An upgrade added this line.
+    Added(Name),
+    /// This line was refunded or upgraded away.
+    Ended(Name),
+    /// It has this note.
+    Noted(Name),
+    /// It has this scan.
+    Scanned(Name),
+}
+
+impl News {
+    /// What a row of any book says, and of which sale.
+    pub fn of(entry: &Entry) -> Option<(SaleName, Self)> {
+        let ((sale, slot), value) = key::parse(entry.scope, &entry.key).zip(entry.value())?;
+        let news = match slot {
+            Slot::Sale => Self::Sold,
+            Slot::Pending => match PendingRow::decode(value)?.state {
+                PendingState::Pending => Self::Pending,
+                PendingState::Declined(_) => Self::Declined,
+                // The sale's own row says so, in the same group.
+                PendingState::Confirmed => return None,
+            },
+            Slot::Added(line) => Self::Added(line),
+            Slot::Ended(line) => Self::Ended(line),
+            Slot::Note(id) => Self::Noted(id),
+            Slot::Scan(id) => Self::Scanned(id),
+        };
+        Some((sale, news))
+    }
+}

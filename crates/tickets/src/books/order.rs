@@ -1,0 +1,126 @@
+//! The order book: who bought what. It alone has what a refund needs, so a till watches nothing else.
+
+use std::collections::BTreeMap;
+
+use seamline_core::rights::{Refusal, Spend};
+use seamline_core::{Scope, Units};
+use seamline_device::{Entry, PendingRow, PendingState};
+use serde::{Deserialize, Serialize};
+
+use super::pages::Page;
+use super::{Broken, GateList, Line, Slot};
+use crate::{Money, Name, SaleName};
+
+/// Whatever the app records of the buyer, by field.
+pub type Customer = BTreeMap<String, String>;
+
+/// A sale, with all that has happened to it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Order {
+    /// Its name.
+    pub sale: SaleName,
+    /// Whether it went through.
+    pub state: State,
+    /// Where and when it admits.
+    pub gate: GateList,
+    /// The buyer.
+    pub customer: Customer,
+    /// Its lines, ended ones included. None unless it is confirmed.
+    pub lines: Vec<Line<Purchase>>,
+    /// Its notes, by id.
+    pub notes: BTreeMap<Name, String>,
+}
+
+/// Whether a sale went through.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// Its till has no rights for it yet. It is not valid at a gate.
+    Pending,
+    /// It was pending, and the rights could not be had. Only its notes are kept.
+    Declined(Refusal),
+    /// Final.
+    Confirmed,
+}
+
+/// What was bought on one line.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purchase {
+    /// The price of one unit.
+    pub price: Money,
+    /// The units, all of one item. There are several spends if they came from several grants.
+    pub spends: Vec<Spend>,
+    /// For an upgrade, the line that it ended.
+    pub replaces: Option<Name>,
+}
+
+/// A confirmed sale's own row.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct OrderRow {
+    pub basket: Vec<Purchase>,
+    /// None for the usual case: the sale's own site and day.
+    pub gate: Option<GateList>,
+    pub customer: Customer,
+}
+
+/// All of a sale but its units. A pending sale keeps this until it has them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Intent {
+    pub sale: SaleName,
+    pub gate: GateList,
+    pub customer: Customer,
+    pub prices: Vec<Money>,
+}
+
+impl Order {
+    /// The orders in some rows of the order book.
+    pub fn read_all(entries: &[Entry]) -> impl Iterator<Item = Result<Self, Broken>> + use<> {
+        Page::collect(entries).into_values().map(Self::read)
+    }
+
+    pub(super) fn read(page: Page) -> Result<Self, Broken> {
+        let (state, gate, customer, lines) = match page.get(&Slot::Pending)? {
+            Some(PendingRow { state: PendingState::Pending, intent, .. }) => {
+                let Intent { gate, customer, .. } = page.decode(&intent)?;
+                (State::Pending, Some(gate), customer, Vec::new())
+            }
+            Some(PendingRow { state: PendingState::Declined(refused), .. }) => {
+                (State::Declined(refused.reason), None, Customer::new(), Vec::new())
+            }
+            Some(PendingRow { state: PendingState::Confirmed, .. }) | None => {
+                let OrderRow { basket, gate, customer } = page.head()?;
+                (State::Confirmed, gate, customer, page.lines(basket)?)
+            }
+        };
+        let (gate, notes) = (gate.unwrap_or_else(|| GateList::of(&page.sale)), page.all(Slot::Note)?);
+        Ok(Self { sale: page.sale, state, gate, customer, lines, notes })
+    }
+
+    /// The lines that have not ended.
+    pub fn valid_lines(&self) -> impl Iterator<Item = &Line<Purchase>> {
+        self.lines.iter().filter(|line| !line.ended)
+    }
+}
+
+impl Purchase {
+    /// The item, and the scope whose seam owns it.
+    pub fn item(&self) -> Option<(Scope, &str)> {
+        self.spends.first().map(|spend| (spend.grant.scope, spend.grant.item.as_str()))
+    }
+
+    /// The numbers of its units.
+    pub fn units(&self) -> Units {
+        self.spends.iter().flat_map(|spend| spend.units.ranges()).collect()
+    }
+
+    /// For seats, their labels, in the order of their units.
+    pub fn seats(&self) -> Vec<String> {
+        let labelled =
+            self.spends.iter().flat_map(|spend| spend.units.iter().zip(spend.seats.iter().cloned()));
+        labelled.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    /// What the line cost.
+    pub fn cost(&self) -> Money {
+        self.price.times(self.units().len())
+    }
+}

@@ -1,0 +1,88 @@
+//! One sale's rows in one book, decoded.
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Bytes, codec};
+use seamline_device::Entry;
+use serde::de::DeserializeOwned;
+
+use super::{Slot, key};
+use crate::{Name, SaleName};
+
+/// One line of a sale, with what one book says of it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Line<Detail> {
+    /// "1", "2" and so on for the basket. An upgrade names its own line.
+    pub id: Name,
+    /// Whether it has been refunded or upgraded away.
+    pub ended: bool,
+    /// What the book says.
+    pub detail: Detail,
+}
+
+/// Rows that ticketing cannot have written, or half a sale.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("sale {sale} cannot be read: {reason}")]
+pub struct Broken {
+    /// The sale.
+    pub sale: SaleName,
+    /// What is wrong with it.
+    pub reason: String,
+}
+
+/// One sale's rows in one book.
+pub(super) struct Page {
+    pub sale: SaleName,
+    slots: BTreeMap<Slot, Bytes>,
+}
+
+impl Page {
+    /// Sorts the rows of one book by sale.
+    pub fn collect<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> BTreeMap<SaleName, Self> {
+        let mut pages = BTreeMap::new();
+        for entry in entries {
+            if let Some(((sale, slot), value)) = key::parse(entry.scope, &entry.key).zip(entry.value()) {
+                let page = pages.entry(sale.clone()).or_insert(Self { sale, slots: BTreeMap::new() });
+                page.slots.insert(slot, value.clone());
+            }
+        }
+        pages
+    }
+
+    /// The sale's own row.
+    pub fn head<T: DeserializeOwned>(&self) -> Result<T, Broken> {
+        self.get(&Slot::Sale)?.ok_or_else(|| self.broken("it has later rows but not its own"))
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, slot: &Slot) -> Result<Option<T>, Broken> {
+        self.slots.get(slot).map(|value| self.decode(value)).transpose()
+    }
+
+    /// The rows of one kind, such as [`Slot::Note`], by id.
+    pub fn all<T: DeserializeOwned>(&self, kind: fn(Name) -> Slot) -> Result<BTreeMap<Name, T>, Broken> {
+        let rows = self.slots.iter().filter_map(|(slot, value)| {
+            let id = slot.id().filter(|&id| kind(id.clone()) == *slot)?;
+            Some(self.decode(value).map(|row| (id.clone(), row)))
+        });
+        rows.collect()
+    }
+
+    /// The basket's lines, then those that upgrades added.
+    pub fn lines<T: DeserializeOwned>(&self, basket: Vec<T>) -> Result<Vec<Line<T>>, Broken> {
+        let basket = basket.into_iter().enumerate().map(|(index, detail)| (Name::of_line(index), detail));
+        let line = |(id, detail): (Name, T)| Line {
+            ended: self.slots.contains_key(&Slot::Ended(id.clone())),
+            id,
+            detail,
+        };
+        Ok(basket.chain(self.all(Slot::Added)?).map(line).collect())
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> Result<T, Broken> {
+        codec::decode(value).map_err(|error| self.broken(&error.to_string()))
+    }
+
+    fn broken(&self, reason: &str) -> Broken {
+        Broken { sale: self.sale.clone(), reason: reason.to_owned() }
+    }
+}

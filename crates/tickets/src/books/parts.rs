@@ -1,0 +1,81 @@
+//! The stock book and the ledger, and a sale read from all four books at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::{Scope, Units};
+use seamline_device::Entry;
+use serde::{Deserialize, Serialize};
+
+use super::pages::Page;
+use super::{Book, Broken, Line, Order, Sample, Slot, Ticket};
+use crate::{Money, Name, SaleName};
+
+/// What one line took out of stock, or off the seat map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// The scope whose seam owns the item.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// The numbers of the units.
+    pub units: Units,
+    /// For seats, their labels.
+    pub seats: Vec<String>,
+}
+
+/// A sale's entries in the ledger.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Account {
+    /// The charge for the basket.
+    pub sale: Money,
+    /// The full charge for each line that an upgrade added.
+    pub added: BTreeMap<Name, Money>,
+    /// The credit, a negative amount, for each line that ended.
+    pub ended: BTreeMap<Name, Money>,
+}
+
+/// What each book says of one sale. Each is read from its own rows alone, so half a sale would show.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Parts {
+    /// The sale.
+    pub sale: SaleName,
+    /// Its order.
+    pub order: Option<Result<Order, Broken>>,
+    /// Its stock.
+    pub stock: Option<Result<Vec<Line<Taken>>, Broken>>,
+    /// Its ledger entries.
+    pub ledger: Option<Result<Account, Broken>>,
+    /// Its entry in the gate list of its own site and day.
+    pub gate: Option<Result<Ticket, Broken>>,
+}
+
+impl Account {
+    fn read(page: Page) -> Result<Self, Broken> {
+        Ok(Self { sale: page.head()?, added: page.all(Slot::Added)?, ended: page.all(Slot::Ended)? })
+    }
+
+    /// What the customer is charged in all.
+    pub fn balance(&self) -> Money {
+        self.added.values().chain(self.ended.values()).copied().chain([self.sale]).sum()
+    }
+}
+
+impl Parts {
+    /// The sales in the rows of [`Sample::all_books`].
+    pub fn read_all(sample: &Sample, entries: &[Entry]) -> Vec<Self> {
+        let books = Book::all(&sample.gate_list()).map(|book| {
+            let shape = sample.shape(book);
+            Page::collect(entries.iter().filter(|entry| shape.covers(entry.scope, &entry.key)))
+        });
+        let sales: BTreeSet<SaleName> = books.iter().flat_map(BTreeMap::keys).cloned().collect();
+        let [mut orders, mut stock, mut ledger, mut gate] = books;
+        let parts = |sale| Self {
+            order: orders.remove(&sale).map(Order::read),
+            stock: stock.remove(&sale).map(|page| page.lines(page.head()?)),
+            ledger: ledger.remove(&sale).map(Account::read),
+            gate: gate.remove(&sale).map(Ticket::read),
+            sale,
+        };
+        sales.into_iter().map(parts).collect()
+    }
+}

@@ -1,0 +1,46 @@
+//! Why something could not be done to a sale or a catalog. Being refused stock is an answer, not an error.
+
+use seamline_core::Scope;
+
+use crate::sale::CUSTOMER_BYTES_MAX;
+use crate::{Broken, Money, Name, SaleName};
+
+/// Why a call failed. It wrote nothing, unless the device's own error says otherwise.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Error {
+    #[error(transparent)]
+    Device(#[from] seamline_device::Error),
+    #[error(transparent)]
+    Broken(Box<Broken>),
+    #[error("a sale needs at least one line")]
+    NoLines,
+    #[error("a price cannot be negative, and a line cannot cost more than {}", Money::LINE_MAX.0)]
+    Price,
+    #[error("the customer's fields take more than {CUSTOMER_BYTES_MAX} bytes: put the rest in notes")]
+    CustomerTooLarge,
+    #[error("a sale is named after its seller's home: start the name with {0}/")]
+    OtherSite(Scope),
+    #[error("there is already a sale named {0}: read its order, or choose another id")]
+    NameInUse(SaleName),
+    #[error("there is no sale named {0}")]
+    NoSuchSale(SaleName),
+    #[error("sale {0} is pending or was declined, so it has no lines")]
+    NotConfirmed(SaleName),
+    #[error("the sale has no line {0}")]
+    NoSuchLine(Name),
+    #[error("the sale already has a line {0}: choose another id")]
+    LineInUse(Name),
+    #[error("line {0} has already been refunded or upgraded")]
+    LineEnded(Name),
+    #[error("sale {0} has already been refunded in full")]
+    Refunded(SaleName),
+    #[error("line {line}: {reason}")]
+    Catalog { line: u64, reason: String },
+}
+
+impl From<Broken> for Error {
+    fn from(broken: Broken) -> Self {
+        Self::Broken(Box::new(broken))
+    }
+}

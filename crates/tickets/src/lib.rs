@@ -1,0 +1,39 @@
+//! Ticketing, as an ordinary app: nothing here uses more than the device library's public API.
+//!
+//! ```no_run
+//! use seamline_device::{Device, Need};
+//! use seamline_tickets::{Answer, Money, Offer, Sale, Till};
+//!
+//! # async fn example(device: Device) -> Result<(), Box<dyn std::error::Error>> {
+//! let seat = Offer { need: Need::seats(device.home(), "arena", ["14C"]), price: Money(4500) };
+//! let till = Till::new(device);
+//! match till.sell(Sale::new("leeds/friday/north/17".parse()?, [seat])).await? {
+//!     Answer::Confirmed(receipt) => println!("that will be {} pence", receipt.total().0),
+//!     other => println!("no sale: {other:?}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! A [`Till`] sells, refunds, upgrades and notes; a [`Gate`] scans; a [`Catalog`] creates the items. They meet
+//! in four books of rows. `docs/tickets.md` has the keys, and the result of every race.
+
+mod books;
+mod catalog;
+mod error;
+mod gate;
+mod money;
+mod name;
+mod sale;
+mod till;
+
+pub use books::{
+    Account, Admission, Broken, Customer, GateList, Line, News, Order, Parts, Purchase, Sample, Scan, State,
+    Taken, Ticket, Verdict,
+};
+pub use catalog::{Catalog, Checked};
+pub use error::Error;
+pub use gate::Gate;
+pub use money::Money;
+pub use name::{InvalidName, Name, SaleName};
+pub use sale::{Answer, Offer, Receipt, Sale, Settled, Upgrade};
+pub use till::Till;

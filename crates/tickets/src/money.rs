@@ -1,0 +1,45 @@
+//! Money is a whole number of the currency's smallest unit.
+
+use std::iter::Sum;
+use std::ops::{Neg, Sub};
+
+use serde::{Deserialize, Serialize};
+
+/// An amount in pence, cents or the like. Positive amounts are paid by the customer.
+///
+/// No line can be sold for more than [`Money::LINE_MAX`], so honest sums are far from overflowing. Arithmetic
+/// saturates all the same, because a reader must survive any row.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Money(pub i64);
+
+impl Money {
+    /// The most that one line may cost.
+    pub const LINE_MAX: Self = Self(1_000_000_000_000);
+
+    /// The cost of `count` units at this price.
+    pub fn times(self, count: u64) -> Self {
+        Self(self.0.saturating_mul(i64::try_from(count).unwrap_or(i64::MAX)))
+    }
+}
+
+impl Neg for Money {
+    type Output = Self;
+
+    fn neg(self) -> Self {
+        Self(self.0.saturating_neg())
+    }
+}
+
+impl Sub for Money {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
+    }
+}
+
+impl Sum for Money {
+    fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
+        Self(amounts.map(|amount| amount.0).fold(0, i64::saturating_add))
+    }
+}
