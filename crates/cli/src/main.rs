@@ -1,6 +1,8 @@
 //! The `seamline` command. Each subcommand is one module, with an `Arguments` and a `run`.
 
 mod cluster;
+mod device;
+mod import;
 mod init;
 mod server;
 mod signals;
@@ -25,6 +27,10 @@ enum Command {
     Server(server::Arguments),
     /// Make one-time tokens with which devices join
     Token(token::Arguments),
+    /// Run a device, to type at or to drive with JSON lines
+    Device(device::Arguments),
+    /// Create items from a CSV catalog
+    Import(import::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -35,6 +41,8 @@ fn main() -> ExitCode {
         Command::Init(arguments) => init::run(&arguments),
         Command::Server(arguments) => server::run(arguments),
         Command::Token(arguments) => token::run(&arguments),
+        Command::Device(arguments) => device::run(arguments),
+        Command::Import(arguments) => import::run(&arguments),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

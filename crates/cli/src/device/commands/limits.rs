@@ -1,0 +1,130 @@
+//! Limited transactions of any kind, the rights that they spend, and the settling of those left pending.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use seamline_core::codec;
+use seamline_device::{
+    Basket, Error, Expect, Forecast, Holding, Need, Outcome, Pending, Refused, Scope, Spends, Transaction,
+};
+use seamline_tickets::{Name, Settled, Till};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::{Commands, Reply};
+use crate::device::failure::Failure;
+use crate::device::request::{Edit, Hold, Rate, Spend, milliseconds};
+use crate::device::show;
+
+const SETTLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Commands {
+    pub(super) async fn spend(&self, Spend { needs, edits, wait_ms, pending }: Spend) -> Reply {
+        let needs = needs.into_iter().map(|units| units.need(self.device.home()));
+        let basket = basket(needs.collect::<Result<_, _>>()?, wait_ms);
+        let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| match spends {
+            Some(spends) => self.apply(transaction, &edits).map(|()| spends),
+            None => Ok(Spends::new()),
+        };
+        let name = format!("pending/{}", Name::random());
+        let outcome = if pending {
+            // Bad edits must fail now, while there is still someone to tell.
+            self.device.rehearse(|transaction| self.apply(transaction, &edits))?;
+            self.device.spend_or_defer(basket, &name, codec::encode(&edits), write).await?
+        } else {
+            self.device.spend(basket, |transaction, spends| write(transaction, Some(spends))).await?
+        };
+        Ok(match outcome {
+            Outcome::Confirmed(commit) => show::spent(commit.dot(), &commit.value),
+            Outcome::Refused(refused) => show::refused(refused),
+            Outcome::Pending(commit) => {
+                json!({ "outcome": "pending", "group": show::group(commit.dot()), "pending": name })
+            }
+        })
+    }
+
+    pub(super) async fn settle_for_ever(self: Rc<Self>) {
+        loop {
+            match self
+                .device
+                .settle(|transaction, pending, answer| self.settle(transaction, pending, answer))
+                .await
+            {
+                Ok(commit) => {
+                    self.output.send(show::merged(json!({ "event": "settled" }), commit.value)).await
+                }
+                Err(Failure { message, .. }) if self.device.status().is_ok() => {
+                    tracing::warn!("a pending sale could not be settled yet: {message}");
+                    sleep(SETTLE_RETRY_INTERVAL).await;
+                }
+                Err(_) => return,
+            }
+        }
+    }
+
+    pub(super) fn holdings(&self) -> Reply {
+        let right = |Holding { scope, item, units, seats }| json!({ "scope": scope, "item": item, "units": units, "seats": seats });
+        Ok(
+            json!({ "holder": self.device.holder().to_string(), "rights": show::list(self.device.holdings()?, right) }),
+        )
+    }
+
+    pub(super) async fn prepare(&self, rates: Vec<Rate>, hours: f64) -> Reply {
+        let forecast = |Rate { scope, item, per_hour }| Forecast {
+            scope: self.scope(scope),
+            item,
+            expect: Expect::Rate { units_per_hour: per_hour, hours },
+        };
+        let forecasts: Vec<_> = rates.into_iter().map(forecast).collect();
+        let held = self.device.prepare(&forecasts).await?;
+        let item =
+            |(Forecast { scope, item, .. }, held)| json!({ "scope": scope, "item": item, "held": held });
+        Ok(json!({ "items": show::list(forecasts.into_iter().zip(held), item) }))
+    }
+
+    pub(super) async fn hold(&self, Hold { units, wait_ms }: Hold) -> Reply {
+        let outcome =
+            self.device.hold(units.need(self.device.home())?, basket(Vec::new(), wait_ms).wait).await?;
+        Ok(outcome.map_or_else(show::refused, |()| json!({ "outcome": "held" })))
+    }
+
+    pub(super) async fn hand_back(&self, scope: Option<Scope>, item: Option<String>) -> Reply {
+        let commit = match item {
+            Some(item) => self.device.hand_back(self.scope(scope), &item).await?,
+            None => self.device.end_shift().await?,
+        };
+        Ok(json!({ "group": show::group(commit.dot()) }))
+    }
+
+    /// Finishes a pending sale or a pending `spend`, and returns the fields of its event.
+    fn settle(
+        &self,
+        transaction: &mut Transaction<'_>,
+        pending: &Pending,
+        answer: Result<Spends, Refused>,
+    ) -> Reply {
+        let declined =
+            |reason, dot| json!({ "outcome": "declined", "reason": reason, "group": show::group(dot) });
+        let (name, outcome): (Value, Value) = match (Till::settle(transaction, pending, &answer)?, answer) {
+            (Some(Settled::Confirmed(sale, receipt)), _) => {
+                (json!({ "sale": sale }), show::confirmed(&receipt))
+            }
+            (Some(Settled::Declined(sale, reason, dot)), _) => {
+                (json!({ "sale": sale }), declined(reason, dot))
+            }
+            (None, Ok(spends)) => {
+                self.apply(transaction, &codec::decode::<Vec<Edit>>(&pending.intent).map_err(Error::from)?)?;
+                (json!({ "pending": pending.key }), show::spent(transaction.dot(), &spends))
+            }
+            (None, Err(refused)) => {
+                (json!({ "pending": pending.key }), declined(refused.reason, transaction.dot()))
+            }
+        };
+        Ok(show::merged(name, outcome))
+    }
+}
+
+fn basket(needs: Vec<Need>, wait_ms: Option<u32>) -> Basket {
+    let basket = Basket::new(needs);
+    Basket { wait: wait_ms.map_or(basket.wait, milliseconds), ..basket }
+}

@@ -1,0 +1,87 @@
+//! Groups and reads.
+
+use seamline_core::codec;
+use seamline_device::{Entry, Error, Fetched, Scope, Shape, Spend, Transaction};
+use serde_json::json;
+
+use super::{Commands, Reply};
+use crate::device::failure::Failure;
+use crate::device::request::{Commit, Edit, Fetch, Read};
+use crate::device::show;
+
+impl Commands {
+    pub(super) async fn commit(&self, Commit { edits, give_back }: Commit) -> Reply {
+        let commit = self.device.transact(|transaction| {
+            for token in &give_back {
+                transaction.refund(&parse_spend(token)?);
+            }
+            self.apply(transaction, &edits)
+        });
+        Ok(json!({ "group": show::group(commit.await?.dot()) }))
+    }
+
+    pub(super) fn apply(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Failure> {
+        for Edit { scope, set, remove, add, insert, discard, value, amount, member } in edits {
+            let scope = self.scope(*scope);
+            match ([set, remove, add, insert, discard], value, amount, member) {
+                ([Some(key), None, None, None, None], Some(value), None, None) => transaction.put(scope, key, value.clone()),
+                ([None, Some(key), None, None, None], None, None, None) => transaction.remove(scope, key),
+                ([None, None, Some(key), None, None], None, Some(amount), None) => transaction.add(scope, key, *amount),
+                ([None, None, None, Some(set), None], None, None, Some(member)) => transaction.insert_member(scope, set, member),
+                ([None, None, None, None, Some(set)], None, None, Some(member)) => transaction.remove_member(scope, set, member),
+                _ => Err(Error::InvalidArgument(
+                    "an edit is set with a value, remove, add with an amount, or insert or discard with a member".into(),
+                )),
+            }?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn read(&self, Read { keys, prefixes, digest }: Read) -> Reply {
+        let mut entries = self.device.read(|view| {
+            let mut entries = Vec::new();
+            for key in &keys {
+                entries.extend(view.entry(self.scope(key.scope), &key.key)?);
+            }
+            for prefix in &prefixes {
+                entries.extend(view.scan(self.scope(prefix.scope), &prefix.prefix)?);
+            }
+            Ok::<_, Error>(entries)
+        })?;
+        // In the order of a detached read, so that their digests can be compared.
+        entries.sort_by(|one, other| (one.scope, &one.key).cmp(&(other.scope, &other.key)));
+        entries.dedup();
+        Ok(show::rows(&entries, digest))
+    }
+
+    pub(super) async fn fetch(&self, Fetch { scope, keys, prefixes, digest }: Fetch) -> Reply {
+        let [keys, prefixes] =
+            [&keys, &prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
+        let Fetched { entries, pages } = self.device.fetch(self.scope(scope), &keys, &prefixes).await?;
+        Ok(show::merged(show::rows(&entries, digest), json!({ "pages": pages })))
+    }
+
+    pub(super) fn status(&self) -> Reply {
+        Ok(show::merged(
+            show::status(&self.device.status()?),
+            json!({ "holder": self.device.holder().to_string() }),
+        ))
+    }
+
+    pub(super) fn shape(&self, scope: Option<Scope>, prefix: String) -> Shape {
+        Shape::new(self.scope(scope), prefix)
+    }
+
+    /// The rows of several shapes, from one state of the view.
+    pub(super) fn scan_all(&self, shapes: &[Shape]) -> Result<Vec<Entry>, Error> {
+        self.device.read(|view| {
+            let scans = shapes.iter().map(|shape| view.scan(shape.scope, &shape.prefix));
+            Ok(scans.collect::<Result<Vec<_>, Error>>()?.into_iter().flatten().collect())
+        })
+    }
+}
+
+fn parse_spend(token: &str) -> Result<Spend, Failure> {
+    let spend = hex::decode(token).ok().and_then(|bytes| codec::decode(&bytes).ok());
+    spend.ok_or_else(|| Failure::bad_request("give_back takes the tokens in the answer to a spend"))
+}

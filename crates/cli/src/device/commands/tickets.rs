@@ -1,0 +1,103 @@
+//! The till and the gate.
+
+use std::time::Duration;
+
+use seamline_device::{Entry, Fetched, Scope, Shape};
+use seamline_tickets::{Gate, GateList, Name, Parts, Sale, SaleName, Sample, Ticket};
+use serde_json::{Value, json};
+
+use super::{Commands, Reply, within};
+use crate::device::failure::{Code, Failure};
+use crate::device::request::{Audit, Sell, Upgrade, milliseconds};
+use crate::device::show;
+
+impl Commands {
+    pub(super) async fn sell(&self, sell: Sell) -> Reply {
+        let Sell { sale: name, lines, gate_site, gate_day, customer, wait_ms, pending } = sell;
+        let sale = Sale {
+            lines: lines.into_iter().map(|line| line.offer(self.device.home())).collect::<Result<_, _>>()?,
+            gate: self.gate_list(gate_site, gate_day.unwrap_or_else(|| name.day.clone())),
+            customer: customer.unwrap_or_default(),
+            wait: wait_ms.map(milliseconds),
+            may_pend: pending == Some(true),
+            name,
+        };
+        Ok(show::answer(self.till.sell(sale).await?))
+    }
+
+    pub(super) async fn upgrade(
+        &self,
+        Upgrade { sale, line, to, new_line, wait_ms }: Upgrade,
+        timeout: Duration,
+    ) -> Reply {
+        let (to, new_line) = (to.offer(self.device.home())?, new_line.unwrap_or_else(Name::random));
+        let upgrade = seamline_tickets::Upgrade { line, to, new_line, wait: wait_ms.map(milliseconds) };
+        let order = within(timeout, self.till.order(&sale)).await?;
+        Ok(show::answer(self.till.upgrade(&order, upgrade).await?))
+    }
+
+    pub(super) async fn scan(&self, sale: SaleName, day: Option<Name>, id: Option<Name>) -> Reply {
+        let id = id.unwrap_or_else(Name::random);
+        Ok(match self.gate(&sale, day).scan(&sale, &id).await? {
+            Some((verdict, dot)) => json!({ "verdict": verdict, "group": show::group(dot), "scan": id }),
+            None => json!({ "verdict": "unknown" }),
+        })
+    }
+
+    pub(super) async fn note(&self, sale: SaleName, text: String, id: Option<Name>) -> Reply {
+        let id = id.unwrap_or_else(Name::random);
+        Ok(json!({ "group": show::group(self.till.note(&sale, &id, &text).await?), "note": id }))
+    }
+
+    pub(super) fn ticket(&self, sale: SaleName, day: Option<Name>) -> Reply {
+        let missing = || Failure::new(Code::NotFound, format!("{sale} is not on this gate's list"));
+        Ok(json!({ "ticket": show::ticket(self.gate(&sale, day).ticket(&sale)?.ok_or_else(missing)?) }))
+    }
+
+    pub(super) async fn tickets(&self, list: GateList, detached: bool) -> Reply {
+        let (entries, mut reply) = self.gather(&[list.shape()], detached).await?;
+        reply["tickets"] =
+            show::list(Ticket::read_all(&entries), |ticket| show::or_broken(ticket, show::ticket));
+        Ok(reply)
+    }
+
+    pub(super) async fn audit(&self, Audit { site, day, stall, id_prefix, detached }: Audit) -> Reply {
+        let sample = self.sample(site, day, stall, id_prefix)?;
+        let (entries, mut reply) = self.gather(&sample.all_books(), detached == Some(true)).await?;
+        reply["sales"] = show::list(Parts::read_all(&sample, &entries), show::parts);
+        Ok(reply)
+    }
+
+    pub(super) fn gate_list(&self, site: Option<Scope>, day: Name) -> GateList {
+        GateList { site: self.scope(site), day }
+    }
+
+    pub(super) fn sample(
+        &self,
+        site: Option<Scope>,
+        day: Name,
+        stall: Option<Name>,
+        id_prefix: Option<String>,
+    ) -> Result<Sample, Failure> {
+        let id_prefix = id_prefix.filter(|prefix| !prefix.is_empty()).map(Name::try_from);
+        match (stall, id_prefix.transpose().map_err(Failure::bad_request)?) {
+            (Some(stall), id_prefix) => Ok(Sample::stall(self.scope(site), day, &stall, id_prefix.as_ref())),
+            (None, None) => Ok(Sample::day(self.scope(site), day)),
+            (None, Some(_)) => Err(Failure::bad_request("an id_prefix needs a stall")),
+        }
+    }
+
+    fn gate(&self, sale: &SaleName, day: Option<Name>) -> Gate {
+        Gate::new(self.device.clone(), day.unwrap_or_else(|| sale.day.clone()))
+    }
+
+    /// The rows of some shapes of one scope, and the start of a reply.
+    async fn gather(&self, shapes: &[Shape], detached: bool) -> Result<(Vec<Entry>, Value), Failure> {
+        if !detached {
+            return Ok((self.scan_all(shapes)?, json!({})));
+        }
+        let prefixes: Vec<_> = shapes.iter().map(|shape| shape.prefix.as_str()).collect();
+        let Fetched { entries, pages } = self.device.fetch(shapes[0].scope, &[], &prefixes).await?;
+        Ok((entries, json!({ "pages": pages })))
+    }
+}

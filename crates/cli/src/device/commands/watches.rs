@@ -1,0 +1,153 @@
+//! Watching shapes, and turning their changes into events.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use seamline_device::{Changes, Entry, Error, LiveQuery, Scope, Shape};
+use seamline_tickets::{GateList, News, Parts, Sample};
+use serde_json::{Value, json};
+use tokio::task::{AbortHandle, spawn_local};
+
+use super::{Commands, Reply, done};
+use crate::device::failure::{Code, Failure};
+use crate::device::show;
+
+/// What is watched, which decides what its events look like.
+pub enum Subject {
+    Rows(Shape),
+    Gate(GateList),
+    Orders(Sample),
+    Audit(Sample),
+}
+
+/// This run's watches, by the id of the request that made each.
+pub type Watches = BTreeMap<String, Watch>;
+
+pub struct Watch {
+    shapes: Vec<Shape>,
+    events: Option<AbortHandle>,
+}
+
+impl Commands {
+    pub(super) async fn watch(
+        self: &Rc<Self>,
+        id: &Value,
+        subject: Subject,
+        events: Option<bool>,
+        initial: Option<bool>,
+    ) -> Reply {
+        let shapes = subject.shapes();
+        shapes.iter().try_for_each(|shape| self.device.watch(shape.scope, &shape.prefix))?;
+        self.watches.borrow_mut().insert(id.to_string(), Watch { shapes: shapes.clone(), events: None });
+        if events == Some(false) {
+            for shape in &shapes {
+                self.device.held(shape.scope, &shape.prefix).await?;
+            }
+            return Ok(done(()));
+        }
+        let mut query = self.device.live(shapes)?;
+        let first = query.next().await?;
+        if initial != Some(false) {
+            self.output.send(self.event(id, &subject, &first)?).await;
+        }
+        if let Some(watch) = self.watches.borrow_mut().get_mut(&id.to_string()) {
+            let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query));
+            watch.events.replace(task.abort_handle()).iter().for_each(AbortHandle::abort);
+        }
+        Ok(done(()))
+    }
+
+    pub(super) fn unwatch(&self, id: Option<Value>, scope: Option<Scope>, prefix: Option<String>) -> Reply {
+        let mut watches = self.watches.borrow_mut();
+        let shapes = match (id, prefix) {
+            (Some(id), None) => {
+                let missing = || Failure::new(Code::NotFound, format!("there is no watch {id} in this run"));
+                watches.remove(&id.to_string()).ok_or_else(missing)?.shapes.clone()
+            }
+            (None, Some(prefix)) => {
+                let shape = self.shape(scope, prefix);
+                watches.retain(|_, watch| !watch.shapes.contains(&shape));
+                vec![shape]
+            }
+            _ => return Err(Failure::bad_request("give either a watch or a prefix")),
+        };
+        let mut unused =
+            shapes.iter().filter(|shape| !watches.values().any(|watch| watch.shapes.contains(shape)));
+        Ok(unused.try_for_each(|shape| self.device.unwatch(shape.scope, &shape.prefix)).map(done)?)
+    }
+
+    async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery) {
+        loop {
+            match query.next().await.and_then(|changes| self.event(&id, &subject, &changes)) {
+                Ok(event) => self.output.send(event).await,
+                Err(error) => {
+                    let event =
+                        json!({ "event": "watch_failed", "watch": id, "error": Failure::from(error) });
+                    return self.output.send(event).await;
+                }
+            }
+        }
+    }
+
+    fn event(
+        &self,
+        id: &Value,
+        subject: &Subject,
+        Changes { reset, entries }: &Changes,
+    ) -> Result<Value, Error> {
+        let (name, mut event) = match subject {
+            Subject::Rows(_) => ("rows", show::rows(entries, false)),
+            Subject::Gate(_) => ("gate", news(entries)),
+            Subject::Orders(_) => ("orders", news(entries)),
+            Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
+            Subject::Audit(sample) => {
+                let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
+                let shapes: Vec<_> = sales.iter().flat_map(|sale| Sample::sale(sale).all_books()).collect();
+                ("audit", audit(sample, &self.scan_all(&shapes)?))
+            }
+        };
+        (event["event"], event["watch"]) = (name.into(), id.clone());
+        if *reset {
+            event["initial"] = true.into();
+        }
+        Ok(event)
+    }
+}
+
+impl Subject {
+    fn shapes(&self) -> Vec<Shape> {
+        match self {
+            Self::Rows(shape) => vec![shape.clone()],
+            Self::Gate(list) => vec![list.shape()],
+            Self::Orders(sample) => vec![sample.orders()],
+            Self::Audit(sample) => sample.all_books(),
+        }
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.events.iter().for_each(AbortHandle::abort);
+    }
+}
+
+fn news(entries: &[Entry]) -> Value {
+    let mut lists = BTreeMap::<_, Vec<Value>>::new();
+    for (sale, news) in entries.iter().filter_map(News::of) {
+        let (list, fact) = match news {
+            News::Sold => ("sold", json!(sale)),
+            News::Pending => ("pending", json!(sale)),
+            News::Declined => ("declined", json!(sale)),
+            News::Added(line) => ("added", json!([sale, line])),
+            News::Ended(line) => ("ended", json!([sale, line])),
+            News::Noted(note) => ("notes", json!([sale, note])),
+            News::Scanned(scan) => ("scans", json!([sale, scan])),
+        };
+        lists.entry(list).or_default().push(fact);
+    }
+    lists.into_iter().collect()
+}
+
+fn audit(sample: &Sample, entries: &[Entry]) -> Value {
+    json!({ "sales": show::list(Parts::read_all(sample, entries), show::parts) })
+}

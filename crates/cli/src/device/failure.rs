@@ -1,0 +1,78 @@
+//! A request's error: a code for programs, and a message for people.
+
+use seamline_device::{Error as DeviceError, ReadError};
+use seamline_tickets::Error as TicketError;
+use serde::Serialize;
+
+#[derive(Debug, Serialize)]
+pub struct Failure {
+    pub code: Code,
+    pub message: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    BadRequest,
+    NotHeld,
+    Unavailable,
+    NotFound,
+    Conflict,
+    Rejected,
+    Failed,
+}
+
+impl Failure {
+    pub fn new(code: Code, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(Code::BadRequest, message)
+    }
+}
+
+impl From<DeviceError> for Failure {
+    fn from(error: DeviceError) -> Self {
+        Self::new(device_code(&error), error)
+    }
+}
+
+impl From<TicketError> for Failure {
+    fn from(error: TicketError) -> Self {
+        Self::new(ticket_code(&error), error)
+    }
+}
+
+/// For an import, which wraps the ticketing error in what to do next, or cannot open its file.
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Self::new(error.downcast_ref().map_or(Code::BadRequest, ticket_code), format!("{error:#}"))
+    }
+}
+
+fn device_code(error: &DeviceError) -> Code {
+    use DeviceError as E;
+    match error {
+        E::NotHeld { .. } => Code::NotHeld,
+        E::InvalidArgument(_) => Code::BadRequest,
+        E::Offline | E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_)) => Code::Unavailable,
+        E::Storage(_) | E::Stopped(_) => Code::Failed,
+        _ => Code::Rejected,
+    }
+}
+
+fn ticket_code(error: &TicketError) -> Code {
+    use TicketError as E;
+    match error {
+        E::Device(error) => device_code(error),
+        E::NoLines | E::Price | E::CustomerTooLarge | E::OtherSite(_) | E::Catalog { .. } => Code::BadRequest,
+        E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
+        E::NameInUse(_)
+        | E::NotConfirmed(_)
+        | E::LineInUse(_)
+        | E::LineEnded(_)
+        | E::Refunded(_)
+        | E::Broken(_) => Code::Conflict,
+    }
+}

@@ -1,0 +1,76 @@
+//! `seamline device`: one device, for a person to type at or a program to drive.
+//!
+//! Both go through the same `commands`. A program sends them as JSON lines (`docs/json-lines.md`); for a person,
+//! `prompt` turns words into the same requests, and the answers into text.
+//!
+//! Thousands of these may share a machine, so each runs on one thread, plus one while it syncs its disk.
+
+mod commands;
+mod failure;
+mod json_lines;
+mod prompt;
+mod request;
+mod show;
+mod stdio;
+
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::Result;
+use seamline_device::{Device, Options, Proxy, Token};
+use tokio::runtime;
+use tokio::task::{LocalSet, spawn_local};
+
+use self::commands::Commands;
+use self::stdio::{Input, Output};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The device's own directory, made if it is missing
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The file that tells a restart from a restore. Keep it out of backups [default: DIR/witness]
+    #[arg(long, value_name = "FILE")]
+    witness: Option<PathBuf>,
+    /// From `seamline token`. Needed the first time only
+    #[arg(long, env = "SEAMLINE_TOKEN", hide_env_values = true)]
+    token: Option<Token>,
+    /// Connect through socks5://USER:PASS@HOST:PORT
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Proxy>,
+    /// Speak JSON lines, for a program
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    post: prompt::Post,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = LocalSet::new().block_on(&runtime, serve(arguments));
+    // A read of the terminal cannot be cancelled, so it must not be waited for.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(Arguments { data, witness, token, proxy, json, post }: Arguments) -> Result<()> {
+    let device = Device::open(Options { directory: data, witness, token, proxy }).await?;
+    let (output, writing) = Output::open(if json { json_lines::format } else { prompt::format });
+    let mut writing = spawn_local(writing);
+    let commands = Commands::start(device.clone(), output.clone()).await?;
+    let reading = async {
+        if json {
+            json_lines::serve(&commands, Input::open()).await
+        } else {
+            prompt::serve(Rc::clone(&commands), Input::open(), post).await
+        }
+    };
+    tokio::select! {
+        outcome = reading => outcome?,
+        // Nobody is listening any more.
+        _ = &mut writing => {}
+    }
+    device.close().await;
+    output.flush().await;
+    Ok(())
+}

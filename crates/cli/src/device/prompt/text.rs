@@ -1,0 +1,157 @@
+//! Answers and events, for a person to read.
+
+use seamline_device::Refusal;
+use serde_json::Value;
+
+pub fn format(message: &Value, bytes: &mut Vec<u8>) {
+    let lines = match (message["event"].as_str(), message.get("error")) {
+        (_, Some(error)) => vec![format!("error: {}", plain(&error["message"]))],
+        (Some(name), None) => event(name, message).iter().map(|line| format!("· {line}")).collect(),
+        (None, None) => answer(&message["ok"]),
+    };
+    bytes.extend(lines.iter().flat_map(|line| line.bytes().chain([b'\n'])));
+}
+
+fn event(name: &str, event: &Value) -> Vec<String> {
+    match name {
+        "ready" => {
+            let mut lines = vec![fill("This is {name}, at {home}. Type help to see what it can do.", event)];
+            if event["restored"] == true {
+                lines.push(
+                    "Its database is a restored copy, so it has given up the rights that it held.".into(),
+                );
+            }
+            lines
+        }
+        "connection" if event["server"].is_null() => vec!["offline".into()],
+        "connection" => vec![fill("online, through server {server}", event)],
+        "received" => vec!["safe on two servers".into()],
+        "settled" => [vec![fill("pending sale {sale} is settled", event)], answer(event)].concat(),
+        "gate" => {
+            let told = [("sold", "sold"), ("added", "upgraded"), ("ended", "void"), ("scans", "scanned")];
+            let facts = |(list, verb)| each(event, list).map(move |fact| format!("{verb}: {}", plain(fact)));
+            told.into_iter().flat_map(facts).collect()
+        }
+        _ => each(event, "rows").map(row).collect(),
+    }
+}
+
+/// Tells answers apart by their fields, which differ enough.
+fn answer(answer: &Value) -> Vec<String> {
+    let has = |field| answer.get(field).is_some();
+    let listed =
+        |field, show: fn(&Value) -> Vec<String>| match each(answer, field).flat_map(show).collect::<Vec<_>>()
+        {
+            lines if lines.is_empty() => vec!["none".into()],
+            lines => lines,
+        };
+    let headed =
+        |heading| [fill(heading, answer)].into_iter().chain(each(answer, "lines").map(line)).collect();
+    match answer["outcome"].as_str().or(answer["verdict"].as_str()) {
+        Some("confirmed") => headed("confirmed: {total} to pay"),
+        Some(outcome @ ("refused" | "declined")) => vec![format!("{outcome}: {}", reason(answer))],
+        Some("pending") => vec!["pending: not valid at a gate until it is confirmed".into()],
+        Some("duplicate") => vec!["stop: this ticket has already been used".into()],
+        Some("void") => vec!["stop: this ticket was refunded".into()],
+        Some("unknown") => vec!["stop: this ticket is not on the list".into()],
+        Some(other) => vec![other.into()],
+        None if has("total") => headed("refunded: {total} to pay back"),
+        None if has("order") => order(&answer["order"]),
+        None if has("sales") => listed("sales", |parts| order(&parts["order"])),
+        None if has("rows") => listed("rows", |one| vec![row(one)]),
+        None if has("rights") => listed("rights", |right| vec![units(right)]),
+        None if answer["items"].is_array() => listed("items", stock),
+        None if has("items") => vec![fill("{items} items are on sale", answer)],
+        None if has("synced") => vec![status(answer)],
+        None if has("group") => vec!["saved".into()],
+        None => vec!["done".into()],
+    }
+}
+
+fn order(order: &Value) -> Vec<String> {
+    let heading = fill("{sale} {state} {broken}{customer}", order).trim_end().to_owned();
+    let notes = order["notes"].as_object().into_iter().flat_map(|notes| notes.values());
+    let notes = notes.map(|note| format!("  note: {}", plain(note)));
+    [heading].into_iter().chain(each(order, "lines").map(line)).chain(notes).collect()
+}
+
+fn line(line: &Value) -> String {
+    let void = if line["ended"] == true { " (void)" } else { "" };
+    format!("  line {}: {} at {}{void}", plain(&line["line"]), units(line), line["price"])
+}
+
+fn units(thing: &Value) -> String {
+    match each(thing, "seats").next() {
+        Some(_) => fill("{scope}:{item} seat {seats}", thing),
+        None => format!("{} × {}", count(thing), fill("{scope}:{item}", thing)),
+    }
+}
+
+fn stock(item: &Value) -> Vec<String> {
+    if item.get("stock").is_none() {
+        return vec![fill("{scope}:{item}: holding {held}", item)];
+    }
+    let who = |verb| {
+        move |holder: &Value| format!("  {} {verb} {}", fill("{name} at {home}", holder), count(holder))
+    };
+    [fill("{scope}:{item}: {stock} = {free} free + {held} held + {sold} sold", item)]
+        .into_iter()
+        .chain(each(item, "holders").map(who("holds")))
+        .chain(each(item, "alarms").map(who("has DOUBLE-SPENT")))
+        .collect()
+}
+
+fn row(row: &Value) -> String {
+    let templates = [
+        ("gone", "{scope}:{key} {member} is gone"),
+        ("member", "{scope}:{key} has {member}"),
+        ("others", "{scope}:{key} = {value} (concurrently: {others})"),
+        ("value", "{scope}:{key} = {value}"),
+    ];
+    let template = templates.iter().find(|(field, _)| row.get(field).is_some());
+    fill(template.map_or("{scope}:{key} = {count}", |(_, template)| template), row)
+        .replace("  is gone", " is gone")
+}
+
+fn status(status: &Value) -> String {
+    let template = if status["synced"] == true {
+        "synced, through server {server}; {pending} sales pending"
+    } else {
+        "waiting for {waiting_for}; {outbox_groups} groups in the outbox; {pending} sales pending. {last_error}"
+    };
+    fill(template, status)
+}
+
+fn reason(answer: &Value) -> String {
+    serde_json::from_value(answer["reason"].clone())
+        .map_or_else(|_| String::new(), |reason: Refusal| reason.to_string())
+}
+
+fn count(thing: &Value) -> u64 {
+    each(thing, "units").filter_map(|range| range[1].as_u64()).sum()
+}
+
+fn each<'a>(object: &'a Value, field: &str) -> impl Iterator<Item = &'a Value> + use<'a> {
+    object[field].as_array().into_iter().flatten()
+}
+
+/// Replaces each `{field}` with that field of an object.
+fn fill(template: &str, object: &Value) -> String {
+    let piece = |piece: &str| match piece.split_once('}') {
+        Some((field, rest)) => plain(&object[field]) + rest,
+        None => piece.to_owned(),
+    };
+    template.split('{').map(piece).collect()
+}
+
+fn plain(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.clone(),
+        Value::Array(values) => Vec::from_iter(values.iter().map(plain)).join(" "),
+        Value::Object(fields) => {
+            Vec::from_iter(fields.iter().map(|(name, value)| format!("{name}: {}", plain(value)))).join(", ")
+        }
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,299 @@
+//! Everything that a device can be asked. `docs/json-lines.md` says what each field means.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use seamline_device::{Need, Scope, SeatMap, Supply, Want};
+use seamline_tickets::{Customer, Money, Name, Offer, SaleName};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::failure::Failure;
+
+const TIMEOUT_DEFAULT_MS: u32 = 30_000;
+
+pub struct Request {
+    pub op: Op,
+    /// How long to wait for a server to answer a read, a sync or a change to stock.
+    pub timeout: Duration,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Op {
+    Commit(Commit),
+    Read(Read),
+    Fetch(Fetch),
+    Watch(Watch),
+    Unwatch {
+        watch: Option<Value>,
+        scope: Option<Scope>,
+        prefix: Option<String>,
+    },
+    Status {},
+    Sync {},
+    Spend(Spend),
+
+    CreateItems(Items),
+    AddStock(Items),
+    Withdraw(Units),
+    Import {
+        path: PathBuf,
+    },
+    Stock {
+        scope: Option<Scope>,
+        item: Option<String>,
+        touched: Option<bool>,
+    },
+    Holdings {},
+    Prepare {
+        items: Vec<Rate>,
+        hours: f64,
+    },
+    Hold(Hold),
+    HandBack {
+        scope: Option<Scope>,
+        item: Option<String>,
+    },
+
+    Sell(Sell),
+    Refund {
+        sale: SaleName,
+        lines: Option<Vec<Name>>,
+    },
+    Upgrade(Upgrade),
+    Scan {
+        sale: SaleName,
+        day: Option<Name>,
+        scan: Option<Name>,
+    },
+    Note {
+        sale: SaleName,
+        text: String,
+        note: Option<Name>,
+    },
+    Order {
+        sale: SaleName,
+    },
+    WatchGate {
+        day: Name,
+        events: Option<bool>,
+        initial: Option<bool>,
+    },
+    WatchOrders {
+        day: Name,
+        stall: Name,
+        events: Option<bool>,
+        initial: Option<bool>,
+    },
+    WatchAudit {
+        day: Name,
+        stall: Name,
+        id_prefix: Option<String>,
+        events: Option<bool>,
+        initial: Option<bool>,
+    },
+    Audit(Audit),
+    GateList {
+        site: Option<Scope>,
+        day: Name,
+        detached: Option<bool>,
+    },
+    Ticket {
+        sale: SaleName,
+        day: Option<Name>,
+    },
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Commit {
+    pub edits: Vec<Edit>,
+    pub give_back: Vec<String>,
+}
+
+/// Exactly one of the five verbs is given, with the key as its value.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    pub scope: Option<Scope>,
+    pub set: Option<String>,
+    pub remove: Option<String>,
+    pub add: Option<String>,
+    pub insert: Option<String>,
+    pub discard: Option<String>,
+    pub value: Option<String>,
+    pub amount: Option<i64>,
+    pub member: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Read {
+    pub keys: Vec<Key>,
+    pub prefixes: Vec<Prefix>,
+    pub digest: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Key {
+    pub scope: Option<Scope>,
+    pub key: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Prefix {
+    pub scope: Option<Scope>,
+    pub prefix: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Fetch {
+    pub scope: Option<Scope>,
+    pub keys: Vec<String>,
+    pub prefixes: Vec<String>,
+    pub digest: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Watch {
+    pub scope: Option<Scope>,
+    pub prefix: String,
+    pub events: Option<bool>,
+    pub initial: Option<bool>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Spend {
+    pub needs: Vec<Units>,
+    pub edits: Vec<Edit>,
+    pub wait_ms: Option<u32>,
+    pub pending: bool,
+}
+
+/// Some units of an item.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Units {
+    scope: Option<Scope>,
+    item: String,
+    count: Option<u64>,
+    seats: Option<Vec<String>>,
+    together: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hold {
+    #[serde(flatten)]
+    pub units: Units,
+    pub wait_ms: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Items {
+    pub scope: Option<Scope>,
+    pub items: Vec<Item>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Item {
+    item: String,
+    count: Option<u64>,
+    seats: Option<SeatMap>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rate {
+    pub scope: Option<Scope>,
+    pub item: String,
+    pub per_hour: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sell {
+    pub sale: SaleName,
+    pub lines: Vec<Line>,
+    pub gate_site: Option<Scope>,
+    pub gate_day: Option<Name>,
+    pub customer: Option<Customer>,
+    pub wait_ms: Option<u32>,
+    pub pending: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Line {
+    #[serde(flatten)]
+    units: Units,
+    price: Money,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upgrade {
+    pub sale: SaleName,
+    pub line: Option<Name>,
+    pub to: Line,
+    pub new_line: Option<Name>,
+    pub wait_ms: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Audit {
+    pub site: Option<Scope>,
+    pub day: Name,
+    pub stall: Option<Name>,
+    pub id_prefix: Option<String>,
+    pub detached: Option<bool>,
+}
+
+impl Request {
+    pub fn from_object(mut object: Map<String, Value>) -> Result<Self, Failure> {
+        let timeout_ms = object.remove("timeout_ms").map(serde_json::from_value).transpose();
+        let timeout = milliseconds(timeout_ms.map_err(Failure::bad_request)?.unwrap_or(TIMEOUT_DEFAULT_MS));
+        Ok(Self { op: serde_json::from_value(object.into()).map_err(Failure::bad_request)?, timeout })
+    }
+}
+
+impl Units {
+    pub fn need(self, home: Scope) -> Result<Need, Failure> {
+        let want = match (self.count, self.seats, self.together) {
+            (count, None, None) => Want::Count(count.unwrap_or(1)),
+            (None, Some(seats), None) => Want::Seats(seats),
+            (None, None, Some(count)) => Want::Together(count),
+            _ => return Err(Failure::bad_request("give only one of count, seats and together")),
+        };
+        Ok(Need { scope: self.scope.unwrap_or(home), item: self.item, want })
+    }
+}
+
+impl Item {
+    pub fn supply(self) -> Result<(String, Supply), Failure> {
+        match (self.count, self.seats) {
+            (Some(count), None) => Ok((self.item, Supply::Count(count))),
+            (None, Some(seats)) => Ok((self.item, Supply::Seats(seats))),
+            _ => Err(Failure::bad_request(format!("give {:?} either a count or seats", self.item))),
+        }
+    }
+}
+
+impl Line {
+    pub fn offer(self, home: Scope) -> Result<Offer, Failure> {
+        Ok(Offer { need: self.units.need(home)?, price: self.price })
+    }
+}
+
+pub fn milliseconds(count: u32) -> Duration {
+    Duration::from_millis(count.into())
+}

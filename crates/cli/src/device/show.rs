@@ -1,0 +1,157 @@
+//! How things look in JSON. Rows are binary everywhere else.
+
+use seamline_core::codec;
+use seamline_device::{Dot, Entry, HolderUnits, ItemReport, Refused, Spend, Spends, Status};
+use seamline_tickets::{
+    Account, Admission, Answer, Broken, Line, Order, Parts, Purchase, Receipt, Scan, State, Taken, Ticket,
+};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+
+/// Adds the fields of one object to another.
+pub fn merged(mut object: Value, more: Value) -> Value {
+    if let (Some(object), Value::Object(more)) = (object.as_object_mut(), more) {
+        object.extend(more);
+    }
+    object
+}
+
+pub fn list<T>(things: impl IntoIterator<Item = T>, show: impl FnMut(T) -> Value) -> Value {
+    things.into_iter().map(show).collect()
+}
+
+pub fn group(dot: impl Into<Option<Dot>>) -> Value {
+    dot.into().map(|dot| dot.to_string()).into()
+}
+
+pub fn rows(entries: &[Entry], as_digest: bool) -> Value {
+    if !as_digest {
+        return json!({ "rows": list(entries, row) });
+    }
+    let encoded = entries.iter().map(|entry| codec::encode(&(entry.scope, &entry.key, &entry.row)));
+    json!({ "count": entries.len(), "digest": hex::encode(encoded.fold(Sha256::new(), Digest::chain_update).finalize()) })
+}
+
+fn row(entry: &Entry) -> Value {
+    let mut row = json!({ "scope": entry.scope, "key": entry.key });
+    if let Some((set, member)) = entry.member() {
+        (row["key"], row["member"]) = (set.into(), member.into());
+    } else if let Some(winner) = entry.value() {
+        row["value"] = bytes(winner);
+        if entry.values().count() > 1 {
+            row["others"] = list(entry.values().skip(1), |other| bytes(other));
+        }
+    }
+    if entry.count() != 0 {
+        row["count"] = entry.count().into();
+    }
+    if entry.is_removed() {
+        row["gone"] = true.into();
+    }
+    row
+}
+
+fn bytes(bytes: &[u8]) -> Value {
+    str::from_utf8(bytes).map_or_else(|_| json!({ "hex": hex::encode(bytes) }), Value::from)
+}
+
+pub fn status(status: &Status) -> Value {
+    json!({
+        "server": status.server,
+        "synced": status.is_synced(),
+        "waiting_for": status.waiting_for.map(|what| what.to_string()),
+        "outbox_groups": status.outbox_groups,
+        "oldest_ms": status.outbox_age.map(|age| age.as_millis()),
+        "unreceived_groups": status.unreceived_groups,
+        "pending": status.pending,
+        "last_error": status.last_error,
+    })
+}
+
+pub fn spent(dot: impl Into<Option<Dot>>, spends: &Spends) -> Value {
+    let spend = |spend: &Spend| {
+        let Spend { grant, units, seats } = spend;
+        let token = hex::encode(codec::encode(spend));
+        json!({ "scope": grant.scope, "item": grant.item, "units": units, "seats": seats, "grant": grant.number, "token": token })
+    };
+    json!({ "outcome": "confirmed", "group": group(dot), "spends": list(spends.iter().flatten(), spend) })
+}
+
+pub fn refused(refused: Refused) -> Value {
+    json!({ "outcome": "refused", "reason": refused.reason, "index": refused.need })
+}
+
+pub fn report(report: ItemReport) -> Value {
+    let holder = |HolderUnits { holder, device, name, home, units }| json!({ "holder": holder.to_string(), "device": device.to_string(), "name": name, "home": home, "units": units });
+    let ItemReport { scope, item, stock, free, held, sold, free_units, holders, alarms } = report;
+    json!({
+        "scope": scope, "item": item, "stock": stock, "free": free, "held": held, "sold": sold,
+        "free_units": free_units, "holders": list(holders, holder), "alarms": list(alarms, holder),
+    })
+}
+
+pub fn answer(answer: Answer) -> Value {
+    match answer {
+        Answer::Confirmed(receipt) => confirmed(&receipt),
+        Answer::Refused(why) => refused(why),
+        Answer::Pending(dot) => json!({ "outcome": "pending", "group": group(dot) }),
+    }
+}
+
+pub fn confirmed(receipt: &Receipt) -> Value {
+    let lines = list(&receipt.sold, purchase);
+    let mut answer = json!({ "outcome": "confirmed", "group": group(receipt.group), "total": receipt.total(), "lines": lines });
+    if !receipt.ended.is_empty() {
+        answer["ended"] = list(&receipt.ended, purchase);
+    }
+    answer
+}
+
+pub fn refunded(receipt: &Receipt) -> Value {
+    json!({ "group": group(receipt.group), "total": -receipt.total(), "lines": list(&receipt.ended, purchase) })
+}
+
+fn purchase(Line { id, detail, .. }: &Line<Purchase>) -> Value {
+    let ((scope, item), units) = (detail.item().unzip(), detail.units());
+    let mut line = json!({
+        "line": id, "scope": scope, "item": item, "count": units.len(), "units": units, "seats": detail.seats(),
+        "grants": list(&detail.spends, |spend| spend.grant.number.into()), "price": detail.price,
+    });
+    if let Some(old) = &detail.replaces {
+        line["replaces"] = json!(old);
+    }
+    line
+}
+
+pub fn order(Order { sale, state, gate, customer, lines, notes }: Order) -> Value {
+    let state = match state {
+        State::Confirmed => json!({ "state": "confirmed" }),
+        State::Pending => json!({ "state": "pending" }),
+        State::Declined(reason) => json!({ "state": "declined", "reason": reason }),
+    };
+    let lines = list(&lines, |line| merged(purchase(line), json!({ "ended": line.ended })));
+    let order = json!({ "sale": sale, "gate_site": gate.site, "gate_day": gate.day, "customer": customer, "lines": lines, "notes": notes });
+    merged(order, state)
+}
+
+pub fn ticket(Ticket { sale, lines, scans }: Ticket) -> Value {
+    let line = |Line { id, ended, detail: Admission { item, count, seats } }| json!({ "line": id, "item": item, "count": count, "seats": seats, "ended": ended });
+    let scan = |Scan { id, verdict, flagged }| json!({ "scan": id, "verdict": verdict, "flagged": flagged });
+    json!({ "sale": sale, "lines": list(lines, line), "scans": list(scans, scan) })
+}
+
+pub fn parts(parts: Parts) -> Value {
+    let taken = |Line { id, ended, detail: Taken { scope, item, units, seats } }| json!({ "line": id, "scope": scope, "item": item, "units": units, "seats": seats, "ended": ended });
+    let account = |account: Account| json!({ "balance": account.balance(), "sale": account.sale, "added": account.added, "ended": account.ended });
+    json!({
+        "sale": parts.sale,
+        "order": parts.order.map(|part| or_broken(part, order)),
+        "stock": parts.stock.map(|part| or_broken(part, |lines| json!({ "lines": list(lines, taken) }))),
+        "ledger": parts.ledger.map(|part| or_broken(part, account)),
+        "gate": parts.gate.map(|part| or_broken(part, ticket)),
+    })
+}
+
+pub fn or_broken<T>(part: Result<T, Broken>, show: impl FnOnce(T) -> Value) -> Value {
+    part.map_or_else(|Broken { sale, reason }| json!({ "sale": sale, "broken": reason }), show)
+}

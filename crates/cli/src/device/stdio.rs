@@ -1,0 +1,100 @@
+//! Lines in and lines out, both bounded. Pipes are polled directly, which saves a thread and a hop each way.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::unix::pipe;
+use tokio::sync::{mpsc, oneshot};
+
+use super::failure::Failure;
+
+const LINE_BYTES_MAX: usize = 16 << 20;
+/// With this many unwritten, whoever has more to say waits. Live queries then deliver fewer, larger changes.
+const UNWRITTEN_MAX: usize = 64;
+
+pub struct Input(BufReader<Box<dyn AsyncRead + Unpin>>);
+
+#[derive(Clone)]
+pub struct Output(mpsc::Sender<Message>);
+
+enum Message {
+    Value(Value),
+    Text(String),
+    Flush(oneshot::Sender<()>),
+}
+
+impl Input {
+    pub fn open() -> Self {
+        match io::stdin().as_fd().try_clone_to_owned().and_then(pipe::Receiver::from_owned_fd) {
+            Ok(pipe) => Self(BufReader::new(Box::new(pipe))),
+            Err(_) => Self(BufReader::new(Box::new(tokio::io::stdin()))),
+        }
+    }
+
+    /// The next line, or why it cannot be used. None at the end of the input.
+    pub async fn line(&mut self) -> io::Result<Option<Result<String, Failure>>> {
+        let Some(line) = self.piece().await? else { return Ok(None) };
+        if line.len() < LINE_BYTES_MAX || line.ends_with(b"\n") {
+            return Ok(Some(
+                String::from_utf8(line).map_err(|_| Failure::bad_request("the line is not UTF-8")),
+            ));
+        }
+        while self.piece().await?.is_some_and(|rest| !rest.ends_with(b"\n")) {}
+        Ok(Some(Err(Failure::bad_request(format!("the line is longer than {LINE_BYTES_MAX} bytes")))))
+    }
+
+    async fn piece(&mut self) -> io::Result<Option<Vec<u8>>> {
+        let mut piece = Vec::new();
+        (&mut self.0).take(LINE_BYTES_MAX as u64).read_until(b'\n', &mut piece).await?;
+        Ok((!piece.is_empty()).then_some(piece))
+    }
+}
+
+impl Output {
+    /// Also returns the work of writing, which ends only if standard output is closed.
+    pub fn open(format: fn(&Value, &mut Vec<u8>)) -> (Self, impl Future<Output = io::Result<()>>) {
+        let mut sink: Box<dyn AsyncWrite + Unpin> =
+            match io::stdout().as_fd().try_clone_to_owned().and_then(pipe::Sender::from_owned_fd) {
+                Ok(pipe) => Box::new(pipe),
+                Err(_) => Box::new(tokio::io::stdout()),
+            };
+        let (sender, mut receiver) = mpsc::channel(UNWRITTEN_MAX);
+        let writing = async move {
+            let mut messages = Vec::new();
+            while receiver.recv_many(&mut messages, UNWRITTEN_MAX).await > 0 {
+                let (mut bytes, mut flushes) = (Vec::new(), Vec::new());
+                for message in messages.drain(..) {
+                    match message {
+                        Message::Value(value) => format(&value, &mut bytes),
+                        Message::Text(text) => bytes.extend(text.bytes()),
+                        Message::Flush(done) => flushes.push(done),
+                    }
+                }
+                sink.write_all(&bytes).await?;
+                sink.flush().await?;
+                drop(flushes);
+            }
+            Ok(())
+        };
+        (Self(sender), writing)
+    }
+
+    /// An answer or an event.
+    pub async fn send(&self, value: Value) {
+        self.0.send(Message::Value(value)).await.ok();
+    }
+
+    /// Text for a person, as it is.
+    pub async fn print(&self, text: impl Into<String>) {
+        self.0.send(Message::Text(text.into())).await.ok();
+    }
+
+    /// Waits until all that was sent before is written.
+    pub async fn flush(&self) {
+        let (done, is_done) = oneshot::channel();
+        self.0.send(Message::Flush(done)).await.ok();
+        is_done.await.ok();
+    }
+}
