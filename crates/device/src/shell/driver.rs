@@ -10,7 +10,7 @@ use seamline_core::{Moment, ServerId};
 use seamline_link::{Dialer, LinkError, Receiver, Sender};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{self, AbortHandle, JoinHandle};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::shared::Shared;
 use super::witness::WitnessFile;
@@ -23,6 +23,11 @@ const INPUTS_MAX: usize = 8;
 const UNSENT_MAX: usize = 1024;
 /// How often the progress of a large frame is reported. Heartbeats come sooner, so an idle device never does.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// After storing a page of a catch-up, the driver takes no message for this many times as long, so that
+/// sales mostly find the device and its disk idle.
+const STAGE_REST_RATIO: u32 = 3;
+const STAGE_REST_MAX: Duration = Duration::from_millis(20);
 
 /// What makes a device durable, and keeps others out of its directory until the last sync is over.
 pub(super) struct Disk {
@@ -61,23 +66,23 @@ impl Driver {
         let mut driver = Self { shared: shared.clone(), dialer, disk, connections, inputs, sync: None };
         let timer = sleep_until(shared.instant(shared.now()).into());
         tokio::pin!(timer);
-        let mut is_timer_set = true;
+        let (mut is_timer_set, mut rest_until) = (true, None);
         loop {
             let input = tokio::select! {
                            biased;
                            _ = &mut close => break,
                            Some(synced) = driver.synced() => Some(synced),
-            input = inbox.recv() => input,
+            input = next_input(&mut inbox, rest_until) => input,
                            () = shared.poke.notified() => None,
                            () = &mut timer, if is_timer_set => None,
                        };
-            let is_long = matches!(input, Some(Input::Message(_, ToDevice::Stage(_))));
+            let staged_at = matches!(input, Some(Input::Message(_, ToDevice::Stage(_)))).then(Instant::now);
             let wake_at = driver.step(input);
             is_timer_set = wake_at.is_some();
             wake_at.into_iter().for_each(|at| timer.as_mut().reset(shared.instant(at).into()));
-            if is_long {
-                task::yield_now().await;
-            }
+            rest_until = staged_at
+                .map(|at| Instant::now() + STAGE_REST_MAX.min(at.elapsed() * STAGE_REST_RATIO))
+                .or(rest_until.filter(|until| Instant::now() < *until));
         }
         driver.step(None);
         while let Some(synced) = driver.synced().await {
@@ -182,6 +187,13 @@ impl Disk {
         let written = witness.map_or(Ok(()), |witness| self.witness.write(witness));
         written.map_err(|error| SyncFailure::Witness(error.to_string()))
     }
+}
+
+async fn next_input(inbox: &mut mpsc::Receiver<Input>, rest_until: Option<Instant>) -> Option<Input> {
+    if let Some(until) = rest_until {
+        sleep_until(until).await;
+    }
+    inbox.recv().await
 }
 
 async fn listen(

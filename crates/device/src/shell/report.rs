@@ -2,8 +2,8 @@
 //!
 //! A seam sees no sales, so the answer joins two sources. The item's own rows say what is free and what is out
 //! on open loans; the matching rights, in their holders' homes, say how much of each loan is still unsold.
-//! Whatever is neither free nor held is sold. The sources are read one after another, so while an item is
-//! selling a unit may be counted where it was a moment ago.
+//! Whatever is neither free nor held is sold. That subtraction is right only if an item and its loans are from
+//! one cut: a loan that was handed back between two pages would pass for sold. So they are checked against each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +15,11 @@ use serde::de::DeserializeOwned;
 
 use super::Device;
 use crate::{Entry, Error};
+
+const REREAD_ITEMS: usize = 32;
+/// An item with more open loans than fit a page, and selling hard, may never hold still. Its report is then
+/// off by the loans that came or went between two pages.
+const REREADS_MAX: usize = 4;
 
 /// One item's stock, as far as servers have heard: `stock = free + held + sold`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -57,50 +62,87 @@ pub struct HolderUnits {
 /// For each item, the units of each holder.
 type Tally = BTreeMap<String, BTreeMap<HolderId, HolderUnits>>;
 
+/// A seam's rows, by item.
+#[derive(Default)]
+struct Ledger {
+    items: BTreeMap<String, Item>,
+    open: BTreeMap<String, Vec<Loan>>,
+    /// Needed only for alarms.
+    closed: Vec<Loan>,
+}
+
+impl Ledger {
+    /// Whether an item's own totals disagree with its loans, which must then be from another cut.
+    fn is_torn(&self, name: &str) -> bool {
+        let (item, loans) = (&self.items[name], self.open.get(name).map_or(&[][..], Vec::as_slice));
+        loans.len() as u64 != item.open_loans
+            || loans.iter().map(|loan| loan.out.len()).sum::<u64>() != item.open.count
+            || loans.iter().any(|loan| !(&loan.out & &item.free).is_empty())
+    }
+}
+
 impl Device {
     /// Reports on one item. None if there is no such item.
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
-        let read =
-            Read { scope, keys: vec![Item::key(item)], prefixes: vec![Loan::open_prefix(item)], after: None };
-        Ok(self.report(read, format!("{CLOSED_PREFIX}{item} "), |_| true).await?.pop())
+        let prefixes = vec![Loan::open_prefix(item), format!("{CLOSED_PREFIX}{item} ")];
+        let read = Read { scope, keys: vec![Item::key(item)], prefixes, after: None };
+        Ok(self.report(scope, self.read_ledger(read, |_| true).await?).await?.pop())
     }
 
     /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
-    /// free. It reads the scope's items and loans once, in pages.
+    /// free. It reads the scope's items and loans in pages.
     pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
-        let read = Read {
-            scope,
-            keys: Vec::new(),
-            prefixes: vec![ITEM_PREFIX.into(), OPEN_PREFIX.into()],
-            after: None,
-        };
-        self.report(read, CLOSED_PREFIX.into(), |item| !touched_only || item.free.len() != item.stock).await
+        let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].map(String::from).into();
+        let read = Read { scope, keys: Vec::new(), prefixes, after: None };
+        let ledger = self.read_ledger(read, |item| !touched_only || item.free.len() != item.stock).await?;
+        self.report(scope, ledger).await
     }
 
-    async fn report(
-        &self,
-        mut read: Read,
-        closed: String,
-        keep: impl Fn(&Item) -> bool,
-    ) -> Result<Vec<ItemReport>, Error> {
-        let scope = read.scope;
-        read.prefixes.push(closed);
-        let (mut items, mut loans) = (Vec::new(), Vec::new());
+    async fn read_ledger(&self, read: Read, keep: impl Fn(&Item) -> bool) -> Result<Ledger, Error> {
+        let mut ledger = Ledger::default();
         self.fetch_pages(read, |entries| {
-            for entry in entries {
-                if let Some(name) = entry.key.strip_prefix(ITEM_PREFIX) {
-                    items
-                        .extend(decode::<Item>(&entry.row).filter(&keep).map(|item| (name.to_owned(), item)));
-                } else {
-                    loans.extend(
-                        decode::<Loan>(&entry.row).map(|loan| (loan, entry.key.starts_with(OPEN_PREFIX))),
-                    );
+            for Entry { key, row, .. } in entries {
+                if let Some(name) = key.strip_prefix(ITEM_PREFIX) {
+                    ledger
+                        .items
+                        .extend(decode::<Item>(&row).filter(&keep).map(|item| (name.to_owned(), item)));
+                } else if let Some(loan) = decode::<Loan>(&row) {
+                    if key.starts_with(OPEN_PREFIX) {
+                        ledger.open.entry(loan.grant.item.clone()).or_default().push(loan);
+                    } else {
+                        ledger.closed.push(loan);
+                    }
                 }
             }
             Ok(())
         })
         .await?;
+        Ok(ledger)
+    }
 
+    /// Reads again, in small reads that each come from one cut, the items that changed between two pages.
+    async fn mend(&self, scope: Scope, ledger: &mut Ledger) -> Result<(), Error> {
+        for _ in 0..REREADS_MAX {
+            let torn: Vec<_> = ledger.items.keys().filter(|name| ledger.is_torn(name)).cloned().collect();
+            if torn.is_empty() {
+                return Ok(());
+            }
+            for names in torn.chunks(REREAD_ITEMS) {
+                let (keys, prefixes) =
+                    names.iter().map(|name| (Item::key(name), Loan::open_prefix(name))).unzip();
+                let fresh = self.read_ledger(Read { scope, keys, prefixes, after: None }, |_| true).await?;
+                names.iter().for_each(|name| drop(ledger.open.remove(name)));
+                ledger.items.extend(fresh.items);
+                ledger.open.extend(fresh.open);
+            }
+        }
+        Ok(())
+    }
+
+    async fn report(&self, scope: Scope, mut ledger: Ledger) -> Result<Vec<ItemReport>, Error> {
+        self.mend(scope, &mut ledger).await?;
+        let open = ledger.open.into_values().flatten().map(|loan| (loan, true));
+        let loans: Vec<_> = open.chain(ledger.closed.into_iter().map(|loan| (loan, false))).collect();
         let (mut held, mut alarms) = self.tally(&loans).await?;
         let report = |(name, item): (String, Item)| {
             let take = |tally: &mut Tally| tally.remove(&name).unwrap_or_default().into_values();
@@ -122,7 +164,7 @@ impl Device {
                 alarms,
             }
         };
-        Ok(items.into_iter().map(report).collect())
+        Ok(ledger.items.into_iter().map(report).collect())
     }
 
     /// What is unsold, and what was used twice, of loans that are open or not.

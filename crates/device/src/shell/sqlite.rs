@@ -3,7 +3,8 @@
 //! In WAL mode with `synchronous = NORMAL`, a commit appends checksummed pages to the log and returns. It is
 //! durable once that file is synced, which is all that `synchronous = FULL` would add. [`SqliteLog`] does
 //! that from another thread, while reads and further commits go on. Copying the log into the database is
-//! likewise left to a short-lived thread. What remains inline is one small sync each time the log starts over.
+//! likewise left to a short-lived thread. What remains inline is one small sync each time the log starts over,
+//! and the last pages of a copy if writes never pause.
 
 use std::fs::File;
 use std::io;
@@ -18,17 +19,18 @@ use crate::{Batch, Error, Record, Storage, StorageError};
 /// Covers the schema and the encoding of every record.
 const FORMAT_VERSION: u32 = 1;
 /// A log this long is copied into the database in the background.
-const CHECKPOINT_PAGES: i64 = 1000;
+const CHECKPOINT_PAGES: i64 = 500;
 /// How many changes go by between looks at the log's length.
 const CHECKPOINT_CHECK_CHANGES: usize = 64;
 
-/// A background copy never quite catches up with a steady writer, so at 8,000 pages SQLite finishes it inline.
+/// A background copy never quite catches up with a steady writer, so at 2,000 pages SQLite finishes it inline.
+/// The log is not cut shorter than that, because syncing a file that grows takes twice as long.
 /// The cache is small because the operating system has the same pages.
 const SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
-    PRAGMA wal_autocheckpoint = 8000;
-    PRAGMA journal_size_limit = 8388608;
+    PRAGMA wal_autocheckpoint = 2000;
+    PRAGMA journal_size_limit = 16777216;
     PRAGMA cache_size = -512;
 ";
 

@@ -1,0 +1,129 @@
+//! A real [`Device`] on real files. It enrols over TLS, and then its cluster is gone.
+#![allow(
+    clippy::unwrap_used,
+    clippy::disallowed_methods,
+    reason = "these tests do real I/O, and fail by panicking"
+)]
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use seamline_core::{ServerInfo, Topology};
+use seamline_device::*;
+use seamline_link::{Acceptor, Application, Authority};
+use tempfile::tempdir;
+use tokio::net::TcpListener;
+
+async fn enrolled(directory: &Path) -> Device {
+    let (authority, server, root) = (Authority::generate(), ServerId(1), "tour".parse().unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let info = ServerInfo { address: listener.local_addr().unwrap().to_string(), region: String::new() };
+    let topology = Topology {
+        version: 1,
+        root,
+        servers: [(server, info)].into(),
+        scopes: [(root, vec![server])].into(),
+    };
+    let expires = SystemTime::now() + Duration::from_secs(3600);
+    let token = authority.token(&topology, "till", root, Role::Member, expires).unwrap();
+    let admit = async move {
+        let (identity, (stream, _)) = (authority.server_identity(server), listener.accept().await.unwrap());
+        let (_, link) = Acceptor::new(&identity).unwrap().accept(stream).await.unwrap();
+        let application = Application::receive(link, &identity, SystemTime::now()).await.unwrap();
+        application.answer(Ok(topology)).await.unwrap();
+    };
+    tokio::join!(Device::open(Options::new(directory).token(token)), admit).0.unwrap()
+}
+
+#[tokio::test]
+async fn saved_groups_are_there_after_reopening_with_no_token_and_no_network() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    let (home, holder) = (device.home(), device.holder());
+    try_join_all((0..500).map(|_| device.transact(|tx| tx.add(home, "n", 1)))).await.unwrap();
+    let last = device.commit(|tx| tx.put(home, "k", "v")).unwrap();
+    device.close().await;
+    assert_eq!(last.saved().await, Ok(()));
+    assert!(matches!(last.received().await, Err(Error::Stopped(_))));
+
+    let device = Device::open(Options::new(directory.path())).await.unwrap();
+    let status = device.status().unwrap();
+    assert_eq!((status.outbox_groups, status.restored, device.holder()), (501, false, holder));
+}
+
+#[tokio::test]
+async fn offline_a_limited_transaction_is_refused_or_left_pending() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    let basket = Basket::new([Need::count(device.home(), "cap", 1)]).wait(Duration::from_secs(600));
+    // Spawned, which shows that these futures can move between threads.
+    let task = tokio::spawn(async move {
+        let refused = device.spend(basket.clone(), |_, _| Ok::<_, Error>(())).await.unwrap();
+        assert!(matches!(refused, Outcome::Refused(Refused { need: 0, reason: Refusal::Offline })));
+        let pending = device.spend_or_defer(basket, "p", "intent", |_, spends| Ok::<_, Error>(spends)).await;
+        assert!(matches!(pending.unwrap(), Outcome::Pending(Commit { value: None, .. })));
+        assert_eq!(device.pendings().unwrap()[0].intent, "intent");
+        assert_eq!(device.stock_report(device.home(), true).await, Err(Error::Offline));
+        assert!(device.settle(|_, _, _| Ok::<_, Error>(())).now_or_never().is_none());
+    });
+    task.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_database_is_a_copy_if_it_is_older_than_its_witness() {
+    let directory = tempdir().unwrap();
+    let (database, backup) = (directory.path().join("device.db"), directory.path().join("backup"));
+    let device = enrolled(directory.path()).await;
+    device.transact(|tx| tx.add(device.home(), "n", 1)).await.unwrap();
+    device.close().await;
+    fs::copy(&database, &backup).unwrap();
+    Device::open(Options::new(directory.path())).await.unwrap().close().await;
+
+    fs::copy(&backup, &database).unwrap();
+    let copy = Device::open(Options::new(directory.path())).await.unwrap();
+    assert_ne!(copy.holder(), device.holder());
+    assert!(copy.status().is_ok_and(|status| status.restored && status.outbox_groups == 1));
+}
+
+#[tokio::test]
+async fn a_directory_that_cannot_be_used_gets_a_clear_error() {
+    let directory = tempdir().unwrap();
+    let open = || Device::open(Options::new(directory.path()));
+    assert!(matches!(open().await, Err(Error::NotEnrolled(_))));
+
+    let device = enrolled(directory.path()).await;
+    assert!(matches!(open().await, Err(Error::InUse(_))));
+    device.close().await;
+
+    let database = directory.path().join("device.db");
+    rusqlite::Connection::open(&database).unwrap().pragma_update(None, "user_version", 99).unwrap();
+    assert!(matches!(open().await, Err(Error::UnknownFormat { found: 99, .. })));
+
+    fs::write(&database, [7; 8192]).unwrap();
+    assert!(matches!(open().await, Err(Error::Storage(StorageError::Damaged(_)))));
+}
+
+#[test]
+fn sqlite_keeps_order_and_content_through_its_checkpoints() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("db");
+    let key = |number: u32| number.to_be_bytes().to_vec();
+    let (mut database, log) = Sqlite::open(&path).unwrap();
+    for number in 0..4000 {
+        let removal = (number % 2 == 1).then(|| (key(number - 1), None));
+        let changes = [(key(number), Some(vec![number as u8; 3000]))].into_iter().chain(removal).collect();
+        database.write(&Batch { changes }).unwrap();
+    }
+    log.sync().unwrap();
+    drop(database);
+
+    let (database, _) = Sqlite::open(&path).unwrap();
+    let records = database.scan(&key(0)..&key(4000), usize::MAX).unwrap();
+    assert!(
+        records.into_iter().eq((1..4000).step_by(2).map(|number| (key(number), vec![number as u8; 3000])))
+    );
+    assert_eq!((database.get(&key(2)), database.scan(&key(2)..&key(9), 2).unwrap().len()), (Ok(None), 2));
+}
