@@ -1,0 +1,29 @@
+//! The production state machines of servers and devices, under a seeded network, disk and clock.
+//!
+//! One seed decides everything about a run, so a failure replays exactly. `docs/tour/simulator.md` is the tour.
+//!
+//! | part | what it is |
+//! | --- | --- |
+//! | `plan` | what a seed draws: the cluster, its tuning, the traffic and the kinds of fault |
+//! | `story` | the phases of a run, and what must hold at the end of each |
+//! | `world` | time, the network, the processes, and the faults that befall them |
+//! | `machine` | the clock and the disks under one process |
+//! | `workload` | an app, on the device library's public API |
+//! | `oracle` | what really happened, and whether the store agrees |
+//! | `metadata` | a calm run that measures what causality costs |
+
+mod coverage;
+mod dice;
+mod machine;
+mod metadata;
+mod oracle;
+mod plan;
+mod story;
+mod violation;
+mod workload;
+mod world;
+
+pub use coverage::Coverage;
+pub use metadata::{Metadata, measure_metadata};
+pub use story::{Outcome, run};
+pub use violation::{Rule, Violation};

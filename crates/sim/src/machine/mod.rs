@@ -1,0 +1,65 @@
+//! What one process runs on: a clock, a scheduler that may pause it, and disks that may be slow or full.
+
+mod clock;
+mod folder;
+mod map;
+
+use std::time::Duration;
+
+pub(crate) use clock::Clock;
+pub(crate) use folder::{Folder, OpenFolder};
+pub(crate) use map::{Map, OpenMap};
+
+use crate::dice::Dice;
+
+/// The most that a process takes to notice an event. Whatever else comes meanwhile shares its turn.
+const SCHEDULING_DELAY_MAX: Duration = Duration::from_micros(200);
+/// The least, so that time moves on even if a process always asks for another turn at once.
+const SCHEDULING_DELAY_MIN: Duration = Duration::from_micros(10);
+
+pub(crate) struct Machine {
+    pub clock: Clock,
+    /// Counts the processes that have ended here. Whatever was meant for one of those is dropped.
+    pub incarnation: u64,
+    pub paused_until: Duration,
+    pub slow_until: Duration,
+    pub full_until: Duration,
+    /// The process's next turn.
+    turn_at: Option<Duration>,
+}
+
+impl Machine {
+    pub fn new(now: Duration, dice: &mut Dice) -> Self {
+        let (incarnation, paused_until, slow_until, full_until, turn_at) = Default::default();
+        Self { clock: Clock::new(now, dice), incarnation, paused_until, slow_until, full_until, turn_at }
+    }
+
+    /// Asks for a turn at `at`. Returns when it will be, unless one is coming by then anyway.
+    pub fn request_turn(&mut self, at: Duration, dice: &mut Dice) -> Option<Duration> {
+        let at = at.max(self.paused_until) + SCHEDULING_DELAY_MIN;
+        if self.turn_at.is_some_and(|turn_at| turn_at <= at + SCHEDULING_DELAY_MAX) {
+            return None;
+        }
+        self.turn_at = Some(at + dice.up_to(SCHEDULING_DELAY_MAX));
+        self.turn_at
+    }
+
+    /// Whether a turn that was scheduled for `now` has not been replaced by an earlier one.
+    pub fn take_turn(&mut self, now: Duration) -> bool {
+        self.turn_at.take_if(|at| *at == now).is_some()
+    }
+
+    pub fn sync_time(&self, now: Duration, usual: Duration, dice: &mut Dice) -> Duration {
+        if now < self.slow_until { dice.millis(20..=3000) } else { usual / 2 + dice.up_to(usual) }
+    }
+
+    pub fn end_process(&mut self) {
+        (self.incarnation, self.paused_until) = (self.incarnation + 1, Duration::ZERO);
+    }
+
+    /// Ends every fault. A clock that has leapt stays ahead.
+    pub fn recover(&mut self, now: Duration) {
+        (self.paused_until, self.slow_until, self.full_until) = Default::default();
+        self.clock.keep_true_pace(now);
+    }
+}

@@ -1,0 +1,118 @@
+//! `seamline-sim`: runs many seeds, or replays one.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{Parser, Subcommand};
+use rayon::prelude::*;
+use seamline_sim::{Coverage, Outcome};
+use tracing::Level;
+
+/// How many failing seeds are printed.
+const FAILURES_SHOWN_MAX: usize = 20;
+
+/// Runs Seamline's servers and devices under a seeded network, disk and clock, and checks every promise.
+#[derive(Parser)]
+#[command(version, args_conflicts_with_subcommands = true)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// How many seeds to run, on all cores (or on RAYON_NUM_THREADS of them).
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Stop at the first seed that fails.
+    #[arg(long)]
+    fail_fast: bool,
+    /// Replay one seed, and print what happens in it.
+    #[arg(long, conflicts_with_all = ["seeds", "from", "fail_fast"])]
+    seed: Option<u64>,
+    /// With --seed: also print the devices' messages; twice, the servers' too.
+    #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
+    verbose: u8,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Measure the bytes of causal metadata on the wire and on the disks, with no faults.
+    Metadata {
+        /// How many devices share the same traffic.
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..=54_000))]
+        writers: u16,
+    },
+}
+
+#[derive(Default)]
+struct Summary {
+    runs: u64,
+    simulated: Duration,
+    coverage: Coverage,
+    failures: Vec<Outcome>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(Command::Metadata { writers }) = arguments.command {
+        let measured = seamline_sim::measure_metadata(writers.into());
+        let measured =
+            measured.inspect(|metadata| print!("{metadata}")).inspect_err(|error| eprintln!("{error}"));
+        return if measured.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
+    let seeds = (arguments.from..arguments.from.saturating_add(arguments.seeds)).into_par_iter();
+    let summary = match arguments.seed {
+        Some(seed) => replay(seed, arguments.verbose),
+        None if arguments.fail_fast => return first_failure(arguments.from, arguments.seeds),
+        None => {
+            seeds.map(|seed| Summary::of(seamline_sim::run(seed))).reduce(Summary::default, Summary::merge)
+        }
+    };
+    println!("{}", summary.coverage);
+    summary.failures.iter().take(FAILURES_SHOWN_MAX).for_each(report);
+    let (runs, failed, hours) =
+        (summary.runs, summary.failures.len(), summary.simulated.as_secs_f64() / 3600.0);
+    println!("{runs} seeds, {hours:.1} simulated hours, {failed} failed");
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, verbose: u8) -> Summary {
+    let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
+    tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_ansi(false).init();
+    let outcome = seamline_sim::run(seed);
+    println!("trace hash {:016x}", outcome.trace_hash);
+    Summary::of(outcome)
+}
+
+/// Goes through the seeds in small lots, so that the failure it finds is the lowest.
+fn first_failure(from: u64, count: u64) -> ExitCode {
+    let (end, lot) = (from.saturating_add(count), 8 * rayon::current_num_threads());
+    let failure = (from..end).step_by(lot).find_map(|first| {
+        let outcomes = (first..end.min(first + lot as u64)).into_par_iter().map(seamline_sim::run);
+        outcomes.find_first(|outcome| outcome.violation.is_some())
+    });
+    failure.iter().for_each(report);
+    if failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn report(outcome: &Outcome) {
+    if let Some(violation) = &outcome.violation {
+        println!("seed {} at {:.3?} {violation}", outcome.seed, outcome.ended_at);
+    }
+}
+
+impl Summary {
+    fn of(outcome: Outcome) -> Self {
+        let (simulated, coverage) = (outcome.ended_at, outcome.coverage.clone());
+        let failures = Vec::from_iter(outcome.violation.is_some().then_some(outcome));
+        Self { runs: 1, simulated, coverage, failures }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.runs += other.runs;
+        self.simulated += other.simulated;
+        self.coverage.merge(&other.coverage);
+        self.failures.extend(other.failures);
+        self
+    }
+}

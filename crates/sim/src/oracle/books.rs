@@ -1,0 +1,168 @@
+//! Where every unit is, once the cluster is at rest.
+//!
+//! Three accounts must agree: the seam's loans, the rights in the holders' homes, and what the apps really sold
+//! and refunded. A unit that is out on a loan for no reason has leaked. One that is not out, although it was sold
+//! or is held, is about to be sold twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use seamline_core::rights::{
+    CLOSED_PREFIX, Grant, Item, Loan, OPEN_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Right, SeatMap, Supply,
+};
+use seamline_core::{Dot, HolderId, Row, Scope, Units, codec};
+use serde::de::DeserializeOwned;
+
+use super::sales::Sale;
+use super::{Rows, Sales, with_prefix};
+use crate::dice::Dice;
+use crate::violation::{Rule, Verdict};
+
+pub(super) const SEATS_PER_ROW: u64 = 4;
+
+/// One item, and what its operators have done to it.
+#[derive(Debug, Clone)]
+pub(crate) struct Stock {
+    pub scope: Scope,
+    pub item: String,
+    pub is_seated: bool,
+    pub created: u64,
+    /// The least and the most that its stock can be. A change that got no answer may or may not have been made.
+    possible: RangeInclusive<i64>,
+}
+
+/// The holders that are still in use, and so can give back what they should not keep.
+pub(crate) struct Holders {
+    pub living: BTreeSet<HolderId>,
+    /// Whether they have all handed everything back.
+    pub shift_is_over: bool,
+}
+
+pub(crate) fn seat_label(unit: u64) -> String {
+    format!("seat-{unit}")
+}
+
+impl Stock {
+    /// Mostly so little that it runs out.
+    pub fn draw(number: usize, scopes: &[Scope], dice: &mut Dice) -> Self {
+        let is_seated = dice.percent(40);
+        let created = if is_seated { SEATS_PER_ROW * dice.scale(1..=8) } else { dice.scale(2..=2000) };
+        let scope = dice.pick(scopes).expect("there is a root");
+        Self {
+            scope,
+            item: format!("item-{number}"),
+            is_seated,
+            created,
+            possible: created as i64..=created as i64,
+        }
+    }
+
+    pub fn supply(&self) -> Supply {
+        let row = |row| (row * SEATS_PER_ROW..(row + 1) * SEATS_PER_ROW).map(seat_label).collect();
+        let rows = (0..self.created / SEATS_PER_ROW).map(row);
+        if self.is_seated { Supply::Seats(SeatMap(rows.collect())) } else { Supply::Count(self.created) }
+    }
+
+    /// A few different seats, by name.
+    pub fn some_seats(&self, count: u64, dice: &mut Dice) -> Vec<String> {
+        dice.shuffled(0..self.created).into_iter().take(count as usize).map(seat_label).collect()
+    }
+
+    pub fn on_change_asked(&mut self, units: i64) {
+        self.possible = self.possible.start() + units.min(0)..=self.possible.end() + units.max(0);
+    }
+
+    pub fn on_change_answered(&mut self, units: i64, was_made: bool) {
+        let shift = if was_made { units } else { -units };
+        self.possible = self.possible.start() + shift.max(0)..=self.possible.end() + shift.min(0);
+    }
+}
+
+pub(super) fn audit(
+    scopes: &BTreeMap<Scope, Rows>,
+    sales: &Sales,
+    is_kept: &dyn Fn(Dot) -> bool,
+    holders: &Holders,
+) -> Verdict {
+    let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
+    if let Some((key, _)) = everywhere(RETURN_PREFIX).next() {
+        return Err(Rule::NoLeak.broken(format!("the seam never acted on {key}")));
+    }
+    let loans = everywhere(OPEN_PREFIX)
+        .chain(everywhere(CLOSED_PREFIX))
+        .map(|(key, row)| decode::<Loan>(key, Some(row)));
+    let mut out: BTreeMap<_, _> =
+        loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect::<Verdict<_>>()?;
+    for stock in &sales.stock {
+        let key = Item::key(&stock.item);
+        audit_item(stock, &decode(&key, scopes[&stock.scope].get(&key))?, &out)?;
+    }
+    for sale in sales.made.iter().filter(|sale| sales.is_confirmed(sale) && !sale.is_refunded(is_kept)) {
+        let is_out = sale
+            .spends
+            .iter()
+            .all(|spend| out.get(&spend.grant).is_some_and(|out| spend.units.is_subset(out)));
+        Rule::OneOutcome
+            .require(is_out, || format!("the units of the confirmed sale {} were taken back", sale.dot))?;
+    }
+    let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
+    for (key, row) in everywhere(RIGHT_PREFIX) {
+        let right: Right = decode(key, Some(row))?;
+        let sold = sold_on(&right.grant, kept.iter().copied());
+        let refunded = sold_on(&right.grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
+        audit_right(&right, row, (&sold, &refunded), &out.remove(&right.grant).unwrap_or_default(), holders)?;
+    }
+    Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
+}
+
+/// Each unit is free, or out on exactly one loan.
+fn audit_item(stock: &Stock, item: &Item, out: &BTreeMap<Grant, Units>) -> Verdict {
+    let name = &stock.item;
+    let mut found = item.free.clone();
+    for (_, units) in out.iter().filter(|(grant, _)| grant.item == *name) {
+        let twice = &found & units;
+        Rule::NoOversell
+            .require(twice.is_empty(), || format!("units {twice:?} of {name} are in two places"))?;
+        found = &found | units;
+    }
+    Rule::NoLeak.require(found.len() == item.stock, || {
+        format!("{name} has a stock of {}, but {} units are free or out", item.stock, found.len())
+    })?;
+    Rule::NoLeak.require(stock.possible.contains(&(item.stock as i64)), || {
+        format!("{name} has a stock of {}, but its operators were told {:?}", item.stock, stock.possible)
+    })
+}
+
+fn audit_right(
+    right: &Right,
+    row: &Row,
+    (sold, refunded): (&Units, &Units),
+    out: &Units,
+    holders: &Holders,
+) -> Verdict {
+    let (key, usage) = (right.grant.right_key(), row.usage.clone().unwrap_or_default());
+    Rule::NoOversell
+        .require(usage.twice.is_empty(), || format!("{key} was used twice: {:?}", usage.twice))?;
+    Rule::Exactness.require(usage.spent == *sold, || {
+        format!("{key} shows {:?} spent, but {sold:?} were sold", usage.spent)
+    })?;
+
+    let due = &(&right.units - &usage.handed_back) - refunded;
+    let rule = if due.is_subset(out) { Rule::NoLeak } else { Rule::NoOversell };
+    rule.require(*out == due, || format!("of {key}, {due:?} are held or sold, but {out:?} are out"))?;
+
+    let left = &right.units - &usage.used();
+    let may_keep = right.for_later && !right.recalled && !holders.shift_is_over;
+    let is_owed = !left.is_empty() && !may_keep && holders.living.contains(&right.grant.holder);
+    Rule::NoLeak.require(!is_owed, || format!("{left:?} of {key} were never handed back"))
+}
+
+fn sold_on<'a>(grant: &Grant, sales: impl Iterator<Item = &'a Sale>) -> Units {
+    let spends = sales.flat_map(|sale| &sale.spends).filter(|spend| spend.grant == *grant);
+    spends.flat_map(|spend| spend.units.ranges()).collect()
+}
+
+fn decode<T: DeserializeOwned>(key: &str, row: Option<&Row>) -> Verdict<T> {
+    let value = row.and_then(Row::value).and_then(|value| codec::decode(value).ok());
+    value.ok_or_else(|| Rule::Durability.broken(format!("the seam's row {key} is gone")))
+}

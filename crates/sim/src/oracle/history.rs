@@ -1,0 +1,216 @@
+//! Every group that was ever committed, and what any set of them must look like.
+//!
+//! A replica shows merged rows, not groups. To tell which groups those are, each group also writes a *tracer* in
+//! every bucket that it edits: a register that only its writer uses, so that nobody else ever replaces it. The
+//! dots in a view, with all their causes, are then the least that the view must include. And since nothing can
+//! change a bucket without moving a tracer, the view must be *exactly* the merge of that set. This one comparison
+//! catches half a group, a missing cause, a step backwards, a lost write and a double count.
+//!
+//! The merge here is declarative, and shares no code with [`Row::merge`].
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use seamline_core::{Bytes, Dot, Row, Scope, Version, WriterId};
+
+use super::{GroupId, Past};
+use crate::violation::{Rule, Verdict, Violation};
+
+/// The keys of one scope that start with one letter. A device holds a bucket whole or not at all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Bucket {
+    pub scope: Scope,
+    pub letter: char,
+}
+
+/// The rows found in a bucket, in key order.
+pub(crate) struct Reading {
+    pub bucket: Bucket,
+    pub rows: Vec<(String, Row)>,
+    /// The last key that was looked at, if not all were.
+    pub stopped_at: Option<String>,
+}
+
+/// What an app asked for, in the oracle's terms.
+#[derive(Debug, Clone)]
+pub(crate) struct Effect {
+    pub bucket: Bucket,
+    pub key: String,
+    pub change: Change,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum Change {
+    Add(i64),
+    /// Writes a value, or with none removes, in place of what its author had seen.
+    Write(Option<Bytes>, Seen),
+}
+
+/// Which writes to a key an author had seen, besides its own.
+#[derive(Debug, Clone)]
+pub(crate) enum Seen {
+    /// It holds the key, so all that happened before.
+    Everything,
+    /// These, from a detached read. None, for a blind write.
+    Only(Vec<Dot>),
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    writers: BTreeMap<WriterId, usize>,
+    /// Each group's past, itself included.
+    pasts: BTreeMap<Dot, Past>,
+    buckets: BTreeMap<Bucket, BTreeMap<String, Key>>,
+}
+
+#[derive(Default)]
+struct Key {
+    additions: Vec<(GroupId, i64)>,
+    writes: Vec<Write>,
+}
+
+struct Write {
+    group: GroupId,
+    version: Version,
+    replaced_by: Vec<GroupId>,
+}
+
+impl Bucket {
+    pub fn all_in(scope: Scope) -> [Self; 2] {
+        ['a', 'b'].map(|letter| Self { scope, letter })
+    }
+
+    pub fn prefix(self) -> String {
+        format!("{}/", self.letter)
+    }
+
+    pub fn key(self, name: impl fmt::Display) -> String {
+        format!("{}/{name}", self.letter)
+    }
+
+    /// Tracers sort first, so a page that stops short has all of them or nothing else.
+    pub fn tracer_key(self, writer: WriterId) -> String {
+        self.key(format_args!("!{:.12}", writer.to_string()))
+    }
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}/", self.scope, self.letter)
+    }
+}
+
+impl History {
+    /// Notes a group whose author knew `past`, and adds the group to that.
+    pub fn commit(&mut self, dot: Dot, past: &mut Past, effects: Vec<Effect>) -> Verdict {
+        let writers = self.writers.len();
+        let group =
+            GroupId { writer: *self.writers.entry(dot.writer).or_insert(writers), sequence: dot.sequence };
+        past.add(group);
+        let is_new = self.pasts.insert(dot, past.clone()).is_none();
+        Rule::Durability.require(is_new, || format!("two groups are named {dot}, so one will be skipped"))?;
+        for Effect { bucket, key, change } in effects {
+            let key = self.buckets.entry(bucket).or_default().entry(key).or_default();
+            match change {
+                Change::Add(amount) => key.additions.push((group, amount)),
+                Change::Write(value, seen) => {
+                    for write in key.writes.iter_mut().filter(|write| write.survives_in(past)) {
+                        if write.group.writer == group.writer || seen.includes(write.version.dot) {
+                            write.replaced_by.push(group);
+                        }
+                    }
+                    let write =
+                        |value| Write { group, version: Version { dot, value }, replaced_by: Vec::new() };
+                    key.writes.extend(value.map(write));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn past_of(&self, dot: Dot) -> &Past {
+        &self.pasts[&dot]
+    }
+
+    /// The past of a writer's last known group up to `dot`. The library commits hand-backs without the app.
+    pub fn past_through(&self, dot: Dot) -> Option<&Past> {
+        self.pasts.range(Dot { sequence: 0, ..dot }..=dot).next_back().map(|(_, past)| past)
+    }
+
+    /// A group that `due` has and `past` lacks, if there is one.
+    pub fn missing(&self, due: &Past, past: &Past) -> Option<Dot> {
+        self.pasts.keys().copied().find(|&dot| self.is_in(dot, due) && !self.is_in(dot, past))
+    }
+
+    pub fn is_in(&self, dot: Dot, past: &Past) -> bool {
+        self.writers
+            .get(&dot.writer)
+            .is_some_and(|&writer| past.includes(GroupId { writer, sequence: dot.sequence }))
+    }
+
+    /// Adds to `past` the groups that a reading shows, of the writers that `counts`, with all their causes.
+    pub fn learn(&self, reading: &Reading, past: &mut Past, counts: impl Fn(WriterId) -> bool) -> Verdict {
+        for (key, row) in &reading.rows {
+            for dot in row.versions.iter().map(|version| version.dot).filter(|dot| counts(dot.writer)) {
+                let unknown =
+                    || Rule::Exactness.broken(format!("{key:?} shows {dot}, which nobody committed"));
+                past.join(self.pasts.get(&dot).ok_or_else(unknown)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Requires a reading to be exactly the merge of the groups in `past`.
+    pub fn check(&self, reading: &Reading, past: &Past, reader: &dyn fmt::Display) -> Verdict {
+        let is_read = |key: &String| reading.stopped_at.as_ref().is_none_or(|last| key <= last);
+        let keys = self.buckets.get(&reading.bucket).into_iter().flatten().filter(|(key, _)| is_read(key));
+        let mut shown = reading.rows.iter().peekable();
+        let empty = Row::default();
+        for (key, edits) in keys {
+            let row = shown.next_if(|(other, _)| other == key).map_or(&empty, |(_, row)| row);
+            let due = edits.merged(past);
+            if *row != due {
+                return Err(mismatch(reader, reading.bucket, key, row, &due));
+            }
+        }
+        shown.next().map_or(Ok(()), |(key, row)| Err(mismatch(reader, reading.bucket, key, row, &empty)))
+    }
+}
+
+impl Key {
+    fn merged(&self, past: &Past) -> Row {
+        let surviving = self.writes.iter().filter(|write| write.survives_in(past));
+        let mut versions: Vec<_> = surviving.map(|write| write.version.clone()).collect();
+        versions.sort_by(|one, other| (&other.value, other.dot).cmp(&(&one.value, one.dot)));
+        let added = self.additions.iter().filter(|(group, _)| past.includes(*group));
+        Row { versions, count: added.map(|(_, amount)| amount).sum(), usage: None }
+    }
+}
+
+impl Write {
+    fn survives_in(&self, past: &Past) -> bool {
+        past.includes(self.group) && !self.replaced_by.iter().any(|&later| past.includes(later))
+    }
+}
+
+impl Seen {
+    fn includes(&self, dot: Dot) -> bool {
+        match self {
+            Self::Everything => true,
+            Self::Only(dots) => dots.contains(&dot),
+        }
+    }
+}
+
+/// A tracer that lags means that a whole group is missing from the bucket. Any other difference is a wrong merge.
+fn mismatch(reader: &dyn fmt::Display, bucket: Bucket, key: &str, shown: &Row, due: &Row) -> Violation {
+    let describe = |row: &Row| {
+        let dots: Vec<_> = row.dots().iter().map(Dot::to_string).collect();
+        format!("writes [{}] and count {}", dots.join(", "), row.count)
+    };
+    let rule = if key.contains('!') { Rule::Causality } else { Rule::Exactness };
+    let (scope, shown, due) = (bucket.scope, describe(shown), describe(due));
+    rule.broken(format!(
+        "{reader} shows {scope}:{key:?} with {shown}, but all that it has seen implies {due}"
+    ))
+}

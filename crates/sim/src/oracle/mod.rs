@@ -1,0 +1,123 @@
+//! What really happened, and whether the store agrees.
+//!
+//! The oracle sees what an app sees: commits, views, receipts and answers. It knows nothing of lanes, positions
+//! or marks, and works out causality for itself.
+
+mod books;
+mod history;
+mod past;
+mod sales;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+pub(crate) use books::{Holders, Stock};
+pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen};
+pub(crate) use past::{GroupId, Past};
+pub(crate) use sales::Sales;
+use seamline_core::{Dot, Row, Scope, ServerId, WriterId};
+
+use crate::violation::{Rule, Verdict};
+
+/// All the rows of one scope, system rows included.
+pub(crate) type Rows = BTreeMap<String, Row>;
+
+#[derive(Default)]
+pub(crate) struct Oracle {
+    pub history: History,
+    pub sales: Sales,
+    /// What must outlive any device: all that got a receipt, or was shown to anyone but its author.
+    promised: Past,
+}
+
+/// What happened before a device's next group. It goes back in time when the device's disk does.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Knowledge {
+    pub all: Past,
+    /// The part that servers are known to have: other devices' groups, and their causes.
+    pub from_servers: Past,
+}
+
+impl Oracle {
+    pub fn on_receipt(&mut self, dot: Dot) {
+        if let Some(past) = self.history.past_through(dot) {
+            self.promised.join(past);
+        }
+    }
+
+    /// Adds what a device with these writers has just read to what it knows.
+    pub fn learn(
+        &mut self,
+        readings: &[Reading],
+        own: &BTreeSet<WriterId>,
+        known: &mut Knowledge,
+    ) -> Verdict {
+        for reading in readings {
+            self.history.learn(reading, &mut known.all, |_| true)?;
+            self.history.learn(reading, &mut known.from_servers, |writer| !own.contains(&writer))?;
+        }
+        self.promised.join(&known.from_servers);
+        Ok(())
+    }
+
+    /// Requires readings to be one state that includes `past`, and returns the groups in that state.
+    pub fn check_state(
+        &self,
+        readings: &[Reading],
+        mut past: Past,
+        reader: &dyn fmt::Display,
+    ) -> Verdict<Past> {
+        readings.iter().try_for_each(|reading| self.history.learn(reading, &mut past, |_| true))?;
+        readings.iter().try_for_each(|reading| self.history.check(reading, &past, reader))?;
+        Ok(past)
+    }
+
+    /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.
+    pub fn audit(
+        &self,
+        copies: BTreeMap<Scope, Vec<(ServerId, Rows)>>,
+        saved: &[Dot],
+        holders: &Holders,
+    ) -> Verdict<Past> {
+        let agreed = |(scope, copies)| Ok((scope, agreed_rows(scope, copies)?));
+        let scopes: BTreeMap<Scope, Rows> = copies.into_iter().map(agreed).collect::<Verdict<_>>()?;
+        let read = |bucket: Bucket| {
+            let rows = with_prefix(&scopes[&bucket.scope], &bucket.prefix());
+            Reading {
+                bucket,
+                rows: rows.map(|(key, row)| (key.clone(), row.clone())).collect(),
+                stopped_at: None,
+            }
+        };
+        let readings: Vec<_> = scopes.keys().flat_map(|&scope| Bucket::all_in(scope)).map(read).collect();
+        let kept = self.check_state(&readings, Past::default(), &"every server")?;
+
+        if let Some(dot) = self.history.missing(&self.promised, &kept) {
+            return Err(Rule::Durability.broken(format!("{dot} got a receipt or was shown, and is gone")));
+        }
+        if let Some(dot) = saved.iter().find(|&&dot| !self.history.is_in(dot, &kept)) {
+            return Err(
+                Rule::Durability.broken(format!("{dot} was saved on a device that survives, and is gone"))
+            );
+        }
+        let is_kept = |dot| self.history.is_in(dot, &kept);
+        self.sales.audit(&scopes, &is_kept)?;
+        books::audit(&scopes, &self.sales, &is_kept, holders)?;
+        Ok(kept)
+    }
+}
+
+fn agreed_rows(scope: Scope, mut copies: Vec<(ServerId, Rows)>) -> Verdict<Rows> {
+    let (host, rows) = copies.pop().expect("every scope has a host");
+    for (other_host, other) in &copies {
+        if let Some(key) = rows.keys().chain(other.keys()).find(|&key| rows.get(key) != other.get(key)) {
+            let evidence = format!("servers {other_host} and {host} differ on {scope}:{key:?}");
+            return Err(Rule::Convergence.broken(evidence));
+        }
+    }
+    Ok(rows)
+}
+
+fn with_prefix<'a>(rows: &'a Rows, prefix: &str) -> impl Iterator<Item = (&'a String, &'a Row)> + use<'a> {
+    rows.range(prefix.to_owned()..format!("{prefix}{}", char::MAX))
+}

@@ -1,0 +1,156 @@
+//! Every sale, refund and pending sale.
+//!
+//! A sale is *real* if its device confirmed it, or if the servers have it. One that was committed just before a
+//! crash is neither until the end shows which, so each rule is checked at once where it can be, and again then.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::rights::{Spend, Want};
+use seamline_core::{Dot, Scope, Units};
+use seamline_device::{Need, PendingRow, PendingState, Spends};
+
+use super::books::{SEATS_PER_ROW, Stock, seat_label};
+use super::{History, Past, Rows};
+use crate::violation::{Rule, Verdict};
+
+/// What the key of a pending sale's row starts with.
+const PENDING_PREFIX: &str = "pending/";
+
+#[derive(Default)]
+pub(crate) struct Sales {
+    /// In the order in which they were committed.
+    pub made: Vec<Sale>,
+    pub stock: Vec<Stock>,
+    pendings: BTreeMap<String, Pending>,
+    /// The groups that a device has reported as saved. For a sale, that is its confirmation.
+    saved: BTreeSet<Dot>,
+}
+
+pub(crate) struct Sale {
+    pub dot: Dot,
+    pub spends: Vec<Spend>,
+    pub refunds: Vec<Dot>,
+}
+
+struct Pending {
+    home: Scope,
+    dot: Dot,
+    settlements: Vec<Settlement>,
+}
+
+struct Settlement {
+    dot: Dot,
+    is_sold: bool,
+    /// Whether its device has ever been restored, and so may decline what its lost future has settled.
+    by_restored: bool,
+}
+
+impl Sales {
+    pub fn on_saved(&mut self, dot: Dot) {
+        self.saved.insert(dot);
+    }
+
+    /// Notes a sale, and returns whether any of its units was sold before. If so it must have been refunded, and
+    /// that refund joins the seller's past.
+    pub fn sell(
+        &mut self,
+        dot: Dot,
+        needs: &[Need],
+        spends: Spends,
+        history: &History,
+        past: &mut Past,
+    ) -> Verdict<bool> {
+        needs.iter().zip(&spends).try_for_each(|(need, spends)| check_met(need, spends))?;
+        let sale = Sale { dot, spends: spends.concat(), refunds: Vec::new() };
+        let mut is_resale = false;
+        for earlier in self.made.iter().filter(|earlier| self.saved.contains(&earlier.dot)) {
+            if let Some(units) = earlier.overlap(&sale) {
+                // Any one of the refunds may have freed the unit, so only what they have in common is certain.
+                let refunds = earlier.refunds.iter().map(|&refund| history.past_of(refund).clone());
+                let certain = refunds.reduce(|one, other| one.meet(&other));
+                let twice =
+                    || format!("{dot} sells {units}, which {} has sold and nobody has refunded", earlier.dot);
+                past.join(&certain.ok_or_else(|| Rule::NoOversell.broken(twice()))?);
+                is_resale = true;
+            }
+        }
+        self.made.push(sale);
+        Ok(is_resale)
+    }
+
+    pub fn next_pending_key(&self) -> String {
+        format!("{PENDING_PREFIX}{}", self.pendings.len())
+    }
+
+    pub fn defer(&mut self, key: String, home: Scope, dot: Dot) {
+        self.pendings.insert(key, Pending { home, dot, settlements: Vec::new() });
+    }
+
+    pub fn settle(&mut self, key: &str, dot: Dot, is_sold: bool, by_restored: bool) {
+        let pending = self.pendings.get_mut(key).expect("only what was deferred is settled");
+        pending.settlements.push(Settlement { dot, is_sold, by_restored });
+    }
+
+    pub(super) fn audit(&self, scopes: &BTreeMap<Scope, Rows>, is_kept: &dyn Fn(Dot) -> bool) -> Verdict {
+        let is_real = |dot| self.saved.contains(&dot) || is_kept(dot);
+        let real: Vec<_> = self.made.iter().filter(|sale| is_real(sale.dot)).collect();
+        for (index, sale) in real.iter().enumerate().filter(|(_, sale)| !sale.is_refunded(is_kept)) {
+            if let Some((later, units)) =
+                real[index + 1..].iter().find_map(|later| Some((later.dot, sale.overlap(later)?)))
+            {
+                return Err(Rule::NoOversell.broken(format!("{} and {later} both sold {units}", sale.dot)));
+            }
+        }
+        for (key, pending) in &self.pendings {
+            let mut again = pending.settlements.iter().filter(|settlement| is_real(settlement.dot)).skip(1);
+            let is_once = again.all(|settlement| settlement.by_restored && !settlement.is_sold);
+            Rule::OneOutcome.require(is_once, || format!("{key} was settled twice"))?;
+
+            let kept = pending.settlements.iter().filter(|settlement| is_kept(settlement.dot));
+            let due = is_kept(pending.dot).then(|| kept.map(|settlement| settlement.is_sold).max());
+            let row = scopes[&pending.home].get(key).and_then(|row| PendingRow::decode(row.value()?));
+            let state = row.map(|row| row.state);
+            let shown = state
+                .map(|state| (state != PendingState::Pending).then_some(state == PendingState::Confirmed));
+            Rule::OneOutcome.require(shown == due, || {
+                format!("{key} shows {state:?}, which is not how it was settled")
+            })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_confirmed(&self, sale: &Sale) -> bool {
+        self.saved.contains(&sale.dot)
+    }
+}
+
+impl Sale {
+    pub(super) fn is_refunded(&self, is_kept: &dyn Fn(Dot) -> bool) -> bool {
+        self.refunds.iter().any(|&refund| is_kept(refund))
+    }
+
+    /// Some units that both sales have, in words.
+    fn overlap(&self, other: &Self) -> Option<String> {
+        let pairs = self.spends.iter().flat_map(|ours| other.spends.iter().map(move |theirs| (ours, theirs)));
+        pairs.filter(|(ours, theirs)| ours.grant.item == theirs.grant.item).find_map(|(ours, theirs)| {
+            let shared = &ours.units & &theirs.units;
+            (!shared.is_empty()).then(|| format!("units {shared:?} of {}", ours.grant.item))
+        })
+    }
+}
+
+/// The customer must get what they asked for.
+fn check_met(need: &Need, spends: &[Spend]) -> Verdict {
+    let units: Units = spends.iter().flat_map(|spend| spend.units.ranges()).collect();
+    let is_as_wanted = match &need.want {
+        Want::Count(_) => true,
+        Want::Seats(labels) => units.iter().all(|unit| labels.contains(&seat_label(unit))),
+        Want::Together(count) => units.ranges().any(|run| {
+            run.end - run.start == *count && run.start / SEATS_PER_ROW == (run.end - 1) / SEATS_PER_ROW
+        }),
+    };
+    let is_met = is_as_wanted
+        && units.len() == need.want.count()
+        && spends.iter().all(|spend| spend.grant.item == need.item);
+    Rule::OneOutcome.require(is_met, || format!("{need:?} was met with units {units:?}"))
+}

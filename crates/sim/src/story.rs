@@ -1,0 +1,254 @@
+//! The phases of one run. Safety is checked all the time; each phase adds what must have been achieved by its end.
+//!
+//! 1. **Founding.** The cluster starts, and the items are created.
+//! 2. **Turmoil.** Traffic and faults.
+//! 3. **Standoff**, in some runs. All but two or so servers fail and stay down, and work must go on.
+//! 4. **Healing.** Faults and traffic end. Everything must arrive everywhere by itself, and then all must go quiet.
+//! 5. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use seamline_core::{Dot, ServerId, Shape};
+
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+use crate::oracle::{Bucket, Holders};
+use crate::plan::Plan;
+use crate::violation::{Rule, Verdict, Violation};
+use crate::workload::Action;
+use crate::world::World;
+
+/// Long enough for the most patient device to give up on a silent server, twice over.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
+/// How long healthy servers and devices may take over a group, with no timeout to wait for.
+const SPREAD_TIME_MAX: Duration = Duration::from_secs(15);
+/// Longer than any delay that a server puts before a batch of its own accord.
+const QUIET_TIME: Duration = Duration::from_millis(2500);
+/// By now every server that is cut off has sent its devices away.
+const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+/// How a run went.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outcome {
+    /// Its seed.
+    pub seed: u64,
+    /// The first rule that it broke, if any.
+    pub violation: Option<Violation>,
+    /// The simulated time at which it ended.
+    pub ended_at: Duration,
+    /// A hash of the time of every event and of every byte sent. Two runs of one seed have the same.
+    pub trace_hash: u64,
+    /// What happened in it.
+    pub coverage: Coverage,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64) -> Outcome {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::draw(&mut dice.fork());
+    tracing::warn!(?plan);
+    let mut world = World::new(plan, dice);
+    let verdict = catch_unwind(AssertUnwindSafe(|| tell(&mut world))).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Rule::Soundness.broken(format!("panic: {}", message.unwrap_or("no message"))))
+    });
+    let (ended_at, trace_hash) = (world.now, world.trace_hash());
+    Outcome { seed, violation: verdict.err(), ended_at, trace_hash, coverage: world.coverage }
+}
+
+fn tell(world: &mut World) -> Verdict {
+    found(world)?;
+    world.begin_turmoil();
+    world.run_for(world.plan.turmoil_time)?;
+    world.has_faults = false;
+    if world.plan.has_standoff {
+        standoff(world)?;
+    }
+    heal(world)?;
+    audit(world, false)?;
+    close(world)?;
+    audit(world, true)?;
+    world.servers().into_iter().for_each(|server| world.note_counters(server));
+    Ok(())
+}
+
+pub(crate) fn found(world: &mut World) -> Verdict {
+    wait(world, RECOVERY_TIME_MAX, unrest)?;
+    for item in 0..world.plan.stock.len() {
+        world.with_app(0, |app| app.create_item(item))?;
+    }
+    wait(world, SPREAD_TIME_MAX, unrest)
+}
+
+/// The failure comes in mid-traffic, so those who fail leave batches half spread and decisions half made.
+fn standoff(world: &mut World) -> Verdict {
+    tracing::warn!("mending the servers for a standoff");
+    world.mend_servers();
+    world.mend_devices();
+    world.clear_weather();
+    wait(world, RECOVERY_TIME_MAX, unfit_server)?;
+
+    let servers = world.dice.shuffled(world.servers());
+    let (survivors, failed) = servers.split_at(world.dice.one_of([2, 2, servers.len() - 1]));
+    tracing::warn!(?survivors, "standoff");
+    world.coverage.note("standoffs");
+    // Some of what the others send last reaches only one survivor, or none.
+    world.links.divide(failed, &survivors[1..], true, FOR_GOOD);
+    let notice = world.dice.millis(1..=300);
+    world.run_for(notice)?;
+    world.links.divide(failed, &servers, false, FOR_GOOD);
+    for &server in failed {
+        if world.dice.percent(50) {
+            world.cut_server_power(server, FOR_GOOD);
+        }
+    }
+    for device in world.running_devices() {
+        if world.dice.percent(30) {
+            world.take_offline(device, FOR_GOOD);
+        }
+    }
+    world.has_traffic &= world.dice.percent(50);
+    world.run_for(STANDOFF_SETTLING_TIME)?;
+    world.has_traffic = false;
+    require_spreading(world, survivors)
+}
+
+/// Devices that have seen what only the failed servers hold must wait. Nobody else may, least of all a newcomer.
+fn require_spreading(world: &mut World, survivors: &[ServerId]) -> Verdict {
+    let topology = world.plan.topology.clone();
+    let is_served = |server: Option<ServerId>| server.is_some_and(|server| survivors.contains(&server));
+    let mut devices = world.running_devices();
+    devices.retain(|&device| {
+        let handheld = &world.handhelds[device];
+        handheld.offline_until <= world.now
+            && handheld.status(world.now).is_some_and(|status| is_served(status.server))
+    });
+    for &survivor in &survivors[..2] {
+        let homes: Vec<_> =
+            topology.scopes.keys().copied().filter(|&scope| topology.is_host(survivor, scope)).collect();
+        let home = world.dice.pick(&homes).expect("every server hosts the root");
+        devices.push(world.add_device(home));
+    }
+    world.run_for(CHECK_INTERVAL)?;
+
+    let [bucket, _] = Bucket::all_in(topology.root);
+    let mut marks = Vec::new();
+    for &device in &devices {
+        world.with_app(device, |app| app.watch(Shape::new(bucket.scope, bucket.prefix())))?;
+        marks.extend(world.with_app(device, |app| app.leave_mark(bucket))?);
+    }
+    wait(world, SPREAD_TIME_MAX, |world| {
+        let lacks = |device: usize, dot: Dot| {
+            !world.oracle.history.is_in(dot, &world.handhelds[device].memory.known.all)
+        };
+        let (device, dot) = devices
+            .iter()
+            .find_map(|&device| Some((device, marks.iter().find(|&&dot| lacks(device, dot))?)))?;
+        Some(format!("servers {survivors:?} are in touch, but device {device} is not shown {dot}"))
+    })
+}
+
+fn heal(world: &mut World) -> Verdict {
+    tracing::warn!("healing");
+    world.has_traffic = false;
+    world.mend_servers();
+    world.mend_devices();
+    world.clear_weather();
+    world.handhelds.iter_mut().for_each(|handheld| handheld.offline_until = Duration::ZERO);
+    come_to_rest(world)
+}
+
+/// In a quiet cluster each server's last cut is one that the others have no reason to name, unless someone waits.
+fn close(world: &mut World) -> Verdict {
+    tracing::warn!("closing");
+    let failures = |world: &World| -> u64 {
+        world.handhelds.iter().filter_map(|handheld| Some(handheld.run.as_ref()?.failed_requests)).sum()
+    };
+    let failed_before = failures(world);
+    for device in world.running_devices() {
+        world.with_app(device, |app| app.act(Action::Fetch))?;
+    }
+    wait(world, SPREAD_TIME_MAX, unrest)?;
+    Rule::Progress
+        .require(failures(world) == failed_before, || "a healthy cluster failed a detached read".into())?;
+    for device in world.running_devices() {
+        world.with_app(device, |app| app.end_shift())?;
+    }
+    come_to_rest(world)
+}
+
+/// Waits until nothing is left to do, and no server has sealed a batch for a good while.
+fn come_to_rest(world: &mut World) -> Verdict {
+    let deadline = world.now + RECOVERY_TIME_MAX;
+    let sealed = |world: &World| -> u64 {
+        world
+            .hosts
+            .values()
+            .filter_map(|host| host.status(world.now))
+            .map(|status| status.counters.sealed_batches)
+            .sum()
+    };
+    let (mut batches, mut quiet_since) = (0, world.now);
+    while world.now - quiet_since < QUIET_TIME {
+        wait(world, deadline.saturating_sub(world.now), unrest)?;
+        if std::mem::replace(&mut batches, sealed(world)) != batches {
+            quiet_since = world.now;
+            Rule::Quiet.require(world.now < deadline, || "the servers never stop sealing batches".into())?;
+        }
+    }
+    Ok(())
+}
+
+fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
+    let topology = world.plan.topology.clone();
+    let mut copies = BTreeMap::new();
+    for &scope in topology.scopes.keys() {
+        let copy = |host| Ok((host, world.inspect(host, scope)?));
+        copies.insert(scope, topology.hosts(scope).into_iter().map(copy).collect::<Verdict<_>>()?);
+    }
+    let survivors =
+        || world.handhelds.iter().filter_map(|handheld| Some((handheld.run.as_ref()?, &handheld.memory)));
+    let saved: Vec<_> = survivors().flat_map(|(_, memory)| memory.saved.clone()).collect();
+    let living = survivors().map(|(run, _)| run.replica.holder()).collect();
+    let kept = world.oracle.audit(copies, &saved, &Holders { living, shift_is_over })?;
+    for device in world.running_devices() {
+        let verdict = world.with_app(device, |app| app.check_view_against(&kept));
+        verdict.map_err(|violation| Rule::Convergence.broken(violation.evidence))?;
+    }
+    Ok(())
+}
+
+/// Lets time pass until `obstacle` finds none.
+fn wait(world: &mut World, limit: Duration, obstacle: impl Fn(&World) -> Option<String>) -> Verdict {
+    let deadline = world.now + limit;
+    loop {
+        world.run_for(CHECK_INTERVAL)?;
+        match obstacle(world) {
+            None => return Ok(()),
+            Some(obstacle) if world.now >= deadline => return Err(Rule::Progress.broken(obstacle)),
+            Some(_) => {}
+        }
+    }
+}
+
+fn unfit_server(world: &World) -> Option<String> {
+    let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_fit(world.now))?;
+    let state = host.status(world.now).map(|status| (status.condition, status.repaired, status.seams));
+    Some(format!("server {server} never recovers: {state:?}"))
+}
+
+/// Someone who still has something to do.
+fn unrest(world: &World) -> Option<String> {
+    unfit_server(world).or_else(|| {
+        world.handhelds.iter().filter(|handheld| !handheld.is_gone).find_map(|handheld| {
+            let status = handheld.status(world.now);
+            let is_done = status.as_ref().is_some_and(|status| status.is_synced() && status.pending == 0)
+                && handheld.run.as_ref().is_some_and(|run| !run.is_waiting());
+            (!is_done).then(|| format!("{} never finishes: {status:?}", handheld.identity.name))
+        })
+    })
+}

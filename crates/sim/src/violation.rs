@@ -1,0 +1,54 @@
+//! The ways in which a run can fail.
+
+/// A promise, or a property that the promises rest on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Rule {
+    #[error("a group shows whole, and never before its causes")]
+    Causality,
+    #[error("a view is exactly the merge of the groups that it shows")]
+    Exactness,
+    #[error("what was saved or received is never lost")]
+    Durability,
+    #[error("replicas end up identical")]
+    Convergence,
+    #[error("an edit with no stock limit is never refused")]
+    NeverRefused,
+    #[error("a held right sells without a network")]
+    HeldRightsSell,
+    #[error("no unit is sold twice")]
+    NoOversell,
+    #[error("a sale has one outcome, and it is final")]
+    OneOutcome,
+    #[error("every unit is free, held or sold")]
+    NoLeak,
+    #[error("work goes on wherever two servers meet")]
+    Progress,
+    #[error("an idle cluster goes quiet")]
+    Quiet,
+    #[error("no process panics, or rejects what an honest one sent or wrote")]
+    Soundness,
+}
+
+/// A broken rule, and the evidence.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("broke \"{rule}\": {evidence}")]
+pub struct Violation {
+    /// The rule.
+    pub rule: Rule,
+    /// What was seen.
+    pub evidence: String,
+}
+
+/// The result of anything that checks a rule.
+pub(crate) type Verdict<T = ()> = Result<T, Violation>;
+
+impl Rule {
+    pub(crate) fn broken(self, evidence: impl Into<String>) -> Violation {
+        Violation { rule: self, evidence: evidence.into() }
+    }
+
+    pub(crate) fn require(self, holds: bool, evidence: impl FnOnce() -> String) -> Verdict {
+        if holds { Ok(()) } else { Err(self.broken(evidence())) }
+    }
+}

@@ -1,0 +1,175 @@
+//! Edits with no limit, on so few keys that they collide all the time; and shapes and detached reads.
+
+use std::collections::BTreeSet;
+
+use seamline_core::protocol::{Page, Read};
+use seamline_core::{Bytes, Dot, Shape, key};
+use seamline_device::{Entry, Error, Transaction};
+
+use super::{App, Request};
+use crate::oracle::{Bucket, Change, Effect, Past, Reading, Seen};
+use crate::violation::Verdict;
+
+/// How many registers, counters and members of its one set a bucket has.
+const NAMES: u32 = 3;
+
+/// An edit that is about to be made.
+pub(super) struct Intent {
+    bucket: Bucket,
+    kind: Kind,
+}
+
+/// A value of `None` removes.
+enum Kind {
+    Counter { key: String, amount: i64 },
+    Register { key: String, value: Option<Bytes> },
+    Member { member: String, is_in: bool },
+    Fetched { entry: Entry, value: Option<Bytes> },
+}
+
+impl App<'_> {
+    pub(super) fn edit(&mut self) -> Verdict {
+        let intents = self.draw_intents();
+        self.commit(&intents).map(drop)
+    }
+
+    /// Counts a visit in one bucket, and returns the group if the disk took it.
+    pub fn leave_mark(&mut self, bucket: Bucket) -> Verdict<Option<Dot>> {
+        self.commit(&[Intent { bucket, kind: Kind::Counter { key: bucket.key("count-0"), amount: 1 } }])
+    }
+
+    /// Shapes overlap: the empty prefix and the bare letter each cover a bucket too.
+    pub(super) fn reshape(&mut self) -> Verdict {
+        let replica = &mut self.run.replica;
+        let scope = self.dice.one_of([replica.identity().home, replica.topology().root]);
+        let shape = Shape::new(scope, self.dice.one_of(["a/", "a/", "b/", "b/", "a", ""]));
+        if !replica.shapes().contains(&shape) {
+            return self.watch(shape);
+        }
+        self.coverage.note("device: dropped a shape");
+        let outcome = replica.unwatch(&shape);
+        self.tolerate(outcome).map(drop)
+    }
+
+    pub(super) fn fetch(&mut self) -> Verdict {
+        let bucket = self.draw_bucket();
+        let read =
+            Read { scope: bucket.scope, keys: Vec::new(), prefixes: vec![bucket.prefix()], after: None };
+        let outcome = self.run.replica.request_read(self.now, read);
+        let request = Request::Fetch { bucket, since: self.memory.known.from_servers.clone() };
+        let id = self.tolerate(outcome)?;
+        self.run.requests.extend(id.map(|id| (id, request)));
+        Ok(())
+    }
+
+    /// The answer is one state of its own, and from now on the view must include that state.
+    pub(super) fn on_fetched(&mut self, bucket: Bucket, since: Past, page: Page) -> Verdict {
+        self.coverage.note("detached reads checked");
+        let rows = page.rows.iter().map(|keyed| (**keyed).clone()).collect();
+        let readings = [Reading { bucket, rows, stopped_at: page.stopped_at }];
+        let reader = format!("a detached read by {}", self.run.replica.identity().name);
+        self.oracle.check_state(&readings, since, &reader)?;
+        self.oracle.learn(&readings, &self.memory.writers, &mut self.memory.known)?;
+        self.run.checked_writes = None;
+        self.check_view()?;
+
+        let written: Vec<_> = readings[0].rows.iter().filter(|(key, _)| key.contains("/register-")).collect();
+        let Some((key, row)) = self.dice.pick(&written).cloned() else { return Ok(()) };
+        let kind = Kind::Fetched { entry: Entry { scope: bucket.scope, key, row }, value: self.draw_value() };
+        self.commit(&[Intent { bucket, kind }]).map(drop)
+    }
+
+    /// One to three edits, anywhere.
+    pub(super) fn draw_intents(&mut self) -> Vec<Intent> {
+        (0..self.dice.within(1..=3)).map(|_| self.draw_intent()).collect()
+    }
+
+    fn draw_intent(&mut self) -> Intent {
+        let (bucket, name) = (self.draw_bucket(), self.dice.within(0..NAMES));
+        // While a shape is on its way, what a write replaces depends on what happens to be in the outbox.
+        let may_write = self.run.replica.view().holds(bucket.scope, &bucket.prefix())
+            || !self.run.replica.shapes().iter().any(|shape| shape.covers(bucket.scope, &bucket.prefix()));
+        let kind = match self.dice.within(0..5) {
+            0 | 1 if may_write => {
+                Kind::Register { key: bucket.key(format_args!("register-{name}")), value: self.draw_value() }
+            }
+            2 | 3 if may_write => Kind::Member { member: name.to_string(), is_in: self.dice.percent(50) },
+            _ => Kind::Counter {
+                key: bucket.key(format_args!("count-{name}")),
+                amount: self.dice.one_of([-1, -1, 1, 1, 1000]),
+            },
+        };
+        Intent { bucket, kind }
+    }
+
+    /// Mostly one that the device could watch.
+    fn draw_bucket(&mut self) -> Bucket {
+        let (replica, mut buckets) = (&self.run.replica, self.buckets());
+        if self.dice.percent(50) {
+            buckets.retain(|bucket| replica.topology().can_watch(replica.identity().home, bucket.scope));
+        }
+        self.dice.pick(&buckets).expect("every scope has buckets")
+    }
+
+    /// Few enough that concurrent writes sometimes tie.
+    fn draw_value(&mut self) -> Option<Bytes> {
+        let value = vec![self.dice.within(0..4); self.dice.one_of([1, 1, 1, 100])];
+        self.dice.percent(60).then(|| value.into())
+    }
+
+    fn commit(&mut self, intents: &[Intent]) -> Verdict<Option<Dot>> {
+        let outcome = self.run.replica.commit(self.now, |transaction| carry_out(intents, transaction));
+        let Some(committed) = self.tolerate(outcome)? else { return Ok(None) };
+        self.record(&committed, committed.value.clone()).map(Some)
+    }
+}
+
+/// Makes the edits, and a tracer in each of their buckets. Returns what that should mean.
+pub(super) fn carry_out(intents: &[Intent], transaction: &mut Transaction<'_>) -> Result<Vec<Effect>, Error> {
+    let buckets: BTreeSet<_> = intents.iter().map(|intent| intent.bucket).collect();
+    let writer = transaction.dot().writer;
+    let tracer = |bucket: Bucket| Intent {
+        bucket,
+        kind: Kind::Register { key: bucket.tracer_key(writer), value: Some(Bytes::new()) },
+    };
+    let tracers: Vec<_> = buckets.into_iter().map(tracer).collect();
+    intents.iter().chain(&tracers).map(|intent| intent.carry_out(transaction)).collect()
+}
+
+impl Intent {
+    fn carry_out(&self, transaction: &mut Transaction<'_>) -> Result<Effect, Error> {
+        let (bucket, scope) = (self.bucket, self.bucket.scope);
+        let seen = if transaction.holds(scope, &bucket.prefix()) {
+            Seen::Everything
+        } else {
+            Seen::Only(Vec::new())
+        };
+        let (key, change) = match &self.kind {
+            Kind::Counter { key, amount } => {
+                transaction.add(scope, key, *amount)?;
+                (key.clone(), Change::Add(*amount))
+            }
+            Kind::Register { key, value } => {
+                match value {
+                    Some(value) => transaction.put(scope, key, value.clone())?,
+                    None => transaction.remove(scope, key)?,
+                }
+                (key.clone(), Change::Write(value.clone(), seen))
+            }
+            Kind::Member { member, is_in } => {
+                let set = bucket.key("set");
+                let edit = if *is_in { Transaction::insert_member } else { Transaction::remove_member };
+                edit(transaction, scope, &set, member)?;
+                (key::of_member(&set, member), Change::Write(is_in.then(Bytes::new), seen))
+            }
+            Kind::Fetched { entry, value } => {
+                match value {
+                    Some(value) => transaction.put_over(entry, value.clone())?,
+                    None => transaction.remove_seen(entry)?,
+                }
+                (entry.key.clone(), Change::Write(value.clone(), Seen::Only(entry.row.dots())))
+            }
+        };
+        Ok(Effect { bucket, key, change })
+    }
+}

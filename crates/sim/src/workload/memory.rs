@@ -1,0 +1,81 @@
+//! A device's disk, together with what the device knew at each write to it.
+//!
+//! A cut needs no sync, so a power cut may take a view back, and a restore takes it back much further. Neither
+//! breaks a promise. The oracle has to follow, or it would hold a device to what it can no longer know.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use seamline_core::{Dot, WriterId};
+
+use crate::dice::Dice;
+use crate::machine::Map;
+use crate::oracle::Knowledge;
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    pub disk: Rc<RefCell<Map>>,
+    pub known: Knowledge,
+    /// The groups that were confirmed as saved on this disk.
+    pub saved: Vec<Dot>,
+    /// Every writer that the device has been, on any disk.
+    pub writers: BTreeSet<WriterId>,
+    pub was_restored: bool,
+    /// What was known after so many writes, oldest first.
+    timeline: Vec<(u64, Knowledge)>,
+    backup: Option<Backup>,
+}
+
+#[derive(Clone, Default)]
+struct Backup {
+    disk: Map,
+    known: Knowledge,
+    saved: Vec<Dot>,
+}
+
+impl Memory {
+    pub fn writes(&self) -> u64 {
+        self.disk.borrow().writes()
+    }
+
+    /// Ties what is known now to the disk as it is now.
+    pub fn keep(&mut self) {
+        self.timeline.push((self.writes(), self.known.clone()));
+    }
+
+    /// Returns whether any write was lost.
+    pub fn lose_power(&mut self, dice: &mut Dice) -> bool {
+        let is_harmed = self.disk.borrow_mut().fall_back(dice);
+        let writes = self.writes();
+        self.timeline.retain(|(written, _)| *written <= writes);
+        self.known = self.timeline.last().map(|(_, known)| known.clone()).unwrap_or_default();
+        is_harmed
+    }
+
+    pub fn has_backup(&self) -> bool {
+        self.backup.is_some()
+    }
+
+    pub fn back_up(&mut self) {
+        let mut disk = self.disk.borrow().clone();
+        disk.begin_sync();
+        disk.end_sync();
+        self.backup = Some(Backup { disk, known: self.known.clone(), saved: self.saved.clone() });
+    }
+
+    pub fn restore(&mut self) {
+        self.was_restored = true;
+        self.replace(self.backup.clone().unwrap_or_default());
+    }
+
+    pub fn wipe(&mut self) {
+        self.replace(Backup::default());
+    }
+
+    fn replace(&mut self, Backup { disk, known, saved }: Backup) {
+        (*self.disk.borrow_mut(), self.known, self.saved) = (disk, known, saved);
+        self.timeline.clear();
+        self.keep();
+    }
+}

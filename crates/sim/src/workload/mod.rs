@@ -1,0 +1,222 @@
+//! An app on one device. It uses the library's public API, and tells the oracle all that it does and sees.
+
+mod edits;
+mod memory;
+mod sales;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) use memory::Memory;
+use seamline_core::protocol::RequestId;
+use seamline_core::{Dot, Moment, Shape};
+use seamline_device::{BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError};
+
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+use crate::machine::OpenMap;
+use crate::oracle::{Bucket, Effect, Oracle, Past, Reading};
+use crate::violation::{Rule, Verdict};
+
+/// Something that a person does with a device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Action {
+    Edit,
+    /// Many edits at once, so that they share a sync and an upload.
+    Burst,
+    /// A detached read, and then an edit of what it found.
+    Fetch,
+    /// Watches a shape, or stops.
+    Reshape,
+    Sell,
+    Defer,
+    Refund,
+    /// Gets rights for later: some named units, or a forecast.
+    StockUp,
+    HandBack,
+    /// Adds or withdraws stock.
+    Restock,
+}
+
+impl Action {
+    pub const UNLIMITED: [Self; 4] = [Self::Edit, Self::Burst, Self::Fetch, Self::Reshape];
+    pub const LIMITED: [Self; 7] =
+        [Self::Sell, Self::Defer, Self::Refund, Self::Refund, Self::StockUp, Self::HandBack, Self::Restock];
+}
+
+/// One run of the app: all that a crash takes with it.
+pub(crate) struct Run {
+    pub replica: Replica<OpenMap>,
+    unsaved: VecDeque<(GroupNumber, Dot)>,
+    /// With the needs to sell, or with none if the units are only to be held.
+    baskets: BTreeMap<BasketId, Option<Vec<Need>>>,
+    requests: BTreeMap<RequestId, Request>,
+    /// How many writes the disk had had when the view was last checked.
+    checked_writes: Option<u64>,
+    /// How many requests have been answered with an error.
+    pub failed_requests: u64,
+}
+
+enum Request {
+    /// The answer must be no older than `since`.
+    Fetch { bucket: Bucket, since: Past },
+    /// A change by so many units to the item with this index.
+    Restock { index: usize, units: i64 },
+}
+
+/// The app during one turn, with all that it can reach.
+pub(crate) struct App<'a> {
+    pub now: Moment,
+    pub run: &'a mut Run,
+    pub memory: &'a mut Memory,
+    pub oracle: &'a mut Oracle,
+    pub dice: &'a mut Dice,
+    pub coverage: &'a mut Coverage,
+}
+
+impl Run {
+    pub fn new(replica: Replica<OpenMap>) -> Self {
+        let (unsaved, baskets, requests, checked_writes, failed_requests) = Default::default();
+        Self { replica, unsaved, baskets, requests, checked_writes, failed_requests }
+    }
+
+    /// Whether all that it has committed has been confirmed as saved.
+    pub fn has_saved_all(&self) -> bool {
+        self.replica.saved_through() == self.replica.committed_through()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.baskets.is_empty() || !self.requests.is_empty()
+    }
+}
+
+impl App<'_> {
+    /// Checks what the disk has kept. A device that watches nothing picks some shapes.
+    pub fn on_opened(&mut self, first_shapes: usize) -> Verdict {
+        self.check_view()?;
+        let count = if self.run.replica.shapes().is_empty() { first_shapes } else { 0 };
+        (0..count).try_for_each(|_| self.reshape())
+    }
+
+    pub fn act(&mut self, action: Action) -> Verdict {
+        tracing::info!(?action);
+        match action {
+            Action::Edit => self.edit(),
+            Action::Burst => (0..self.dice.scale(2..=12)).try_for_each(|_| self.edit()),
+            Action::Fetch => self.fetch(),
+            Action::Reshape => self.reshape(),
+            Action::Sell => self.sell(),
+            Action::Defer => self.defer(),
+            Action::Refund => self.refund(),
+            Action::StockUp => self.stock_up(),
+            Action::HandBack => self.hand_back(),
+            Action::Restock => self.restock(),
+        }?;
+        self.check_view()
+    }
+
+    pub fn on_signal(&mut self, signal: Signal) -> Verdict {
+        match signal {
+            Signal::Saved(through) => {
+                while let Some(&(number, dot)) = self.run.unsaved.front()
+                    && number <= through
+                {
+                    self.run.unsaved.pop_front();
+                    self.memory.saved.push(dot);
+                    self.oracle.sales.on_saved(dot);
+                }
+                Ok(())
+            }
+            Signal::Decided(basket) => self.on_decided(basket),
+            Signal::Answered(request) => self.on_answered(request),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks the view, if it can have changed. Whatever it shows has happened before the next group.
+    pub fn check_view(&mut self) -> Verdict {
+        let writes = Some(self.memory.writes());
+        if std::mem::replace(&mut self.run.checked_writes, writes) == writes {
+            return Ok(());
+        }
+        let readings = self.read_view()?;
+        self.coverage.add("views checked", u64::from(!readings.is_empty()));
+        self.oracle.learn(&readings, &self.memory.writers, &mut self.memory.known)?;
+        self.memory.keep();
+        self.require_view(&readings, &self.memory.known.all)
+    }
+
+    /// Requires the view to be the merge of exactly these groups.
+    pub fn check_view_against(&self, past: &Past) -> Verdict {
+        self.require_view(&self.read_view()?, past)
+    }
+
+    pub fn watch(&mut self, shape: Shape) -> Verdict {
+        let outcome = self.run.replica.watch(shape);
+        self.tolerate(outcome).map(drop)
+    }
+
+    fn require_view(&self, readings: &[Reading], past: &Past) -> Verdict {
+        let name = &self.run.replica.identity().name;
+        readings.iter().try_for_each(|reading| self.oracle.history.check(reading, past, name))
+    }
+
+    fn read_view(&self) -> Verdict<Vec<Reading>> {
+        let view = self.run.replica.view();
+        let read = |bucket: Bucket| {
+            let entries = view.scan(bucket.scope, &bucket.prefix());
+            let entries =
+                entries.map_err(|error| Rule::Soundness.broken(format!("a read failed: {error}")))?;
+            let rows = entries.into_iter().map(|entry| (entry.key, entry.row)).collect();
+            Ok(Reading { bucket, rows, stopped_at: None })
+        };
+        self.buckets()
+            .into_iter()
+            .filter(|bucket| view.holds(bucket.scope, &bucket.prefix()))
+            .map(read)
+            .collect()
+    }
+
+    fn buckets(&self) -> Vec<Bucket> {
+        self.run.replica.topology().scopes.keys().flat_map(|&scope| Bucket::all_in(scope)).collect()
+    }
+
+    fn on_answered(&mut self, id: RequestId) -> Verdict {
+        let (Some(request), Some(reply)) = (self.run.requests.remove(&id), self.run.replica.take_reply(id))
+        else {
+            return Err(Rule::Soundness.broken("a request was answered twice"));
+        };
+        self.run.failed_requests += u64::from(reply.is_err());
+        match (request, reply) {
+            (Request::Fetch { bucket, since }, Ok(Reply::Page(page))) => self.on_fetched(bucket, since, page),
+            (Request::Restock { index, units }, reply @ (Ok(_) | Err(Error::Stock(_) | Error::Offline))) => {
+                self.coverage.note(if reply.is_ok() { "stock: changed" } else { "stock: change refused" });
+                self.oracle.sales.stock[index].on_change_answered(units, reply.is_ok());
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Tells the oracle of a group that has just been committed.
+    fn record<T>(&mut self, committed: &Committed<T>, effects: Vec<Effect>) -> Verdict<Dot> {
+        let dot = committed.dot.expect("every group has a tracer");
+        tracing::info!(%dot, "committed");
+        self.coverage.note("groups committed");
+        self.oracle.history.commit(dot, &mut self.memory.known.all, effects)?;
+        self.run.unsaved.push_back((committed.number, dot));
+        self.check_view().map(|()| dot)
+    }
+
+    /// Only a full disk, or too many requests at once, is a reason for a call to fail.
+    fn tolerate<T>(&mut self, outcome: Result<T, Error>) -> Verdict<Option<T>> {
+        match outcome {
+            Ok(value) => Ok(Some(value)),
+            Err(Error::Storage(StorageError::Full)) if self.memory.disk.borrow().is_full => {
+                self.coverage.note("device: a call failed on a full disk");
+                Ok(None)
+            }
+            Err(Error::Busy) if self.run.is_waiting() => Ok(None),
+            Err(error) => Err(Rule::NeverRefused.broken(error.to_string())),
+        }
+    }
+}

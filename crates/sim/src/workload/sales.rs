@@ -1,0 +1,215 @@
+//! Limited sales, and all else that moves units. Each group also makes ordinary edits, as a real sale does.
+
+use std::time::Duration;
+
+use seamline_core::Bytes;
+use seamline_core::rights::{Refusal, Right, StockChange, Supply, Want};
+use seamline_device::{BasketId, Committed, Error, Expect, Forecast, Need, Pending, Spends};
+
+use super::edits::carry_out;
+use super::{App, Request};
+use crate::oracle::Effect;
+use crate::violation::{Rule, Verdict};
+
+/// Refunds go to the latest few sales, so that two devices often refund the same one.
+const REFUNDABLE_SALES: usize = 4;
+
+impl App<'_> {
+    /// Asks for an item to be created, and counts a failure if it is not.
+    pub fn create_item(&mut self, index: usize) -> Verdict {
+        let change = StockChange::Create(self.oracle.sales.stock[index].supply());
+        self.change_stock(index, change, 0)
+    }
+
+    pub(super) fn restock(&mut self) -> Verdict {
+        let (index, units) = (self.dice.within(0..self.oracle.sales.stock.len()), self.dice.scale(1..=8));
+        if self.oracle.sales.stock[index].is_seated || self.dice.percent(50) {
+            self.change_stock(index, StockChange::Withdraw(Want::Count(units)), -(units as i64))
+        } else {
+            self.change_stock(index, StockChange::Add(Supply::Count(units)), units as i64)
+        }
+    }
+
+    pub(super) fn sell(&mut self) -> Verdict {
+        let needs = self.draw_needs();
+        let is_covered = self.holds_enough_for(&needs);
+        let wait = Duration::from_millis(self.dice.one_of([0, 100, 2000, 2000, 4000]));
+        let outcome = self.run.replica.reserve(self.now, &needs, wait);
+        let Some(basket) = self.tolerate(outcome)? else { return Ok(()) };
+        let decision = self.run.replica.decision(basket);
+        Rule::HeldRightsSell.require(!is_covered || decision == Some(Ok(())), || {
+            format!("{needs:?} is covered by held rights, and got {decision:?}")
+        })?;
+        self.run.baskets.insert(basket, Some(needs));
+        Ok(())
+    }
+
+    pub(super) fn on_decided(&mut self, basket: BasketId) -> Verdict {
+        let needs = self.run.baskets.remove(&basket).flatten();
+        match (needs, self.run.replica.decision(basket)) {
+            // Now and then the customer walks away.
+            (Some(needs), Some(Ok(()))) if self.dice.percent(95) => return self.confirm(basket, &needs),
+            (_, Some(Err(refused))) => self.coverage.note(match refused.reason {
+                Refusal::SoldOut | Refusal::SeatTaken => "sale: refused as sold",
+                Refusal::HeldByOthers => "sale: refused as held by others",
+                _ => "sale: refused for want of a seam",
+            }),
+            _ => {}
+        }
+        self.run.replica.release(basket);
+        Ok(())
+    }
+
+    pub(super) fn defer(&mut self) -> Verdict {
+        let (key, intents) = (self.oracle.sales.next_pending_key(), self.draw_intents());
+        let pending = Pending { key: key.clone(), needs: self.draw_needs(), intent: Bytes::new() };
+        let outcome =
+            self.run.replica.defer(self.now, pending, |transaction| carry_out(&intents, transaction));
+        let Some(committed) = self.tolerate(outcome)? else { return Ok(()) };
+        let dot = self.record(&committed, committed.value.clone())?;
+        self.oracle.sales.defer(key, self.run.replica.identity().home, dot);
+        Ok(())
+    }
+
+    /// Settles the pending sales that have their answers, as far as the disk allows.
+    pub fn settle(&mut self) -> Verdict {
+        while self.run.replica.can_settle() {
+            let intents = self.draw_intents();
+            let outcome = self.run.replica.settle(self.now, |transaction, pending, answer| {
+                Ok::<_, Error>((carry_out(&intents, transaction)?, pending.clone(), answer.ok()))
+            });
+            let Some(committed) = self.tolerate(outcome)? else { break };
+            let (effects, pending, spends) = committed.value.clone();
+            let (dot, is_sold) = (committed.dot.expect("a settlement is a group"), spends.is_some());
+            self.oracle.sales.settle(&pending.key, dot, is_sold, self.memory.was_restored);
+            self.coverage.note(if is_sold {
+                "sale: pending, then sold"
+            } else {
+                "sale: pending, then declined"
+            });
+            match spends {
+                Some(spends) => self.record_sale(&committed, effects, &pending.needs, spends)?,
+                None => drop(self.record(&committed, effects)?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Refunds a sale that the device knows of, whoever made it, and whether or not it has been refunded.
+    pub(super) fn refund(&mut self) -> Verdict {
+        let (sales, history) = (&self.oracle.sales.made, &self.oracle.history);
+        let known =
+            (0..sales.len()).rev().filter(|&index| history.is_in(sales[index].dot, &self.memory.known.all));
+        let Some(index) = self.dice.pick(&known.take(REFUNDABLE_SALES).collect::<Vec<_>>()) else {
+            return Ok(());
+        };
+        let (spends, intents) = (sales[index].spends.clone(), self.draw_intents());
+        let outcome = self.run.replica.commit(self.now, |transaction| {
+            spends.iter().for_each(|spend| transaction.refund(spend));
+            carry_out(&intents, transaction)
+        });
+        let Some(committed) = self.tolerate(outcome)? else { return Ok(()) };
+        let dot = self.record(&committed, committed.value.clone())?;
+        let refunds = &mut self.oracle.sales.made[index].refunds;
+        self.coverage.note(if refunds.is_empty() { "sale: refunded" } else { "sale: refunded again" });
+        refunds.push(dot);
+        Ok(())
+    }
+
+    pub(super) fn stock_up(&mut self) -> Verdict {
+        let need = self.draw_needs().swap_remove(0);
+        if self.dice.percent(50) {
+            let outcome = self.run.replica.hold(self.now, need, Duration::from_secs(2));
+            let basket = self.tolerate(outcome)?;
+            self.run.baskets.extend(basket.map(|basket| (basket, None)));
+            return Ok(());
+        }
+        let expect = Expect::Units(self.dice.within(0..=10));
+        let outcome = self.run.replica.prepare(&[Forecast { scope: need.scope, item: need.item, expect }]);
+        self.tolerate(outcome).map(drop)
+    }
+
+    pub(super) fn hand_back(&mut self) -> Verdict {
+        if self.dice.percent(30) {
+            return self.end_shift();
+        }
+        let need = self.draw_needs().swap_remove(0);
+        let outcome = self.run.replica.hand_back(self.now, Some((need.scope, &need.item)));
+        self.tolerate(outcome).map(drop)
+    }
+
+    pub fn end_shift(&mut self) -> Verdict {
+        let outcome = self.run.replica.hand_back(self.now, None);
+        self.tolerate(outcome).map(drop)
+    }
+
+    fn confirm(&mut self, basket: BasketId, needs: &[Need]) -> Verdict {
+        let intents = self.draw_intents();
+        let outcome = self.run.replica.confirm(self.now, basket, |transaction, spends| {
+            Ok::<_, Error>((carry_out(&intents, transaction)?, spends))
+        });
+        let Some(committed) = self.tolerate(outcome)? else { return Ok(()) };
+        let (effects, spends) = committed.value.clone();
+        self.record_sale(&committed, effects, needs, spends)
+    }
+
+    fn record_sale<T>(
+        &mut self,
+        committed: &Committed<T>,
+        effects: Vec<Effect>,
+        needs: &[Need],
+        spends: Spends,
+    ) -> Verdict {
+        let is_offline = self.run.replica.is_offline(self.now);
+        self.coverage.note(if is_offline { "sale: made offline" } else { "sale: made online" });
+        self.coverage
+            .add("sale: across two seams", u64::from(needs.iter().any(|need| need.scope != needs[0].scope)));
+        tracing::info!(?spends, "sold");
+        let (dot, oracle) = (committed.dot.expect("a sale is a group"), &mut *self.oracle);
+        let resold = oracle.sales.sell(dot, needs, spends, &oracle.history, &mut self.memory.known.all)?;
+        self.coverage.add("sale: of a refunded unit", u64::from(resold));
+        self.record(committed, effects).map(drop)
+    }
+
+    fn change_stock(&mut self, index: usize, change: StockChange, units: i64) -> Verdict {
+        let stock = &self.oracle.sales.stock[index];
+        let outcome =
+            self.run.replica.request_stock(self.now, stock.scope, vec![(stock.item.clone(), change)], false);
+        let Some(id) = self.tolerate(outcome)? else { return Ok(()) };
+        self.oracle.sales.stock[index].on_change_asked(units);
+        self.run.requests.insert(id, Request::Restock { index, units });
+        Ok(())
+    }
+
+    /// Some units of one item, or of two.
+    fn draw_needs(&mut self) -> Vec<Need> {
+        let items = self.dice.shuffled(&self.oracle.sales.stock);
+        let items = items.into_iter().take(self.dice.one_of([1, 1, 2]));
+        let needs = items.map(|stock| {
+            let count = self.dice.one_of([1, 1, 1, 2, 3]);
+            let want = match self.dice.within(0..3) {
+                0 if stock.is_seated => Want::Seats(stock.some_seats(count, self.dice)),
+                1 if stock.is_seated => Want::Together(count),
+                _ => Want::Count(count),
+            };
+            Need { scope: stock.scope, item: stock.item.clone(), want }
+        });
+        needs.collect()
+    }
+
+    /// Whether the rights in the view plainly cover some needs, with no other customer to want them.
+    fn holds_enough_for(&self, needs: &[Need]) -> bool {
+        let replica = &self.run.replica;
+        let rows = replica
+            .view()
+            .scan(replica.identity().home, &Right::prefix(replica.holder()))
+            .unwrap_or_default();
+        let rights: Vec<_> = rows.iter().filter_map(|entry| Right::from_row(&entry.row)).collect();
+        let is_covered = |need: &Need| {
+            let held =
+                rights.iter().filter(|(right, _)| right.grant.item == need.item).map(|(_, left)| left.len());
+            matches!(need.want, Want::Count(count) if count <= held.sum())
+        };
+        self.run.baskets.is_empty() && replica.status(self.now).pending == 0 && needs.iter().all(is_covered)
+    }
+}

@@ -1,0 +1,263 @@
+//! Drives a [`Replica`], as its production shell does, with the workload's app on top.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::protocol::{ToDevice, ToServer};
+use seamline_core::{DeviceId, Identity, Role, Scope, codec};
+use seamline_device::{ConnectionId, Event, Output, Replica, Setup, Status, SyncFailure, Witness};
+
+use super::wires::{End, Packet, WireId};
+use super::{Happening, Node, World};
+use crate::machine::{Machine, OpenMap};
+use crate::violation::{Rule, Verdict};
+use crate::workload::{Action, App, Memory, Run};
+
+/// A device that asks for this many turns in a row, with nothing coming in, is spinning.
+const IDLE_TURNS_MAX: u32 = 1000;
+
+/// A device's machine, whether or not its app is running.
+pub(crate) struct Handheld {
+    pub identity: Identity,
+    pub machine: Machine,
+    pub run: Option<Run>,
+    pub memory: Memory,
+    /// Out of every backup's reach.
+    pub(super) witness: Option<Witness>,
+    pub offline_until: Duration,
+    pub is_gone: bool,
+    pub(super) start_at: Duration,
+    wires: BTreeMap<ConnectionId, WireId>,
+    inbox: Vec<Input>,
+    idle_turns: u32,
+}
+
+#[derive(Debug)]
+pub(super) enum Input {
+    Connected(ConnectionId),
+    Message(ConnectionId, ToDevice),
+    Disconnected(ConnectionId),
+    Synced(Result<(), SyncFailure>),
+    Action(Action),
+}
+
+impl Handheld {
+    pub fn status(&self, now: Duration) -> Option<Status> {
+        self.run.as_ref().map(|run| run.replica.status(self.machine.clock.read(now)))
+    }
+}
+
+impl World {
+    /// Enrols a device, and returns its index.
+    pub fn add_device(&mut self, home: Scope) -> usize {
+        let (index, device) = (self.handhelds.len(), DeviceId(self.dice.number()));
+        let (run, memory, witness, offline_until, is_gone, start_at, wires, inbox, idle_turns) =
+            Default::default();
+        self.handhelds.push(Handheld {
+            identity: Identity { device, name: format!("device {index}"), home, role: Role::Operator },
+            machine: Machine::new(self.now, &mut self.dice),
+            run,
+            memory,
+            witness,
+            offline_until,
+            is_gone,
+            start_at,
+            wires,
+            inbox,
+            idle_turns,
+        });
+        self.agenda.schedule(self.now, Happening::Start(Node::Device(index)));
+        index
+    }
+
+    /// The devices whose apps are running.
+    pub fn running_devices(&self) -> Vec<usize> {
+        (0..self.handhelds.len()).filter(|&device| self.handhelds[device].run.is_some()).collect()
+    }
+
+    /// Has a running app do something now.
+    pub fn with_app<T>(&mut self, device: usize, act: impl FnOnce(&mut App<'_>) -> Verdict<T>) -> Verdict<T> {
+        let _span = tracing::info_span!("device", id = device).entered();
+        self.wake(Node::Device(device), self.now);
+        act(&mut self.app(device).expect("the app is running"))
+    }
+
+    pub(super) fn use_some_device(&mut self) {
+        let device = self.dice.within(0..self.handhelds.len());
+        let action = self.dice.pick(&self.plan.actions).expect("apps always edit");
+        self.tell_device(device, Input::Action(action));
+    }
+
+    pub(super) fn start_device(&mut self, device: usize) -> Verdict {
+        let handheld = &mut self.handhelds[device];
+        if handheld.run.is_some() || handheld.is_gone || self.now < handheld.start_at {
+            return Ok(());
+        }
+        let is_full = self.now < handheld.machine.full_until;
+        handheld.memory.disk.borrow_mut().is_full = is_full;
+        let setup = Setup {
+            identity: handheld.identity.clone(),
+            topology: self.plan.topology.clone(),
+            witness: handheld.witness,
+            seed: self.dice.number(),
+            unix_time: Duration::from_secs(self.dice.within(0..4_000_000_000)),
+        };
+        match Replica::open(
+            handheld.machine.clock.read(self.now),
+            OpenMap(handheld.memory.disk.clone()),
+            setup,
+        ) {
+            Ok(replica) => {
+                tracing::info!(device, writer = %replica.writer(), holder = %replica.holder(), "opened");
+                let restored = replica.status(handheld.machine.clock.read(self.now)).restored;
+                self.coverage.add("device: found itself restored", u64::from(restored));
+                handheld.memory.writers.insert(replica.writer());
+                handheld.run = Some(Run::new(replica));
+                let first_shapes = self.plan.first_shapes;
+                self.with_app(device, |app| app.on_opened(first_shapes))
+            }
+            Err(_) if is_full => {
+                self.stop_device(device, Duration::from_millis(500));
+                Ok(())
+            }
+            Err(error) => {
+                Err(Rule::Soundness.broken(format!("device {device} could not be opened: {error}")))
+            }
+        }
+    }
+
+    /// Ends the process, and starts another after a time. The disk keeps what was not synced, for now.
+    pub(super) fn stop_device(&mut self, device: usize, down_time: Duration) {
+        self.close_wires(Node::Device(device));
+        let handheld = &mut self.handhelds[device];
+        (handheld.run, handheld.start_at) = (None, self.now + down_time);
+        handheld.wires.clear();
+        handheld.inbox.clear();
+        handheld.machine.end_process();
+        self.agenda.schedule(handheld.start_at, Happening::Start(Node::Device(device)));
+    }
+
+    pub(super) fn tell_device(&mut self, device: usize, input: Input) {
+        if self.handhelds[device].run.is_some() {
+            self.handhelds[device].inbox.push(input);
+            self.wake(Node::Device(device), self.now);
+        }
+    }
+
+    pub(super) fn run_device(&mut self, device: usize) -> Verdict {
+        let _span = tracing::info_span!("device", id = device).entered();
+        let inputs = std::mem::take(&mut self.handhelds[device].inbox);
+        let Some(mut app) = self.app(device) else { return Ok(()) };
+        inputs.into_iter().try_for_each(|input| take_input(&mut app, input))?;
+        if app.run.replica.check_running().is_err() {
+            self.cut_device_power(device, Duration::from_millis(500));
+            return Ok(());
+        }
+        app.settle()?;
+        let outputs = app.run.replica.poll(app.now);
+        app.check_view()?;
+        let (mut wake_at, now) = (app.run.replica.wake_at(), app.now);
+        for output in &outputs {
+            if let Output::Signal(signal) = output {
+                app.on_signal(*signal)?;
+                wake_at = Some(now);
+            }
+        }
+        outputs.into_iter().for_each(|output| self.carry_out_for_device(device, output));
+
+        let handheld = &mut self.handhelds[device];
+        handheld.idle_turns = if wake_at.is_some_and(|at| at <= now) { handheld.idle_turns + 1 } else { 0 };
+        Rule::Quiet
+            .require(handheld.idle_turns < IDLE_TURNS_MAX, || format!("device {device} is spinning"))?;
+        if let Some(at) = wake_at.map(|at| handheld.machine.clock.reaches(at, self.now)) {
+            self.wake(Node::Device(device), at);
+        }
+        Ok(())
+    }
+
+    /// The database is durable first, and the witness a little later. On a full disk either may fail.
+    pub(super) fn end_device_sync(&mut self, device: usize, incarnation: u64, witness: Option<Witness>) {
+        let Handheld { machine, memory, .. } = &self.handhelds[device];
+        if machine.incarnation != incarnation {
+            return;
+        }
+        if self.now < machine.full_until && self.dice.percent(10) {
+            self.coverage.note("device: a sync failed");
+            return self
+                .tell_device(device, Input::Synced(Err(SyncFailure::Database("no space left".into()))));
+        }
+        memory.disk.borrow_mut().end_sync();
+        let Some(witness) = witness else { return self.tell_device(device, Input::Synced(Ok(()))) };
+        let done_at = self.now + machine.sync_time(self.now, self.plan.sync_time, &mut self.dice);
+        self.agenda.schedule(done_at, Happening::Witnessed { device, incarnation, witness });
+    }
+
+    pub(super) fn write_witness(&mut self, device: usize, incarnation: u64, witness: Witness) {
+        let handheld = &mut self.handhelds[device];
+        if handheld.machine.incarnation != incarnation {
+            return;
+        }
+        let fails = self.now < handheld.machine.full_until && self.dice.percent(50);
+        if !fails || self.dice.percent(50) {
+            handheld.witness = Some(witness);
+        }
+        let outcome = if fails { Err(SyncFailure::Witness("no space left".into())) } else { Ok(()) };
+        self.tell_device(device, Input::Synced(outcome));
+    }
+
+    fn carry_out_for_device(&mut self, device: usize, output: Output) {
+        let handheld = &mut self.handhelds[device];
+        match output {
+            Output::Connect { connection, server, .. } => {
+                let wire = self.dial(device, connection, server);
+                self.handhelds[device].wires.insert(connection, wire);
+            }
+            Output::Send(connection, message) => {
+                if let ToServer::Hello(hello) = &message {
+                    let resumed = hello.shapes.iter().filter(|watched| watched.staged.is_some()).count();
+                    self.coverage.add("device: resumed a catch-up", resumed as u64);
+                    self.coverage
+                        .add("device: uploaded an earlier run's outbox", u64::from(hello.runs.len() > 1));
+                }
+                let wire = handheld.wires[&connection];
+                self.send_packet(wire, End::Server, Packet::Frame(codec::encode(&message)));
+            }
+            Output::Close(connection) => {
+                if let Some(wire) = handheld.wires.remove(&connection) {
+                    self.send_packet(wire, End::Server, Packet::Close);
+                }
+            }
+            Output::Sync(witness) => {
+                handheld.memory.disk.borrow_mut().begin_sync();
+                let done_at =
+                    self.now + handheld.machine.sync_time(self.now, self.plan.sync_time, &mut self.dice);
+                let incarnation = handheld.machine.incarnation;
+                self.agenda.schedule(done_at, Happening::DeviceSynced { device, incarnation, witness });
+            }
+            Output::Event(Event::Received(dot)) => self.oracle.on_receipt(dot),
+            Output::Event(Event::Server(server)) => tracing::info!(?server, "syncing through"),
+            Output::Signal(_) => {}
+        }
+    }
+
+    fn app(&mut self, device: usize) -> Option<App<'_>> {
+        let Handheld { machine, run, memory, .. } = &mut self.handhelds[device];
+        memory.disk.borrow_mut().is_full = self.now < machine.full_until;
+        let (oracle, dice, coverage) = (&mut self.oracle, &mut self.dice, &mut self.coverage);
+        Some(App { now: machine.clock.read(self.now), run: run.as_mut()?, memory, oracle, dice, coverage })
+    }
+}
+
+fn take_input(app: &mut App<'_>, input: Input) -> Verdict {
+    tracing::debug!(?input);
+    let (replica, now) = (&mut app.run.replica, app.now);
+    match input {
+        Input::Connected(connection) => replica.connected(now, connection),
+        Input::Message(connection, message) => replica.receive(now, connection, message),
+        Input::Disconnected(connection) => replica.disconnected(now, connection, "the connection ended"),
+        Input::Synced(outcome) => replica.synced(now, outcome),
+        Input::Action(action) if replica.check_running().is_ok() => app.act(action)?,
+        Input::Action(_) => {}
+    }
+    app.check_view()
+}

@@ -1,0 +1,337 @@
+//! What goes wrong.
+//!
+//! Any number of processes may crash, at any time. Losing data that was synced is different: the promises cover
+//! one server's disk at a time, so the next waits until the last reports that it is whole again.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_device::WaitingFor;
+
+use super::links::Weather;
+use super::servers::Volumes;
+use super::{Happening, Node, World};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// Messages between servers are lost, repeated and late.
+    Weather,
+    /// Devices still reach both sides of these three.
+    Partition,
+    OneWayPartition,
+    CutLink,
+    Offline,
+    FrayedWire,
+    /// These four strike a server or a device.
+    Pause,
+    Clock,
+    SlowDisk,
+    FullDisk,
+    ServerKilled,
+    ServerPowerCut,
+    /// Every server loses power at once.
+    Blackout,
+    ServerWiped,
+    ServerRolledBack,
+    FlippedBit,
+    /// A server and a device are both destroyed just as the one gives the other a receipt.
+    Ambush,
+    DeviceKilled,
+    DevicePowerCut,
+    DeviceWiped,
+    /// From an old database, with the witness left alone.
+    DeviceRestored,
+    DeviceGone,
+}
+
+impl Fault {
+    pub const ALL: [Self; 23] = {
+        use Fault::*;
+        [
+            Weather,
+            Partition,
+            Partition,
+            OneWayPartition,
+            CutLink,
+            Offline,
+            FrayedWire,
+            Pause,
+            Clock,
+            SlowDisk,
+            FullDisk,
+            ServerKilled,
+            ServerPowerCut,
+            Blackout,
+            ServerWiped,
+            ServerRolledBack,
+            FlippedBit,
+            Ambush,
+            DeviceKilled,
+            DevicePowerCut,
+            DeviceWiped,
+            DeviceRestored,
+            DeviceGone,
+        ]
+    };
+}
+
+impl World {
+    pub(super) fn inflict(&mut self, fault: Fault) {
+        let server = self.dice.pick(&self.servers()).expect("there is a server");
+        let device = self.dice.within(0..self.handhelds.len());
+        let node = self.dice.one_of([Node::Server(server), Node::Device(device)]);
+        let time =
+            if self.dice.percent(70) { self.dice.millis(200..=6000) } else { self.dice.millis(1..=200) };
+        tracing::warn!(?fault, %server, device, ?node, ?time, "fault drawn");
+        let what = self
+            .harm_network(fault, server, device, time)
+            .or_else(|| self.harm_machine(fault, node, time))
+            .or_else(|| self.harm_server(fault, server, time))
+            .or_else(|| self.harm_device(fault, device, time));
+        if let Some(what) = what {
+            tracing::warn!("{what}");
+            self.coverage.note(what);
+        }
+    }
+
+    /// Ends the partitions, and restarts the servers that are down or have damage yet to find.
+    pub fn mend_servers(&mut self) {
+        self.links.rejoin();
+        for server in self.servers() {
+            if self.hosts[&server].has_hidden_damage {
+                self.stop_server(server, Duration::ZERO);
+            }
+            self.host(server).start_at = self.now;
+            self.mend(Node::Server(server));
+        }
+    }
+
+    /// Restarts every device that still exists. Those that are offline stay so.
+    pub fn mend_devices(&mut self) {
+        for device in 0..self.handhelds.len() {
+            self.handhelds[device].start_at = self.now;
+            self.mend(Node::Device(device));
+        }
+    }
+
+    pub fn clear_weather(&mut self) {
+        self.links.weather = Weather::default();
+    }
+
+    pub fn take_offline(&mut self, device: usize, until: Duration) {
+        self.handhelds[device].offline_until = until;
+        self.sever_wires(Node::Device(device));
+    }
+
+    pub fn cut_server_power(&mut self, server: ServerId, down_time: Duration) {
+        self.sever_wires(Node::Server(server));
+        self.stop_server(server, down_time);
+        let is_harmed = self.hosts[&server].volumes.lose_power(&mut self.dice);
+        self.coverage.add("server: lost or tore unsynced log records", u64::from(is_harmed));
+    }
+
+    pub(super) fn cut_device_power(&mut self, device: usize, down_time: Duration) {
+        self.sever_wires(Node::Device(device));
+        self.stop_device(device, down_time);
+        let is_harmed = self.handhelds[device].memory.lose_power(&mut self.dice);
+        self.coverage.add("device: lost unsynced writes", u64::from(is_harmed));
+    }
+
+    /// Springs an ambush, if one is set. Often the other servers lose power too, and with it what they have not synced.
+    pub(super) fn after_receipt(&mut self, server: ServerId, device: usize) {
+        if !(self.has_faults && self.is_ambush_set && self.claim_casualty(server)) {
+            return;
+        }
+        tracing::warn!(%server, device, "ambush");
+        self.coverage.note("fault: server and device destroyed at a receipt");
+        self.is_ambush_set = false;
+        let down_time = self.dice.millis(1..=2000);
+        if self.dice.percent(50) {
+            self.harm_server(Fault::Blackout, server, down_time);
+        }
+        self.replace_disk(server, Volumes::default(), down_time);
+        self.harm_device(Fault::DeviceWiped, device, down_time);
+    }
+
+    fn mend(&mut self, node: Node) {
+        let now = self.now;
+        self.machine(node).recover(now);
+        self.agenda.schedule(now, Happening::Start(node));
+        self.wake(node, now);
+    }
+
+    fn harm_network(
+        &mut self,
+        fault: Fault,
+        server: ServerId,
+        device: usize,
+        time: Duration,
+    ) -> Option<&'static str> {
+        let (servers, until) = (self.dice.shuffled(self.servers()), self.now + time);
+        let (side, rest) = servers.split_at(self.dice.within(1..servers.len().max(2)));
+        Some(match fault {
+            Fault::Weather => {
+                self.links.weather = Weather::draw(until + time, &mut self.dice);
+                "fault: messages lost, repeated and late"
+            }
+            Fault::Partition => {
+                if self.dice.percent(50) {
+                    self.links.rejoin();
+                }
+                self.links.divide(side, rest, false, until);
+                "fault: partition"
+            }
+            Fault::OneWayPartition => {
+                self.links.divide(side, rest, true, until);
+                "fault: one-way partition"
+            }
+            Fault::CutLink => {
+                self.links.divide(&[server], &side[..1], self.dice.percent(30), until + time);
+                "fault: one link cut"
+            }
+            Fault::Offline => {
+                self.take_offline(device, until + time);
+                "fault: device offline"
+            }
+            Fault::FrayedWire => {
+                self.fray_wires(device, time);
+                "fault: connection stalled, reset or silent"
+            }
+            _ => return None,
+        })
+    }
+
+    fn harm_machine(&mut self, fault: Fault, node: Node, time: Duration) -> Option<&'static str> {
+        let (now, mut dice) = (self.now, self.dice.fork());
+        let machine = self.machine(node);
+        Some(match fault {
+            Fault::Pause => {
+                machine.paused_until = now + time;
+                "fault: process paused"
+            }
+            Fault::Clock => {
+                machine.clock.disturb(now, &mut dice);
+                self.wake(node, now);
+                "fault: clock leapt or drifted"
+            }
+            Fault::SlowDisk => {
+                machine.slow_until = now + time;
+                "fault: slow disk"
+            }
+            Fault::FullDisk => {
+                machine.full_until = now + time;
+                "fault: full disk"
+            }
+            _ => return None,
+        })
+    }
+
+    fn harm_server(&mut self, fault: Fault, server: ServerId, time: Duration) -> Option<&'static str> {
+        Some(match fault {
+            Fault::ServerKilled => {
+                self.stop_server(server, time);
+                "fault: server killed"
+            }
+            Fault::ServerPowerCut => {
+                self.cut_server_power(server, time);
+                "fault: server lost power"
+            }
+            Fault::Blackout => {
+                for server in self.servers() {
+                    let down_time = self.dice.up_to(time);
+                    self.cut_server_power(server, down_time);
+                }
+                "fault: all servers lost power"
+            }
+            Fault::ServerWiped if self.claim_casualty(server) => {
+                self.replace_disk(server, Volumes::default(), time / 4);
+                "fault: server wiped"
+            }
+            Fault::ServerRolledBack => return self.roll_back(server, time / 4),
+            Fault::FlippedBit if self.claim_casualty(server) => {
+                let host = self.hosts.get_mut(&server)?;
+                self.dice
+                    .one_of([&host.volumes.lanes, &host.volumes.seams])
+                    .borrow_mut()
+                    .flip_bit(&mut self.dice);
+                host.has_hidden_damage = true;
+                if self.dice.percent(50) {
+                    self.stop_server(server, time / 4);
+                }
+                "fault: bit flipped in a log"
+            }
+            Fault::Ambush => {
+                self.is_ambush_set = true;
+                return None;
+            }
+            _ => return None,
+        })
+    }
+
+    fn harm_device(&mut self, fault: Fault, device: usize, time: Duration) -> Option<&'static str> {
+        Some(match fault {
+            Fault::DeviceKilled => {
+                self.stop_device(device, time / 4);
+                "fault: device killed"
+            }
+            Fault::DevicePowerCut => {
+                self.cut_device_power(device, time / 4);
+                "fault: device lost power"
+            }
+            Fault::DeviceWiped => {
+                self.cut_device_power(device, time);
+                self.handhelds[device].memory.wipe();
+                "fault: device wiped"
+            }
+            Fault::DeviceRestored => return self.restore(device, time / 4),
+            Fault::DeviceGone if self.handhelds.iter().filter(|handheld| !handheld.is_gone).count() > 2 => {
+                self.cut_device_power(device, time);
+                self.handhelds[device].is_gone = true;
+                "fault: device gone for good"
+            }
+            _ => return None,
+        })
+    }
+
+    /// Either takes a copy of the disk, as a snapshot would, or goes back to the last one.
+    fn roll_back(&mut self, server: ServerId, down_time: Duration) -> Option<&'static str> {
+        let host = &self.hosts[&server];
+        if let Some(backup) = host.backup.as_ref().filter(|_| self.dice.percent(70)).map(Volumes::copy) {
+            self.claim_casualty(server).then(|| self.replace_disk(server, backup, down_time))?;
+            return Some("fault: server rolled back");
+        }
+        let backup = host.volumes.copy();
+        backup.lose_power(&mut self.dice);
+        self.host(server).backup = Some(backup);
+        None
+    }
+
+    /// Either backs a database up, or restores it. A backup is taken only while no sale awaits its confirmation:
+    /// a copy cannot tell such a sale from one that was confirmed, which is a documented limit.
+    fn restore(&mut self, device: usize, down_time: Duration) -> Option<&'static str> {
+        let handheld = &mut self.handhelds[device];
+        if handheld.memory.has_backup() && self.dice.percent(60) {
+            self.cut_device_power(device, down_time);
+            self.handhelds[device].memory.restore();
+            return Some("fault: device restored");
+        }
+        let has_begun = handheld.status(self.now)?.waiting_for != Some(WaitingFor::Disk);
+        if has_begun && handheld.run.as_ref()?.has_saved_all() {
+            handheld.memory.back_up();
+        }
+        None
+    }
+
+    fn replace_disk(&mut self, server: ServerId, volumes: Volumes, down_time: Duration) {
+        self.cut_server_power(server, down_time);
+        self.host(server).volumes = volumes;
+    }
+
+    /// Whether this server may lose data now. If so, no other may until it is whole again.
+    fn claim_casualty(&mut self, server: ServerId) -> bool {
+        let is_free = self.casualty.is_none_or(|last| last == server || self.hosts[&last].is_whole(self.now));
+        let may = is_free && self.hosts.len() > 1;
+        self.casualty = if may { Some(server) } else { self.casualty };
+        may
+    }
+}

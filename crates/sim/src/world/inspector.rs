@@ -1,0 +1,67 @@
+//! Reads all that one server holds, through the device protocol and with no time passing.
+
+use seamline_core::protocol::{Hello, Page, Read, RequestId, ToDevice, ToServer};
+use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
+use seamline_server::{Action, Event, SessionId};
+
+use super::World;
+use crate::oracle::Rows;
+use crate::violation::{Rule, Verdict};
+
+/// No wire ever has this number.
+const SESSION: SessionId = SessionId(u64::MAX);
+
+impl World {
+    /// A serving host's rows of one scope.
+    pub fn inspect(&mut self, server: ServerId, scope: Scope) -> Verdict<Rows> {
+        let (mut rows, mut after) = (Rows::new(), None);
+        loop {
+            let prefixes = vec![String::new(), key::SYSTEM.to_string()];
+            let page = self.read_page(server, Read { scope, keys: Vec::new(), prefixes, after })?;
+            rows.extend(page.rows.iter().map(|keyed| (**keyed).clone()));
+            after = page.stopped_at;
+            if after.is_none() {
+                return Ok(rows);
+            }
+        }
+    }
+
+    fn read_page(&mut self, id: ServerId, read: Read) -> Verdict<Page> {
+        let identity =
+            Identity { device: DeviceId(0), name: "inspector".into(), home: read.scope, role: Role::Member };
+        let hello = Hello {
+            shown: None,
+            shapes: Vec::new(),
+            runs: Vec::new(),
+            life: LifeId(0),
+            topology_version: u64::MAX,
+        };
+        let events = [
+            Event::Connected(SESSION, identity),
+            Event::Device(SESSION, ToServer::Hello(hello)),
+            Event::Device(SESSION, ToServer::Read(RequestId(0), read)),
+        ];
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let server = self.host(id).server.as_mut().expect("the server is running");
+        let polled = events
+            .into_iter()
+            .try_for_each(|event| server.handle(event, now))
+            .and_then(|()| server.poll(now));
+        let polled =
+            polled.and_then(|polled| server.handle(Event::Disconnected(SESSION), now).map(|()| polled));
+        let (actions, _) =
+            polled.map_err(|error| Rule::Soundness.broken(format!("server {id} stopped: {error}")))?;
+
+        let mut page = None;
+        for action in actions {
+            match action {
+                Action::Device(SESSION, ToDevice::Read(_, answer)) => page = answer.ok(),
+                Action::Device(SESSION, _) | Action::Close(SESSION) => {}
+                other => self.carry_out(id, other)?,
+            }
+        }
+        page.ok_or_else(|| {
+            Rule::Progress.broken(format!("server {id} does not answer a read of its own scope"))
+        })
+    }
+}

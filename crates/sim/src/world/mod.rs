@@ -1,0 +1,223 @@
+//! The simulated world: one thread, one agenda, and a true time that no process can read.
+//!
+//! This is the counterpart of the production shells. It hands each state machine its events, polls it, and
+//! carries out what it asks, as slowly and as unreliably as their contracts allow.
+
+mod agenda;
+mod devices;
+mod faults;
+mod inspector;
+mod links;
+mod servers;
+mod wires;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+pub(crate) use faults::Fault;
+use seamline_core::ServerId;
+use seamline_device::Witness;
+use seamline_server::PeerMessage;
+use seamline_server::disk::Volume;
+
+use self::agenda::Agenda;
+pub(crate) use self::devices::Handheld;
+use self::links::Links;
+pub(crate) use self::servers::Host;
+use self::wires::{End, Packet, Wire, WireId};
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+use crate::machine::Machine;
+use crate::oracle::Oracle;
+use crate::plan::Plan;
+use crate::violation::Verdict;
+
+/// A server, or a device by its index.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Node {
+    Server(ServerId),
+    Device(usize),
+}
+
+/// Those that name an incarnation are dropped if that process has ended.
+enum Happening {
+    Start(Node),
+    Turn(Node),
+    PeerMessage {
+        from: ServerId,
+        to: ServerId,
+        message: PeerMessage,
+    },
+    Packet {
+        wire: WireId,
+        to: End,
+        packet: Packet,
+    },
+    ServerSynced {
+        server: ServerId,
+        incarnation: u64,
+        volume: Volume,
+    },
+    DeviceSynced {
+        device: usize,
+        incarnation: u64,
+        witness: Option<Witness>,
+    },
+    Witnessed {
+        device: usize,
+        incarnation: u64,
+        witness: Witness,
+    },
+    /// Someone uses a device, or something goes wrong. Each schedules the next.
+    Action,
+    Fault,
+}
+
+pub(crate) struct World {
+    pub now: Duration,
+    pub plan: Plan,
+    pub hosts: BTreeMap<ServerId, Host>,
+    pub handhelds: Vec<Handheld>,
+    pub oracle: Oracle,
+    pub coverage: Coverage,
+    pub dice: Dice,
+    pub has_traffic: bool,
+    pub has_faults: bool,
+    pub links: Links,
+    wires: Vec<Wire>,
+    /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
+    casualty: Option<ServerId>,
+    /// Whether [`Fault::Ambush`] waits for the next receipt.
+    is_ambush_set: bool,
+    agenda: Agenda<Happening>,
+    /// Of every happening's time, and every byte sent.
+    trace: DefaultHasher,
+}
+
+impl World {
+    /// Founds the cluster and starts the devices.
+    pub fn new(plan: Plan, dice: Dice) -> Self {
+        let mut world = Self {
+            now: Duration::ZERO,
+            hosts: BTreeMap::new(),
+            handhelds: Vec::new(),
+            oracle: Oracle::default(),
+            coverage: Coverage::default(),
+            has_traffic: false,
+            has_faults: false,
+            links: Links::default(),
+            wires: Vec::new(),
+            casualty: None,
+            is_ambush_set: false,
+            agenda: Agenda::new(),
+            trace: DefaultHasher::new(),
+            plan,
+            dice,
+        };
+        world.oracle.sales.stock.clone_from(&world.plan.stock);
+        for server in world.plan.topology.servers.keys().copied().collect::<Vec<_>>() {
+            world.hosts.insert(server, Host::new(Machine::new(world.now, &mut world.dice)));
+            world.agenda.schedule(world.now, Happening::Start(Node::Server(server)));
+        }
+        for home in world.plan.homes.clone() {
+            world.add_device(home);
+        }
+        world
+    }
+
+    /// Starts the apps' traffic and the faults. Each goes on until its flag is cleared.
+    pub fn begin_turmoil(&mut self) {
+        (self.has_traffic, self.has_faults) = (true, true);
+        self.agenda.schedule(self.now, Happening::Action);
+        self.agenda.schedule(self.now + self.dice.up_to(self.plan.fault_gap), Happening::Fault);
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Verdict {
+        let end = self.now + time;
+        while let Some((at, happening)) = self.agenda.take_by(end) {
+            self.now = at;
+            at.hash(&mut self.trace);
+            let _span = tracing::info_span!("at", time = ?at).entered();
+            self.happen(happening)?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    pub fn trace_hash(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    pub fn servers(&self) -> Vec<ServerId> {
+        self.hosts.keys().copied().collect()
+    }
+
+    fn happen(&mut self, happening: Happening) -> Verdict {
+        match happening {
+            Happening::Start(Node::Server(server)) => self.start_server(server)?,
+            Happening::Start(Node::Device(device)) => self.start_device(device)?,
+            Happening::Turn(node) => self.give_turn(node)?,
+            Happening::PeerMessage { from, to, message } => self.deliver_to_peer(from, to, message),
+            Happening::Packet { wire, to, packet } => self.deliver_packet(wire, to, packet)?,
+            Happening::ServerSynced { server, incarnation, volume } => {
+                self.end_server_sync(server, incarnation, volume)
+            }
+            Happening::DeviceSynced { device, incarnation, witness } => {
+                self.end_device_sync(device, incarnation, witness)
+            }
+            Happening::Witnessed { device, incarnation, witness } => {
+                self.write_witness(device, incarnation, witness)
+            }
+            Happening::Action if self.has_traffic => {
+                self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);
+                self.use_some_device();
+            }
+            Happening::Fault if self.has_faults => {
+                self.agenda.schedule(self.now + self.dice.up_to(self.plan.fault_gap * 2), Happening::Fault);
+                if let Some(fault) = self.dice.pick(&self.plan.faults) {
+                    self.inflict(fault);
+                }
+            }
+            Happening::Action | Happening::Fault => {}
+        }
+        Ok(())
+    }
+
+    fn give_turn(&mut self, node: Node) -> Verdict {
+        let now = self.now;
+        if !self.machine(node).take_turn(now) {
+            return Ok(());
+        }
+        if now < self.machine(node).paused_until {
+            self.wake(node, now);
+            return Ok(());
+        }
+        match node {
+            Node::Server(server) => self.run_server(server),
+            Node::Device(device) => self.run_device(device),
+        }
+    }
+
+    /// Gives a process a turn at `at`, or as soon after as it can run.
+    fn wake(&mut self, node: Node, at: Duration) {
+        let machine = match node {
+            Node::Server(server) => &mut self.hosts.get_mut(&server).expect("the server exists").machine,
+            Node::Device(device) => &mut self.handhelds[device].machine,
+        };
+        if let Some(at) = machine.request_turn(at, &mut self.dice) {
+            self.agenda.schedule(at, Happening::Turn(node));
+        }
+    }
+
+    fn machine(&mut self, node: Node) -> &mut Machine {
+        match node {
+            Node::Server(server) => &mut self.host(server).machine,
+            Node::Device(device) => &mut self.handhelds[device].machine,
+        }
+    }
+
+    fn host(&mut self, server: ServerId) -> &mut Host {
+        self.hosts.get_mut(&server).expect("the server exists")
+    }
+}

@@ -1,0 +1,290 @@
+//! Drives a [`Server`], as its production shell does.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use seamline_core::protocol::{Goodbye, ToDevice};
+use seamline_core::{ServerId, codec};
+use seamline_server::disk::{Disk, DiskError, Volume};
+use seamline_server::{Action, Condition, Event, SeamCondition, Server, SessionId, Settings, Status};
+
+use super::wires::{End, Packet, WireId};
+use super::{Happening, Node, World};
+use crate::dice::Dice;
+use crate::machine::{Folder, Machine, Map, OpenFolder, OpenMap};
+use crate::violation::{Rule, Verdict};
+
+/// A server that asks for this many turns in a row, with nothing coming in, is spinning.
+const IDLE_TURNS_MAX: u32 = 20_000;
+
+/// A server's machine, whether or not the server is running.
+pub(crate) struct Host {
+    pub machine: Machine,
+    pub server: Option<Server>,
+    pub volumes: Volumes,
+    /// An old copy of the disk.
+    pub(super) backup: Option<Volumes>,
+    /// Whether the running process may yet find that its log is damaged.
+    pub(super) has_hidden_damage: bool,
+    pub(super) start_at: Duration,
+    was_founded: bool,
+    inbox: Vec<Event>,
+    idle_turns: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Volumes {
+    pub lanes: Rc<RefCell<Folder>>,
+    pub seams: Rc<RefCell<Folder>>,
+    pub state: Rc<RefCell<Map>>,
+}
+
+impl Host {
+    pub fn new(machine: Machine) -> Self {
+        let (server, volumes, backup, has_hidden_damage, start_at, was_founded, inbox, idle_turns) =
+            Default::default();
+        Self { machine, server, volumes, backup, has_hidden_damage, start_at, was_founded, inbox, idle_turns }
+    }
+
+    pub fn status(&self, now: Duration) -> Option<Status> {
+        self.server.as_ref().map(|server| server.status(self.machine.clock.read(now)))
+    }
+
+    /// Whether an operator would take it to hold again all that it ever promised.
+    pub fn is_whole(&self, now: Duration) -> bool {
+        let has_rejoined =
+            |condition| !matches!(condition, SeamCondition::Starting | SeamCondition::Unfounded);
+        let is_repaired =
+            |status: Status| status.repaired && status.seams.iter().all(|seam| has_rejoined(seam.condition));
+        !self.has_hidden_damage && self.status(now).is_some_and(is_repaired)
+    }
+
+    /// Whether it is whole, takes devices, and knows the leader of each of its seams.
+    pub fn is_fit(&self, now: Duration) -> bool {
+        let is_led = |condition| matches!(condition, SeamCondition::Following | SeamCondition::Leading);
+        let works = |status: Status| {
+            status.condition == Condition::Serving && status.seams.iter().all(|seam| is_led(seam.condition))
+        };
+        self.is_whole(now) && self.status(now).is_some_and(works)
+    }
+
+    fn set_fullness(&mut self, now: Duration, dice: &mut Dice) {
+        let is_full = now < self.machine.full_until;
+        for folder in [&self.volumes.lanes, &self.volumes.seams] {
+            let room = &mut folder.borrow_mut().room_bytes;
+            *room = is_full.then(|| room.unwrap_or_else(|| dice.scale(1..=2000) as usize));
+        }
+        self.volumes.state.borrow_mut().is_full = is_full && dice.percent(20);
+    }
+}
+
+impl Volumes {
+    pub fn copy(&self) -> Self {
+        fn copy<T: Clone>(volume: &RefCell<T>) -> Rc<RefCell<T>> {
+            Rc::new(volume.clone())
+        }
+        Self { lanes: copy(&self.lanes), seams: copy(&self.seams), state: copy(&self.state) }
+    }
+
+    /// Returns whether a log was harmed.
+    pub fn lose_power(&self, dice: &mut Dice) -> bool {
+        self.state.borrow_mut().fall_back(dice);
+        self.lanes.borrow_mut().lose_power(dice) | self.seams.borrow_mut().lose_power(dice)
+    }
+
+    fn open(&self) -> Disk {
+        Disk {
+            lanes: Box::new(OpenFolder(self.lanes.clone())),
+            seams: Box::new(OpenFolder(self.seams.clone())),
+            state: Box::new(OpenMap(self.state.clone())),
+        }
+    }
+
+    fn begin_sync(&self, volume: Volume) {
+        match volume {
+            Volume::Lanes => self.lanes.borrow_mut().begin_sync(),
+            Volume::Seams => self.seams.borrow_mut().begin_sync(),
+            Volume::State => self.state.borrow_mut().begin_sync(),
+        }
+    }
+
+    fn end_sync(&self, volume: Volume) {
+        match volume {
+            Volume::Lanes => self.lanes.borrow_mut().end_sync(),
+            Volume::Seams => self.seams.borrow_mut().end_sync(),
+            Volume::State => self.state.borrow_mut().end_sync(),
+        }
+    }
+}
+
+impl World {
+    pub(super) fn start_server(&mut self, id: ServerId) -> Verdict {
+        let host = self.hosts.get_mut(&id).expect("the server exists");
+        if host.server.is_some() || self.now < host.start_at {
+            return Ok(());
+        }
+        let _span = tracing::info_span!("server", %id).entered();
+        tracing::info!("starting");
+        let settings = Settings {
+            id,
+            topology: self.plan.topology.clone(),
+            found: !std::mem::replace(&mut host.was_founded, true),
+            seed: self.dice.number(),
+            tuning: self.plan.tuning.clone(),
+        };
+        host.set_fullness(self.now, &mut self.dice);
+        match Server::start(settings, host.volumes.open(), host.machine.clock.read(self.now)) {
+            Ok(server) => (host.server, host.has_hidden_damage) = (Some(server), false),
+            Err(error) => return self.on_disk_error(id, &error),
+        }
+        self.wake(Node::Server(id), self.now);
+        Ok(())
+    }
+
+    /// Ends the process, and starts another after a time. Its state has no log of its own, so that falls back.
+    pub fn stop_server(&mut self, id: ServerId, down_time: Duration) {
+        self.close_wires(Node::Server(id));
+        self.links.reconnect(id);
+        self.note_counters(id);
+        let host = self.hosts.get_mut(&id).expect("the server exists");
+        (host.server, host.start_at) = (None, self.now + down_time);
+        host.inbox.clear();
+        host.machine.end_process();
+        host.volumes.state.borrow_mut().fall_back(&mut self.dice);
+        self.agenda.schedule(host.start_at, Happening::Start(Node::Server(id)));
+    }
+
+    /// Adds what a server has counted to the coverage.
+    pub fn note_counters(&mut self, id: ServerId) {
+        let Some(status) = self.hosts[&id].status(self.now) else { return };
+        self.coverage.add("server: batches sealed", status.counters.sealed_batches);
+        self.coverage.add("server: pulled missing batches", status.counters.pulls);
+        self.coverage.add("server: seam decisions", status.counters.seam_entries);
+        self.coverage.add("server: copied a scope", status.counters.scopes_copied);
+        self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
+        let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
+        self.coverage.add("server: lane log files deleted", removed);
+    }
+
+    pub(super) fn tell_server(&mut self, id: ServerId, event: Event) {
+        let host = self.host(id);
+        if host.server.is_some() {
+            host.inbox.push(event);
+            self.wake(Node::Server(id), self.now);
+        }
+    }
+
+    pub(super) fn run_server(&mut self, id: ServerId) -> Verdict {
+        let _span = tracing::info_span!("server", %id).entered();
+        let host = self.hosts.get_mut(&id).expect("the server exists");
+        host.set_fullness(self.now, &mut self.dice);
+        let (Some(server), now) = (&mut host.server, host.machine.clock.read(self.now)) else {
+            return Ok(());
+        };
+        let handled = host.inbox.drain(..).try_for_each(|event| {
+            match &event {
+                Event::Peer(..) | Event::Synced(_) => tracing::trace!(?event),
+                _ => tracing::debug!(?event),
+            }
+            server.handle(event, now)
+        });
+        let (actions, wake_at) = match handled.and_then(|()| server.poll(now)) {
+            Ok(polled) => polled,
+            Err(error) => return self.on_disk_error(id, &error),
+        };
+        host.idle_turns = if wake_at <= now { host.idle_turns + 1 } else { 0 };
+        Rule::Quiet.require(host.idle_turns < IDLE_TURNS_MAX, || format!("server {id} is spinning"))?;
+        let wake_at = host.machine.clock.reaches(wake_at, self.now);
+        self.wake(Node::Server(id), wake_at);
+
+        let mut receipt_for = None;
+        for action in actions {
+            if let Action::Device(session, ToDevice::Receipt(dot)) = action {
+                self.oracle.on_receipt(dot);
+                receipt_for = Some(self.wires[wire_of(session).0].device);
+            }
+            self.carry_out(id, action)?;
+        }
+        receipt_for.into_iter().for_each(|device| self.after_receipt(id, device));
+        Ok(())
+    }
+
+    /// On a full disk, a sync may fail too.
+    pub(super) fn end_server_sync(&mut self, id: ServerId, incarnation: u64, volume: Volume) {
+        let host = &self.hosts[&id];
+        if host.machine.incarnation != incarnation {
+            return;
+        }
+        if self.now < host.machine.full_until && self.dice.percent(10) {
+            self.coverage.note("server: a sync failed");
+            let down_time = self.dice.millis(100..=1000);
+            return self.cut_server_power(id, down_time);
+        }
+        host.volumes.end_sync(volume);
+        self.tell_server(id, Event::Synced(volume));
+    }
+
+    pub(super) fn carry_out(&mut self, id: ServerId, action: Action) -> Verdict {
+        match action {
+            Action::Device(session, message) => {
+                self.note_message(id, &message)?;
+                self.send_packet(wire_of(session), End::Device, Packet::Frame(codec::encode(&message)));
+            }
+            Action::Close(session) => self.send_packet(wire_of(session), End::Device, Packet::Close),
+            Action::Peer(to, message) => self.send_to_peer(id, to, &message)?,
+            Action::Sync(volume) => {
+                let Host { machine, volumes, .. } = &self.hosts[&id];
+                volumes.begin_sync(volume);
+                let done_at = self.now + machine.sync_time(self.now, self.plan.sync_time, &mut self.dice);
+                self.agenda.schedule(
+                    done_at,
+                    Happening::ServerSynced { server: id, incarnation: machine.incarnation, volume },
+                );
+            }
+            Action::Enrolled(..) => unreachable!("simulated devices are born enrolled"),
+        }
+        Ok(())
+    }
+
+    fn note_message(&mut self, id: ServerId, message: &ToDevice) -> Verdict {
+        self.coverage.note(match message {
+            ToDevice::Goodbye(Goodbye::Rejected(reason)) => {
+                return Err(
+                    Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
+                );
+            }
+            ToDevice::Goodbye(Goodbye::Isolated) => "server: sent a device away, being isolated",
+            ToDevice::Goodbye(Goodbye::CatchingUp) => "server: sent a device away, being behind",
+            ToDevice::Waiting => "server: kept a device waiting for its causes",
+            ToDevice::Stage(stage) if stage.from_scratch => "server: sent a shape from scratch",
+            ToDevice::Stage(stage) if stage.progress.since.is_some() => {
+                "server: staged what a device had missed"
+            }
+            _ => return Ok(()),
+        });
+        Ok(())
+    }
+
+    /// A server may stop only for a fault that its disk really has.
+    fn on_disk_error(&mut self, id: ServerId, error: &DiskError) -> Verdict {
+        tracing::info!(%error, "stopping");
+        let host = &self.hosts[&id];
+        match error {
+            DiskError::Io(_) if self.now < host.machine.full_until => {
+                self.coverage.note("server: stopped by a full disk")
+            }
+            DiskError::Damaged(..) if host.has_hidden_damage => {
+                self.coverage.note("server: stopped by a flipped bit")
+            }
+            _ => return Err(Rule::Soundness.broken(format!("server {id} stopped: {error}"))),
+        }
+        let down_time = self.dice.millis(100..=1000);
+        self.stop_server(id, down_time);
+        Ok(())
+    }
+}
+
+fn wire_of(session: SessionId) -> WireId {
+    WireId(session.0 as usize)
+}

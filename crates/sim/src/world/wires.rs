@@ -1,0 +1,169 @@
+//! Connections between devices and servers. Each direction delivers a prefix of what was sent, in order.
+//!
+//! A wire can stall, be reset, or go silent in either direction, and its two ends need not find out together.
+
+use std::hash::Hash;
+use std::time::Duration;
+
+use seamline_core::{ServerId, codec};
+use seamline_device::ConnectionId;
+use seamline_server::{Event, SessionId};
+use serde::de::DeserializeOwned;
+
+use super::devices::Input;
+use super::{Happening, Node, World};
+use crate::violation::{Rule, Verdict};
+
+/// Its index. The server knows it as the session with the same number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct WireId(pub usize);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Device,
+    Server,
+}
+
+pub(super) enum Packet {
+    /// The handshake, there and back.
+    Open,
+    Frame(Vec<u8>),
+    Close,
+}
+
+pub(super) struct Wire {
+    pub device: usize,
+    connection: ConnectionId,
+    server: ServerId,
+    /// Towards each [`End`].
+    flows: [Flow; 2],
+}
+
+struct Flow {
+    /// The process that it leads to.
+    incarnation: u64,
+    last_arrival: Duration,
+    is_dead: bool,
+}
+
+impl Wire {
+    fn node(&self, end: End) -> Node {
+        match end {
+            End::Device => Node::Device(self.device),
+            End::Server => Node::Server(self.server),
+        }
+    }
+}
+
+impl End {
+    fn other(self) -> Self {
+        if self == Self::Device { Self::Server } else { Self::Device }
+    }
+}
+
+impl World {
+    /// An attempt that cannot succeed is sometimes refused, and sometimes just never answered.
+    pub(super) fn dial(&mut self, device: usize, connection: ConnectionId, server: ServerId) -> WireId {
+        let flow = |incarnation| Flow { incarnation, last_arrival: Duration::ZERO, is_dead: false };
+        let (handheld, host) = (&self.handhelds[device], &self.hosts[&server]);
+        let is_reachable = handheld.offline_until <= self.now && host.server.is_some();
+        let flows = [flow(handheld.machine.incarnation), flow(host.machine.incarnation)];
+        let wire = WireId(self.wires.len());
+        self.wires.push(Wire { device, connection, server, flows });
+        if is_reachable {
+            self.send_packet(wire, End::Server, Packet::Open);
+        } else {
+            self.wires[wire.0].flows[End::Server as usize].is_dead = true;
+            if self.dice.percent(50) {
+                self.send_packet(wire, End::Device, Packet::Close);
+            }
+        }
+        wire
+    }
+
+    pub(super) fn send_packet(&mut self, wire: WireId, to: End, packet: Packet) {
+        if let Packet::Frame(frame) = &packet {
+            frame.hash(&mut self.trace);
+        }
+        let (flow, delay) = (&mut self.wires[wire.0].flows[to as usize], self.plan.device_delay);
+        flow.last_arrival = flow.last_arrival.max(self.now + delay / 2 + self.dice.up_to(delay));
+        self.agenda.schedule(flow.last_arrival, Happening::Packet { wire, to, packet });
+    }
+
+    pub(super) fn deliver_packet(&mut self, id: WireId, to: End, packet: Packet) -> Verdict {
+        let incarnation = self.machine(self.wires[id.0].node(to)).incarnation;
+        let wire = &mut self.wires[id.0];
+        let flow = &mut wire.flows[to as usize];
+        if flow.is_dead || flow.incarnation != incarnation {
+            return Ok(());
+        }
+        flow.is_dead = matches!(packet, Packet::Close);
+        let (Wire { device, connection, server, .. }, session) = (&*wire, SessionId(id.0 as u64));
+        let (device, connection, server) = (*device, *connection, *server);
+        match (to, packet) {
+            (End::Server, Packet::Open) => {
+                self.tell_server(server, Event::Connected(session, self.handhelds[device].identity.clone()));
+                self.send_packet(id, End::Device, Packet::Open);
+            }
+            (End::Server, Packet::Frame(frame)) => {
+                self.tell_server(server, Event::Device(session, decode(&frame)?))
+            }
+            (End::Server, Packet::Close) => self.tell_server(server, Event::Disconnected(session)),
+            (End::Device, Packet::Open) => self.tell_device(device, Input::Connected(connection)),
+            (End::Device, Packet::Frame(frame)) => {
+                self.tell_device(device, Input::Message(connection, decode(&frame)?))
+            }
+            (End::Device, Packet::Close) => self.tell_device(device, Input::Disconnected(connection)),
+        }
+        Ok(())
+    }
+
+    /// Closes a process's wires behind what it has sent, as its kernel does when it is killed.
+    pub(super) fn close_wires(&mut self, node: Node) {
+        let end = if matches!(node, Node::Device(_)) { End::Device } else { End::Server };
+        for wire in self.wires_of(node) {
+            self.send_packet(wire, end.other(), Packet::Close);
+            self.wires[wire.0].flows[end as usize].is_dead = true;
+        }
+    }
+
+    /// Drops all that is and will be on a process's wires. Each end may or may not be told.
+    pub(super) fn sever_wires(&mut self, node: Node) {
+        for wire in self.wires_of(node) {
+            self.sever(wire, End::Device);
+            self.sever(wire, End::Server);
+        }
+    }
+
+    /// Stalls or ends one direction of each of a device's wires.
+    pub(super) fn fray_wires(&mut self, device: usize, stall: Duration) {
+        for wire in self.wires_of(Node::Device(device)) {
+            let to = self.dice.one_of([End::Device, End::Server]);
+            let flow = &mut self.wires[wire.0].flows[to as usize];
+            if self.dice.percent(50) {
+                flow.last_arrival = flow.last_arrival.max(self.now + stall);
+            } else {
+                self.sever(wire, to);
+            }
+        }
+    }
+
+    fn sever(&mut self, wire: WireId, to: End) {
+        if self.dice.percent(50) {
+            self.deliver_packet(wire, to, Packet::Close).expect("only a frame can be malformed");
+        }
+        self.wires[wire.0].flows[to as usize].is_dead = true;
+    }
+
+    fn wires_of(&self, node: Node) -> Vec<WireId> {
+        let is_live = |wire: &Wire| {
+            [End::Device, End::Server].iter().any(|&end| wire.node(end) == node)
+                && wire.flows.iter().any(|flow| !flow.is_dead)
+        };
+        (0..self.wires.len()).filter(|&index| is_live(&self.wires[index])).map(WireId).collect()
+    }
+}
+
+pub(super) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Verdict<T> {
+    codec::decode(frame).map_err(|error| Rule::Soundness.broken(error.to_string()))
+}
