@@ -4,6 +4,7 @@ use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Term
 use seamline_core::{DeviceId, HolderId, Scope, Units, codec};
 use serde::{Deserialize, Serialize};
 
+use super::recalls::Recall;
 use super::{Draft, Shelf, Verdict, policy};
 
 /// Who a claim is from, as its server knows from the device's certificate.
@@ -46,7 +47,8 @@ impl Draft<'_> {
                     (Want::Seats(labels), Some(seating)) => seating.units(labels),
                     _ => None,
                 };
-                self.recall(&claim.item, named);
+                let units = if named.is_some() { 0 } else { u64::MAX };
+                self.recall(&claim.item, Recall { seats: named.unwrap_or_default(), units });
                 Outcome::Waiting
             }
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
@@ -71,8 +73,10 @@ impl Draft<'_> {
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
-        if !claim.for_later && policy::should_recall_early(item) {
-            self.recall(&claim.item, None);
+        if let units @ 1.. = policy::early_recall_units(item)
+            && !claim.for_later
+        {
+            self.recall(&claim.item, Recall { units, ..Recall::default() });
         }
         self.write_loan_and_right(&loan);
         Outcome::Granted

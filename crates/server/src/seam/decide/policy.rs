@@ -1,19 +1,35 @@
 //! How much a device gets beyond what it needs now, and when that is taken back.
 //!
-//! Nothing here can oversell. A generous policy lets devices sell offline, and strands units on those that
-//! fall silent. A mean one sends every sale to the seam.
+//! Four rivals, to be compared by `examples/grant_policy.rs`. Set [`POLICY`] and run it.
 
 use seamline_core::rights::Item;
 
-/// How many of the `asked` extra units to grant. `spare` is what is free besides the units wanted outright.
-pub fn extra_units(item: &Item, spare: u64, asked: u64) -> u64 {
-    if item.recalling {
-        return 0;
-    }
-    asked.min(spare / (item.open_loans + 16))
+#[allow(dead_code, reason = "one is compiled in at a time")]
+enum Policy {
+    Greedy,
+    SmallSharesRecallAll,
+    SharesNoEarlyRecall,
+    SharesRecallLargest,
 }
 
-/// Whether to recall an item's idle rights now, although the customer who just asked could be served.
-pub fn should_recall_early(item: &Item) -> bool {
-    item.idle.count > 0 && item.free.len() < item.idle.count / 16
+const POLICY: Policy = Policy::SharesRecallLargest;
+
+/// How many of the `asked` extra units to grant. `spare` is what is free besides the units wanted outright.
+pub fn extra_units(item: &Item, spare: u64, asked: u64) -> u64 {
+    asked.min(match POLICY {
+        _ if item.recalling => 0,
+        Policy::Greedy => spare,
+        Policy::SmallSharesRecallAll => spare / (item.open_loans + 16),
+        Policy::SharesNoEarlyRecall | Policy::SharesRecallLargest => spare / (item.open_loans / 2 + 2),
+    })
+}
+
+/// How many idle units to recall, from the largest loans, although the customer who just asked was served.
+pub fn early_recall_units(item: &Item) -> u64 {
+    match POLICY {
+        _ if item.recalling || item.free.len() >= item.idle.count / 16 => 0,
+        Policy::Greedy | Policy::SharesNoEarlyRecall => 0,
+        Policy::SmallSharesRecallAll => item.idle.count,
+        Policy::SharesRecallLargest => item.idle.count / 8,
+    }
 }

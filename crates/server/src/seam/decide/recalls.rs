@@ -1,32 +1,32 @@
 //! Asking for idle rights back. A recall frees nothing: only the holder knows what it has not sold.
 
+use std::cmp::Reverse;
+
 use seamline_core::Units;
-use seamline_core::rights::{Loan, Terms};
+use seamline_core::rights::{Lent, Loan, Terms};
 
 use super::Draft;
 use super::claims::{count_in, count_out};
 
 /// Which of an item's idle loans a decision will recall.
-pub(super) enum Recall {
-    All,
-    Holding(Units),
+#[derive(Default)]
+pub(super) struct Recall {
+    /// Those that hold these seats.
+    pub seats: Units,
+    /// And the largest, until they come to so many units.
+    pub units: u64,
 }
 
 impl Draft<'_> {
-    /// Notes that the idle loans of these seats, or all the item's, are to be recalled when the decision is
-    /// closed. Finding them takes a scan, so it is done once for all the claims that need it.
-    pub(super) fn recall(&mut self, name: &str, seats: Option<Units>) {
-        let Some(item) = self.item(name).filter(|item| item.idle.count > 0) else { return };
-        if seats.as_ref().is_some_and(|seats| !seats.iter().any(|seat| item.idle.seats.contains(seat))) {
-            return;
+    /// Notes loans to recall when the decision is closed. Finding them takes a scan, so it is done once for
+    /// all the claims that need it.
+    pub(super) fn recall(&mut self, name: &str, more: Recall) {
+        let Some(Lent { count, seats }) = self.item(name).map(|item| &item.idle) else { return };
+        if more.units.min(*count) > 0 || more.seats.iter().any(|seat| seats.contains(seat)) {
+            self.item_mut(name).recalling = true;
+            let recall = self.recalls.entry(name.to_owned()).or_default();
+            *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(more.units) };
         }
-        self.item_mut(name).recalling = true;
-        let recall = match (self.recalls.remove(name), seats) {
-            (Some(Recall::All), _) | (_, None) => Recall::All,
-            (Some(Recall::Holding(earlier)), Some(seats)) => Recall::Holding(&earlier | &seats),
-            (None, Some(seats)) => Recall::Holding(seats),
-        };
-        self.recalls.insert(name.to_owned(), recall);
     }
 
     /// The items of which this decision recalls something.
@@ -42,20 +42,21 @@ impl Draft<'_> {
     }
 
     pub(super) fn make_recalls(&mut self) {
-        for (name, recall) in std::mem::take(&mut self.recalls) {
-            for mut loan in self.read_all::<Loan>(&Loan::open_prefix(&name)) {
-                let is_wanted = match &recall {
-                    Recall::All => true,
-                    Recall::Holding(seats) => !(seats & &loan.out).is_empty(),
-                };
-                if loan.terms == Terms::ForLater && is_wanted {
-                    let item = self.item_mut(&name);
-                    count_out(item, &loan);
-                    loan.terms = Terms::Recalled;
-                    count_in(item, &loan);
-                    item.recalling = true;
-                    self.write_loan_and_right(&loan);
+        for (name, Recall { seats, mut units }) in std::mem::take(&mut self.recalls) {
+            let mut loans = self.read_all::<Loan>(&Loan::open_prefix(&name));
+            loans.retain(|loan| loan.terms == Terms::ForLater);
+            loans.sort_by_key(|loan| Reverse(loan.out.len()));
+            for mut loan in loans {
+                if units == 0 && !seats.iter().any(|seat| loan.out.contains(seat)) {
+                    continue;
                 }
+                units = units.saturating_sub(loan.out.len());
+                let item = self.item_mut(&name);
+                count_out(item, &loan);
+                loan.terms = Terms::Recalled;
+                count_in(item, &loan);
+                item.recalling = true;
+                self.write_loan_and_right(&loan);
             }
         }
     }
