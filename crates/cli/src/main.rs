@@ -1,6 +1,7 @@
 //! The `seamline` command. Each subcommand is one module, with an `Arguments` and a `run`.
 
 mod cluster;
+mod demo;
 mod device;
 mod import;
 mod init;
@@ -31,6 +32,8 @@ enum Command {
     Device(device::Arguments),
     /// Create items from a CSV catalog
     Import(import::Arguments),
+    /// Tell the story of one seat, with real servers and devices
+    Demo(demo::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
         Command::Import(arguments) => import::run(&arguments),
+        Command::Demo(arguments) => demo::run(&arguments),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

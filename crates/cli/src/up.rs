@@ -111,7 +111,7 @@ fn open_or_create(Arguments { directory, servers, sites }: &Arguments) -> Result
 }
 
 /// Deals the scopes out to the servers in turn.
-fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
+pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
     let root: Scope = ROOT.parse()?;
     let mut names: BTreeSet<Scope> = sites.iter().copied().collect();
     if names.is_empty() {
@@ -140,15 +140,15 @@ fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
 }
 
 /// One running `seamline server`.
-struct Process {
+pub struct Process {
     id: ServerId,
-    child: Child,
+    pub child: Child,
     log_path: PathBuf,
 }
 
 impl Process {
     /// The server runs for as long as the returned pipe is open.
-    fn start(directory: &Path, id: ServerId) -> Result<(Self, Option<ChildStdin>)> {
+    pub fn start(directory: &Path, id: ServerId) -> Result<(Self, Option<ChildStdin>)> {
         let cluster = ClusterDirectory(directory);
         let data = directory.join(format!("server-{id}"));
         let log_path = data.with_extension("log");
@@ -171,7 +171,7 @@ impl Process {
     }
 
     /// Returns the one line that a server prints, when it first serves.
-    async fn until_serving(&mut self) -> Result<String> {
+    pub async fn until_serving(&mut self) -> Result<String> {
         let output = self.child.stdout.as_mut().context("the server has no standard output")?;
         match BufReader::new(output).lines().next_line().await? {
             Some(line) => Ok(format!("{line} (process {})", self.child.id().unwrap_or_default())),

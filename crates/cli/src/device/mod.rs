@@ -70,7 +70,9 @@ async fn serve(Arguments { data, witness, token, proxy, json, post }: Arguments)
         // Nobody is listening any more.
         _ = &mut writing => {}
     }
-    device.close().await;
     output.flush().await;
+    // Whatever is still waiting is about to fail, and that is not news.
+    writing.abort();
+    device.close().await;
     Ok(())
 }

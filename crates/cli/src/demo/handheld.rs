@@ -1,0 +1,76 @@
+//! A `seamline device --json` process, driven as any program would drive it.
+
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+
+pub struct Handheld {
+    /// Every event so far, in order.
+    pub events: Vec<Value>,
+    requests: ChildStdin,
+    lines: Lines<BufReader<ChildStdout>>,
+    last_id: u64,
+    process: Child,
+}
+
+impl Handheld {
+    /// Runs a `seamline device` command, and waits until the device is ready.
+    pub async fn start(command: &mut Command) -> Result<Self> {
+        let mut process =
+            command.arg("--json").stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+        let (requests, output) =
+            process.stdin.take().zip(process.stdout.take()).context("it has no pipes")?;
+        let mut handheld =
+            Self { events: Vec::new(), requests, lines: BufReader::new(output).lines(), last_id: 0, process };
+        handheld.event(|event| event["event"] == "ready").await?;
+        Ok(handheld)
+    }
+
+    /// Makes a request that must not fail, and returns what is under `ok`.
+    pub async fn ask(&mut self, request: Value) -> Result<Value> {
+        let mut answer = self.answer(request.clone()).await?;
+        ensure!(answer["error"].is_null(), "{request} failed: {}", answer["error"]);
+        Ok(answer["ok"].take())
+    }
+
+    /// Makes a request, and returns its whole answer.
+    pub async fn answer(&mut self, mut request: Value) -> Result<Value> {
+        self.last_id += 1;
+        request["id"] = json!(self.last_id);
+        self.requests.write_all(format!("{request}\n").as_bytes()).await?;
+        loop {
+            if let Some(answer) = self.next().await?.filter(|answer| answer["id"] == self.last_id) {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// The first event that is wanted, whether it has come already or is yet to.
+    pub async fn event(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Result<Value> {
+        loop {
+            if let Some(event) = self.events.iter().find(|event| is_wanted(event)) {
+                return Ok(event.clone());
+            }
+            self.next().await?;
+        }
+    }
+
+    /// Ends the process with no warning.
+    pub async fn kill(mut self) -> Result<()> {
+        Ok(self.process.kill().await?)
+    }
+
+    /// Reads one line, and returns it if it is an answer.
+    async fn next(&mut self) -> Result<Option<Value>> {
+        let line: Value =
+            serde_json::from_str(&self.lines.next_line().await?.context("the device has exited")?)?;
+        if line.get("event").is_none() {
+            return Ok(Some(line));
+        }
+        self.events.push(line);
+        Ok(None)
+    }
+}
