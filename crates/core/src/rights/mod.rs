@@ -10,7 +10,7 @@
 //! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`] |
-//! | `$stocked/<device>/<request>` | the items | the seam | nothing: that [`StockRequest`] is done |
+//! | `$stocked/<device>/<request>` | the items | the seam | the outcome of that [`StockRequest`] |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 
 mod claim;

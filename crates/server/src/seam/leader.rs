@@ -21,7 +21,7 @@ const LEISURELY_INTERVAL: Duration = Duration::from_millis(40);
 const RECALL_WAIT: Duration = Duration::from_millis(1500);
 /// Requests beyond this, in each of the two queues, are dropped. Their desks send them again.
 const QUEUED_BYTES_MAX: usize = 16 << 20;
-/// How many claims may wait for one item's recall.
+/// How many claims may wait for recalls.
 const WAITING_CLAIMS_MAX: usize = 10_000;
 /// Bounds the time that one decision takes, even if it only refuses.
 const REQUESTS_PER_DECISION_MAX: usize = 4096;
@@ -191,8 +191,7 @@ impl Requests {
     ) {
         let answer = match request {
             Request::Claim(claimant, claim) => {
-                let (awaited, waiting) =
-                    self.recalls.get(&claim.item).map_or((0, 0), |wait| (wait.units, wait.claims.len()));
+                let awaited = self.recalls.get(&claim.item).map_or(0, |wait| wait.units);
                 let outcome = draft.claim(claimant, &claim, awaited);
                 // The recall may be an earlier leader's, and its end is now this one's business.
                 if draft.item(&claim.item).is_some_and(|item| item.recalling) {
@@ -200,7 +199,7 @@ impl Requests {
                 }
                 match outcome {
                     Outcome::Granted => Answer::Granted,
-                    Outcome::Waiting if now < until && waiting < WAITING_CLAIMS_MAX => {
+                    Outcome::Waiting if now < until && self.waiting_claims() < WAITING_CLAIMS_MAX => {
                         let wait = self.wait_for(&claim.item, now);
                         wait.units += claim.want.count();
                         return wait.claims.push_back((until, sender, Request::Claim(claimant, claim)));
@@ -242,6 +241,10 @@ impl Requests {
                 self.decide(now, until, draft, sender, request);
             }
         }
+    }
+
+    fn waiting_claims(&self) -> usize {
+        self.recalls.values().map(|wait| wait.claims.len()).sum()
     }
 
     fn wait_for(&mut self, item: &str, now: Moment) -> &mut RecallWait {

@@ -15,6 +15,8 @@ mod message;
 mod raft;
 mod status;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod voter;
 
 use std::collections::{BTreeMap, VecDeque};

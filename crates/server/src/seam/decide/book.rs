@@ -56,7 +56,7 @@ pub struct Draft<'a> {
     items: BTreeMap<String, Item>,
     changed_items: BTreeSet<String>,
     edits: BTreeMap<(Scope, String), Op>,
-    bytes: usize,
+    pub(super) bytes: usize,
     grants: u16,
     pub(super) recalls: BTreeMap<String, Recall>,
 }

@@ -8,6 +8,9 @@ use seamline_core::rights::{Lent, Loan, Terms};
 use super::Draft;
 use super::claims::{count_in, count_out};
 
+/// About what recalling one loan adds to a decision. Counted beforehand, so that a decision takes few large recalls.
+const RECALL_BYTES: usize = 256;
+
 /// Which of an item's idle loans a decision will recall.
 #[derive(Default)]
 pub(super) struct Recall {
@@ -23,7 +26,12 @@ impl Draft<'_> {
     pub(super) fn recall(&mut self, name: &str, more: Recall) {
         let Some(Lent { count, seats }) = self.item(name).map(|item| &item.idle) else { return };
         if more.units.min(*count) > 0 || more.seats.iter().any(|seat| seats.contains(seat)) {
-            self.item_mut(name).recalling = true;
+            let item = self.item_mut(name);
+            item.recalling = true;
+            let loans = item.open_loans as usize;
+            if !self.recalls.contains_key(name) {
+                self.bytes += loans * RECALL_BYTES;
+            }
             let recall = self.recalls.entry(name.to_owned()).or_default();
             *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(more.units) };
         }

@@ -63,9 +63,18 @@ impl Draft<'_> {
     /// Makes all of a request's changes, once, or none of them.
     pub fn change_stock(&mut self, operator: DeviceId, request: &StockRequest) -> Result<(), StockError> {
         let done_key = format!("$stocked/{operator}/{:x}", request.id.0);
-        if self.value(&done_key).is_some() {
-            return Ok(());
+        if let Some(outcome) = self.read(&done_key) {
+            return outcome;
         }
+        let outcome = self.try_changes(request);
+        // A failure is remembered too, or a late copy could succeed after the operator was told otherwise.
+        if !request.dry_run {
+            self.write(done_key, &outcome);
+        }
+        outcome
+    }
+
+    fn try_changes(&mut self, request: &StockRequest) -> Result<(), StockError> {
         if request.changes.len() > STOCK_CHANGES_MAX {
             return Err(StockError::TooLarge);
         }
@@ -93,7 +102,6 @@ impl Draft<'_> {
             }
             self.put_item(name, staged.item);
         }
-        self.write(done_key, &true);
         Ok(())
     }
 

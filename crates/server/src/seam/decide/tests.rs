@@ -234,6 +234,17 @@ fn stock_changes_are_made_once_and_all_or_nothing() {
 }
 
 #[test]
+fn a_late_copy_of_a_stock_request_that_failed_fails_too() {
+    let mut seam = Seam::with(Supply::Count(1));
+    let request = seam.request(vec![StockChange::Withdraw(Want::Count(2))]);
+    let outcome = seam.decide(|draft| draft.change_stock(OPERATOR, &request));
+    assert!(outcome.is_err());
+    seam.stock(vec![StockChange::Add(Supply::Count(5))]).unwrap();
+    assert_eq!(seam.decide(|draft| draft.change_stock(OPERATOR, &request)), outcome);
+    assert_eq!(seam.item().stock, 6);
+}
+
+#[test]
 fn added_seats_can_be_claimed_and_must_have_new_labels() {
     let mut seam = Seam::with(hall());
     let want = claim(1, Want::Seats(seats(&["3A"])));

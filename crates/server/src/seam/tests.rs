@@ -1,0 +1,256 @@
+//! Six desks and a leader, in simulated time. Raft and the lanes are only a delay here; `crates/sim` runs them too.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use seamline_core::protocol::RequestId;
+use seamline_core::rights::*;
+use seamline_core::*;
+
+use super::decide::Claimant;
+use super::desk::{Desk, Hosted};
+use super::leader::Leader;
+use super::message::{Answer, Answers, Epoch, Request, Ticket};
+
+const DESKS: usize = 6;
+const ITEM: &str = "arena";
+const SEATS: u64 = 3000;
+const ONE_WAY_MS: u64 = 40;
+/// From a decision to every cut: a Raft round, a batch's way to a second disk, and its way to the others.
+const SETTLE_MS: u64 = 3 * ONE_WAY_MS + 10;
+
+struct Fleet {
+    ms: u64,
+    leader: Leader,
+    desks: Vec<Desk<usize>>,
+    /// How many of the desks host the scope.
+    hosts: usize,
+    rows: BTreeMap<String, Row>,
+    mark: u64,
+    requests: VecDeque<(u64, usize, Vec<(Ticket, Request)>)>,
+    answers: VecDeque<(u64, ServerId, Answers)>,
+    decisions: VecDeque<(u64, Group)>,
+    forwarded: usize,
+    customers: Vec<Customer>,
+}
+
+struct Customer {
+    asked_ms: u64,
+    /// How long it waited, and for what.
+    answer: Option<(u64, Option<Answer>)>,
+}
+
+fn scope() -> Scope {
+    "tour".parse().unwrap()
+}
+
+fn seat(number: u64) -> Want {
+    Want::Seats(vec![format!("seat {number}")])
+}
+
+impl Fleet {
+    fn with_seats(seats: u64, hosts: usize) -> Self {
+        let rows = BTreeMap::new();
+        let mut fleet = Self {
+            ms: 0,
+            leader: Leader::new(scope(), (Epoch(0), 1), 0, &rows),
+            desks: (0..DESKS).map(|_| Desk::new(0)).collect(),
+            hosts,
+            rows,
+            mark: 0,
+            requests: VecDeque::new(),
+            answers: VecDeque::new(),
+            decisions: VecDeque::new(),
+            forwarded: 0,
+            customers: Vec::new(),
+        };
+        let map = SeatMap(vec![(0..seats).map(|number| format!("seat {number}")).collect()]);
+        let changes = vec![(ITEM.into(), StockChange::Create(Supply::Seats(map)))];
+        let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
+        fleet.leader.take_request(ServerId(0), Ticket(u64::MAX), Request::Stock(DeviceId(0), request));
+        fleet.announce_leader();
+        fleet.run(500);
+        fleet
+    }
+
+    fn now(&self) -> Moment {
+        Moment(Duration::from_millis(self.ms))
+    }
+
+    fn announce_leader(&mut self) {
+        for desk in 0..DESKS as u16 {
+            let answers = Answers { reign: self.leader.reign(), ..Answers::default() };
+            self.answers.push_back((self.ms + ONE_WAY_MS, ServerId(desk), answers));
+        }
+    }
+
+    fn claim(&mut self, want: Want, for_later: bool) {
+        let (customer, now) = (self.customers.len(), self.now());
+        self.customers.push(Customer { asked_ms: self.ms, answer: None });
+        let (device, desk) = (DeviceId(customer as u64 % 3000), customer % DESKS);
+        let claimant = Claimant { device, holder: HolderId::of_life(device, LifeId(0)), home: scope() };
+        let claim = Claim {
+            id: ClaimId(customer as u64),
+            scope: scope(),
+            item: ITEM.into(),
+            want,
+            extra: 0,
+            for_later,
+        };
+        let hosted = (desk < self.hosts).then_some(Hosted { rows: &self.rows, mark: self.mark });
+        self.desks[desk].claim(now, customer, claimant, claim, hosted);
+    }
+
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.run_desks();
+            self.ms += 1;
+            self.run_leader();
+        }
+    }
+
+    fn run_desks(&mut self) {
+        let (ms, now) = (self.ms, self.now());
+        while let Some((_, desk, answers)) = due(&mut self.answers, |first| first.0 <= ms) {
+            self.desks[usize::from(desk.0)].receive(now, ServerId(0), answers);
+        }
+        for (index, desk) in self.desks.iter_mut().enumerate() {
+            desk.advance(now, (index < self.hosts).then_some(Hosted { rows: &self.rows, mark: self.mark }));
+            for batch in desk.take_requests().1 {
+                self.forwarded += batch.len();
+                self.requests.push_back((ms + ONE_WAY_MS, index, batch));
+            }
+            for (customer, answer) in desk.take_replies() {
+                let customer = &mut self.customers[customer];
+                assert!(customer.answer.replace((ms - customer.asked_ms, answer)).is_none());
+            }
+        }
+    }
+
+    fn run_leader(&mut self) {
+        let (ms, now) = (self.ms, self.now());
+        while let Some((_, group)) = due(&mut self.decisions, |first| first.0 <= ms) {
+            for edit in &group.edits {
+                self.rows.entry(edit.key.clone()).or_default().merge(group.dot, &edit.op);
+            }
+            self.mark = group.dot.sequence;
+        }
+        while let Some((_, desk, batch)) = due(&mut self.requests, |first| first.0 <= ms) {
+            for (ticket, request) in batch {
+                self.leader.take_request(ServerId(desk as u16), ticket, request);
+            }
+        }
+        self.leader.settle(self.mark);
+        if self.leader.due_at().is_some_and(|at| at <= now) {
+            self.decisions.extend(self.leader.decide(now, &self.rows).map(|group| (ms + SETTLE_MS, group)));
+        }
+        self.answers
+            .extend(self.leader.take_answers().map(|(desk, answers)| (ms + ONE_WAY_MS, desk, answers)));
+    }
+
+    fn answers(&self) -> Vec<(u64, Answer)> {
+        let answers = self.customers.iter().map(|customer| customer.answer.clone().unwrap());
+        answers.map(|(waited_ms, answer)| (waited_ms, answer.unwrap())).collect()
+    }
+
+    fn granted(&self) -> u64 {
+        self.answers().iter().filter(|(_, answer)| *answer == Answer::Granted).count() as u64
+    }
+
+    /// Has the first holder hand back its right.
+    fn hand_back(&mut self) {
+        let (_, row) = self.rows.iter().find(|(key, _)| key.starts_with(RIGHT_PREFIX)).unwrap();
+        let (right, units) = Right::from_row(row).unwrap();
+        assert!(right.recalled);
+        let edit = Return { grant: right.grant, units, closes: true }.edit();
+        let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
+        self.leader.take_return(&edit.key);
+        self.rows.entry(edit.key).or_default().merge(dot, &edit.op);
+    }
+}
+
+fn due<T>(queue: &mut VecDeque<T>, is_due: impl FnOnce(&T) -> bool) -> Option<T> {
+    queue.front().is_some_and(is_due).then(|| queue.pop_front())?
+}
+
+#[test]
+fn in_a_rush_the_seams_work_grows_with_the_seats_and_latecomers_are_refused_at_the_desk() {
+    for hosts in [DESKS, DESKS / 2] {
+        let (mut fleet, mut dice) = (Fleet::with_seats(SEATS, hosts), ChaCha8Rng::seed_from_u64(1));
+        for _ in 0..4000 {
+            for _ in 0..50 {
+                fleet.claim(
+                    if dice.random_bool(0.3) { seat(dice.random_range(0..SEATS)) } else { Want::Count(1) },
+                    false,
+                );
+            }
+            fleet.run(1);
+        }
+        fleet.run(1000);
+        let waits: Vec<u64> = fleet.answers().iter().map(|(waited_ms, _)| *waited_ms).collect();
+        let (early, late) = waits.split_at(50 * 400);
+        let (slowest, late_waits) = (early.iter().max().unwrap(), late.iter().filter(|&&ms| ms > 0).count());
+        println!(
+            "{} forwarded, {} decisions, slowest {slowest} ms, {late_waits} late waits",
+            fleet.forwarded, fleet.mark
+        );
+        assert_eq!(fleet.granted(), SEATS);
+        assert!(fleet.forwarded as u64 <= 3 * SEATS && fleet.mark < 50);
+        assert!(*slowest < 400 && late_waits < late.len() / 1000);
+    }
+}
+
+#[test]
+fn when_demand_barely_exceeds_supply_only_the_last_are_refused() {
+    let mut fleet = Fleet::with_seats(SEATS, DESKS / 2);
+    for _ in 0..SEATS + 100 {
+        fleet.claim(Want::Count(1), false);
+        fleet.run(3);
+    }
+    fleet.run(1000);
+    let first_refusal = fleet.answers().iter().position(|(_, answer)| *answer != Answer::Granted);
+    assert_eq!((fleet.granted(), first_refusal), (SEATS, Some(SEATS as usize)));
+}
+
+#[test]
+fn a_customer_waits_for_a_recalled_seat_and_gets_it_when_it_comes_back() {
+    let mut fleet = Fleet::with_seats(2, DESKS);
+    fleet.claim(seat(1), true);
+    fleet.run(500);
+    fleet.claim(seat(1), false);
+    fleet.run(1000);
+    fleet.hand_back();
+    fleet.run(500);
+    assert_eq!(fleet.granted(), 2);
+}
+
+#[test]
+fn a_silent_holder_keeps_its_seat_and_makes_only_the_first_customers_wait() {
+    let mut fleet = Fleet::with_seats(2, DESKS);
+    for (for_later, then_ms) in [(true, 500), (false, 60_000), (false, 1)] {
+        fleet.claim(seat(1), for_later);
+        fleet.run(then_ms);
+    }
+    let held = || Answer::Refused(Refusal::HeldByOthers);
+    assert_eq!(fleet.answers()[1..], [(1500 + 2 * ONE_WAY_MS, held()), (0, held())]);
+}
+
+#[test]
+fn a_new_leader_is_sent_all_that_the_old_one_left_unanswered_and_grants_it_once() {
+    let mut fleet = Fleet::with_seats(SEATS, DESKS);
+    for _ in 0..200 {
+        fleet.claim(Want::Count(1), false);
+        fleet.run(1);
+    }
+    assert!(fleet.mark > 1 && !fleet.decisions.is_empty());
+    (fleet.decisions, fleet.answers, fleet.requests) = Default::default();
+    fleet.leader = Leader::new(scope(), (Epoch(0), 2), fleet.mark, &fleet.rows);
+    fleet.announce_leader();
+    fleet.run(3 * ONE_WAY_MS + SETTLE_MS + 10);
+    assert_eq!(
+        (fleet.granted(), fleet.rows.keys().filter(|key| key.starts_with(RIGHT_PREFIX)).count()),
+        (200, 200)
+    );
+}
