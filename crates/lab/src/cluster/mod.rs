@@ -1,0 +1,73 @@
+//! A cluster of real servers, made and driven through the `seamline` command alone.
+
+mod server;
+mod status;
+
+use std::ffi::OsStr;
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::world::{Fleet, ROOT, ServerIndex};
+pub use server::{Endpoints, ServerHandle, ServerSample, ServerTimings};
+pub use status::Status;
+
+/// A cluster's configuration and secrets, and the binary that uses them.
+#[derive(Clone)]
+pub struct Cluster {
+    /// The `seamline` binary.
+    pub seamline: PathBuf,
+    /// What `seamline init` made.
+    pub directory: PathBuf,
+}
+
+impl Cluster {
+    /// Makes the directory for a fleet whose servers are at these addresses.
+    pub fn init(&self, fleet: &Fleet, addresses: &[String]) -> Result<()> {
+        let mut config = tempfile::NamedTempFile::new()?;
+        std::io::Write::write_all(&mut config, configuration(fleet, addresses)?.as_bytes())?;
+        self.output(&[
+            "init".as_ref(),
+            self.directory.as_ref(),
+            "--config".as_ref(),
+            config.path().as_ref(),
+        ])?;
+        Ok(())
+    }
+
+    /// Makes a token with which one device can enrol.
+    pub fn token(&self, name: &str, home: &str, is_operator: bool) -> Result<String> {
+        let role = if is_operator { "operator" } else { "member" };
+        let words = ["token", "--home", home, "--name", name, "--role", role, "--cluster"].map(OsStr::new);
+        Ok(self.output(&[&words[..], &[self.directory.as_ref()]].concat())?.trim().to_owned())
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.directory.join(name)
+    }
+
+    fn output(&self, arguments: &[&OsStr]) -> Result<String> {
+        let program: &Path = &self.seamline;
+        let output = Command::new(program).args(arguments).output();
+        let output = output.with_context(|| format!("cannot run {}", program.display()))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`seamline {}` failed: {complaint}", arguments[0].display());
+        Ok(String::from_utf8(output.stdout)?)
+    }
+}
+
+fn configuration(fleet: &Fleet, addresses: &[String]) -> Result<String> {
+    let mut text = format!("root = {ROOT:?}\n");
+    for (server, address) in fleet.server_indices().zip(addresses) {
+        let (id, region) = (server.id(), fleet.servers[server.0].region);
+        writeln!(text, "\n[[server]]\nid = {id}\naddress = {address:?}\nregion = \"region{region}\"")?;
+    }
+    let sites = fleet.sites.iter().map(|site| (site.name.as_str(), &site.hosts));
+    for (name, hosts) in [(ROOT, &fleet.root_voters)].into_iter().chain(sites) {
+        let ids: Vec<_> = hosts.iter().copied().map(ServerIndex::id).collect();
+        writeln!(text, "\n[[scope]]\nname = {name:?}\nhosts = {ids:?}")?;
+    }
+    Ok(text)
+}

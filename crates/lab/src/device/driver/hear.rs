@@ -1,0 +1,217 @@
+//! What the lab makes of each line that a device prints.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use seamline_core::rights::Refusal;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::{Driver, Purpose};
+use crate::device::output::{Failure, Outcome, Output, Rights, Units};
+use crate::device::trade::Trader;
+use crate::host::Count;
+use crate::timings::{Answer, Holdings};
+use crate::workload::Cause;
+use crate::world::{ActionId, Catalog, ItemIndex, Job, Kind, Line};
+
+/// How much of a line to quote in an error.
+const QUOTED_BYTES_MAX: usize = 400;
+
+impl Driver {
+    pub(super) fn hear(&mut self, line: Bytes) -> Result<()> {
+        let now_s = self.stage.clock.now_s();
+        let heard =
+            serde_json::from_slice(&line).map_err(Into::into).and_then(|output: Output| match output.event {
+                Some(event) => self.hear_event(event, &output, &line, now_s),
+                None => self.hear_answer(output, &line, now_s),
+            });
+        heard.with_context(|| {
+            format!("it printed {}", String::from_utf8_lossy(&line[..line.len().min(QUOTED_BYTES_MAX)]))
+        })
+    }
+
+    fn hear_event(&mut self, event: &str, output: &Output, line: &Bytes, now_s: f64) -> Result<()> {
+        let device = self.device();
+        let is_timed = device.job == Job::Gate { is_timed: true };
+        if device.job != Job::Loader && (device.is_watch_recorded || !["gate", "orders"].contains(&event)) {
+            self.stage.recorder.got(self.index, line.clone());
+        }
+        match event {
+            "ready" => self.start_up(),
+            "connection" => {
+                let run = self.run.as_mut().context("no process is running")?;
+                let was_connected = std::mem::replace(&mut run.is_connected, output.server.is_some());
+                self.stage
+                    .progress
+                    .add(Count::Connected, i64::from(run.is_connected) - i64::from(was_connected));
+            }
+            "received" => {
+                let waiting = self.receipts.receive(output.group.context("it names no group")?)?;
+                waiting.for_each(|waiter| self.note_receipt(waiter, now_s));
+            }
+            "settled" => {
+                let sale = output.sale.and_then(ActionId::in_name).context("it names no sale")?;
+                self.note_outcome(sale.number, sale, &serde_json::from_slice(line)?, now_s)?;
+            }
+            "gate" | "orders" => {
+                let sold = output.sold.iter().filter_map(|name| ActionId::in_name(name));
+                sold.clone().for_each(|sale| self.trader.see(sale));
+                if is_timed {
+                    let scans = output.scans.iter().filter_map(|(_, scan)| ActionId::in_name(scan));
+                    self.timings.sightings.extend(sold.chain(scans).map(|id| (id, now_s as f32)));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn hear_answer(&mut self, output: Output, line: &Bytes, now_s: f64) -> Result<()> {
+        let open = self.run.as_mut().zip(output.id).and_then(|(run, id)| run.open.remove(&id));
+        let (purpose, is_recorded) = open.context("that answers no open request")?;
+        if is_recorded {
+            self.stage.recorder.got(self.index, line.clone());
+        }
+        let answer = match (output.ok, output.error) {
+            (Some(ok), None) => Ok(ok),
+            (None, Some(failure)) if failure.code != "bad_request" => Err(failure),
+            _ => bail!("the device and the lab disagree about JSON lines"),
+        };
+        let explain = |Failure { code, message }| anyhow!("{code}: {message}");
+        match (purpose, answer) {
+            (Purpose::Action { number, sale }, answer) => self.note_answer(number, sale, answer, now_s)?,
+            (Purpose::Call(reply), answer) => {
+                drop(reply.send(answer.map(ToOwned::to_owned).map_err(explain)))
+            }
+            (Purpose::StartUp, Ok(_)) => {}
+            (Purpose::StartUp, Err(failure)) => {
+                // After a restart in mid-run a server may well be out of reach. At the first start, it is not.
+                if let Some(reply) = self.awaiting_idle.take() {
+                    let _ = reply.send(Err(explain(failure)));
+                }
+            }
+            (Purpose::Brace(cause), Ok(ok)) => {
+                self.note_holdings(cause, &serde_json::from_str(ok.get())?, now_s)
+            }
+            (Purpose::Suspect(item), Ok(ok)) => self.note_stock(item, &serde_json::from_str(ok.get())?),
+            (Purpose::Brace(_) | Purpose::Suspect(_), Err(_)) => {}
+        }
+        self.announce_if_idle();
+        Ok(())
+    }
+
+    fn note_answer(
+        &mut self,
+        number: u32,
+        sale: ActionId,
+        answer: Result<&RawValue, Failure>,
+        now_s: f64,
+    ) -> Result<()> {
+        let answer = match answer {
+            Ok(ok) => self.note_outcome(number, sale, &serde_json::from_str(ok.get())?, now_s)?,
+            Err(failure) if failure.code == "unavailable" => Answer::Refused(Refusal::Unavailable),
+            Err(_) => Answer::Failed,
+        };
+        let action = &mut self.timings.actions[number as usize];
+        (action.answer, action.answered_s) = (answer, now_s);
+        self.stage.progress.add(Count::of(answer), 1);
+        Ok(())
+    }
+
+    /// Takes in an action's answer, or the settling of a pending sale.
+    fn note_outcome(&mut self, number: u32, sale: ActionId, outcome: &Outcome, now_s: f64) -> Result<Answer> {
+        let stage = Arc::clone(&self.stage);
+        let catalog = &stage.world.catalog;
+        let action = self.timings.actions.get_mut(number as usize).context("the device made no such sale")?;
+        let answer = match (outcome.outcome, outcome.reason, outcome.group) {
+            (Some("pending"), ..) => Answer::Pending,
+            (Some("refused" | "declined"), Some(reason), _) => Answer::Refused(reason),
+            (.., Some(_)) => Answer::Confirmed,
+            _ => Answer::Failed,
+        };
+        let is_trade = matches!(action.kind, Kind::Sale | Kind::Upgrade | Kind::Backlog);
+        if answer == Answer::Confirmed && !action.is_confirmed() {
+            action.confirmed_s = now_s;
+            let (taken, ended) = if action.kind == Kind::Refund {
+                (&[][..], &outcome.lines)
+            } else {
+                (&outcome.lines[..], &outcome.ended)
+            };
+            action.taken = items_in(taken, catalog).map(|(item, ..)| item).collect();
+            action.returned = items_in(ended, catalog).map(|(item, unit, _)| (sale, item, unit)).collect();
+            // A till knows that a seat is gone when it has sold it itself.
+            let seats = action.taken.iter().filter(|&&item| is_trade && catalog[item].seat.is_some());
+            seats.for_each(|&seat| self.trader.withdraw(seat));
+        }
+        if let (Answer::Refused(refusal), true) = (answer, is_trade) {
+            let suspects = Trader::suspects(&stage.world, &action.wanted, refusal);
+            self.find_sold_out(&suspects);
+        }
+        if let Some(group) = outcome.group
+            && let Some(waiter) = self.receipts.expect(group, (number, answer == Answer::Confirmed))?
+        {
+            self.note_receipt(waiter, now_s);
+        }
+        Ok(answer)
+    }
+
+    fn note_receipt(&mut self, (number, is_confirmation): (u32, bool), now_s: f64) {
+        let action = &mut self.timings.actions[number as usize];
+        action.received_s = action.received_s.min(now_s);
+        if is_confirmation {
+            action.confirmation_received_s = action.confirmation_received_s.min(now_s);
+            self.stage.progress.add(Count::Received, 1);
+            if action.kind == Kind::Sale {
+                self.stage.noticeable.add(ActionId { device: self.index, number });
+            }
+        }
+    }
+
+    /// A refusal does not say which line it is about. If that is in doubt, the till looks the items up.
+    fn find_sold_out(&mut self, suspects: &[ItemIndex]) {
+        if let [only] = *suspects {
+            return self.trader.withdraw(only);
+        }
+        for &item in suspects {
+            let listing = self.stage.world.catalog.listing(Line::Item(item));
+            let request = json!({"op": "stock", "scope": self.stage.world.scope_of(listing.owner), "item": listing.item});
+            self.send(request, Purpose::Suspect(item), false);
+        }
+    }
+
+    fn note_stock(&mut self, item: ItemIndex, answer: &Value) {
+        let report = &answer["items"][0];
+        let is_gone = match self.stage.world.catalog[item].seat {
+            None => report["sold"] == report["stock"],
+            Some((_, place)) => {
+                let free: Vec<(u64, u64)> =
+                    serde_json::from_value(report["free_units"].clone()).unwrap_or_default();
+                !free.iter().any(|&(first, count)| (first..first + count).contains(&place.into()))
+            }
+        };
+        if is_gone {
+            self.trader.withdraw(item);
+        }
+    }
+
+    fn note_holdings(&mut self, cause: Cause, answer: &Rights, at_s: f64) {
+        let units = items_in(&answer.rights, &self.stage.world.catalog).map(|(item, _, count)| (item, count));
+        let holdings = Holdings { at_s, units: units.collect() };
+        match self.timings.spells.iter_mut().find(|spell| spell.cause == cause) {
+            Some(spell) => spell.holdings = Some(holdings),
+            None => drop(self.braced.insert(cause, holdings)),
+        }
+    }
+}
+
+/// The catalog's items among some units, each with the number of its first unit and how many there are.
+fn items_in<'a>(all: &'a [Units], catalog: &'a Catalog) -> impl Iterator<Item = (ItemIndex, u64, u64)> + 'a {
+    all.iter().flat_map(|units| {
+        let seats =
+            units.seats.iter().filter_map(|&seat| Some((catalog.identify(units.item, Some(seat))?, 0, 1)));
+        let unseated = catalog.identify(units.item, None);
+        seats.chain(units.units.iter().filter_map(move |&(first, count)| Some((unseated?, first, count))))
+    })
+}

@@ -1,0 +1,143 @@
+//! A device's starts and ends, and the faults in between.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+
+use super::{Driver, Purpose, Run};
+use crate::device::terminal::Terminal;
+use crate::host::Count;
+use crate::machine::Blow;
+use crate::timings::{Exit, Spell};
+use crate::workload::{Cause, Harm};
+use crate::world::{Job, Node};
+
+impl Driver {
+    pub(super) async fn start(&mut self) -> Result<()> {
+        let token = match self.token.take() {
+            Some(token) => token,
+            None => self.make_token().await?,
+        };
+        let process = &self.supervisor.process;
+        let proxy = self.stage.proxy.url_for(&self.device().name);
+        let mut arguments =
+            ["device", "--json", "--token", &token, "--proxy", &proxy].map(OsString::from).to_vec();
+        arguments.extend(["--data".into(), process.path("data").into()]);
+        arguments.extend(["--witness".into(), process.path("witness").into()]);
+        let terminal = Terminal::new(self.supervisor.process.start(&arguments)?)?;
+        self.run = Some(Run { terminal, is_ready: false, is_connected: false, open: HashMap::new() });
+        self.token = Some(token);
+        Ok(())
+    }
+
+    async fn make_token(&mut self) -> Result<String> {
+        let (stage, index) = (Arc::clone(&self.stage), self.index);
+        let making = move || {
+            let device = &stage.world.fleet[index];
+            let is_operator = matches!(device.job, Job::Office { .. });
+            stage.cluster.token(&device.name, &stage.world.fleet[device.site].name, is_operator)
+        };
+        tokio::task::spawn_blocking(making).await?
+    }
+
+    /// The process has said `ready`: do what its app does at every start.
+    pub(super) fn start_up(&mut self) {
+        if let Some(run) = &mut self.run {
+            run.is_ready = true;
+        }
+        self.trader.forget_sales();
+        for watch in self.trader.watches(&self.stage.world) {
+            self.send(watch, Purpose::StartUp, self.device().is_watch_recorded);
+        }
+        if let Some(preparation) = self.trader.preparation(&self.stage.world) {
+            self.send(preparation, Purpose::StartUp, false);
+        }
+        self.close_spells();
+        self.announce_if_idle();
+    }
+
+    pub(super) fn announce_if_idle(&mut self) {
+        let is_idle = |run: &Run| run.is_ready && run.open.is_empty();
+        if self.run.as_ref().is_some_and(is_idle)
+            && let Some(reply) = self.awaiting_idle.take()
+        {
+            let _ = reply.send(Ok(()));
+        }
+    }
+
+    /// The process has closed its output without being killed.
+    pub(super) async fn mourn(&mut self) {
+        self.end_run();
+        let how = loop {
+            match self.supervisor.notice_exit() {
+                Some(how) => break how,
+                None => tokio::time::sleep(Duration::from_millis(5)).await,
+            }
+        };
+        if let Some(reply) = self.awaiting_idle.take() {
+            let _ = reply.send(Err(anyhow!("{how}")));
+        }
+        let was_under_fault = self.timings.spells.iter().any(|spell| spell.until_s == f64::INFINITY);
+        self.timings.exits.push(Exit { at_s: self.stage.clock.now_s(), was_under_fault, how });
+    }
+
+    pub(super) fn end_run(&mut self) {
+        if self.run.take().is_some_and(|run| run.is_connected) {
+            self.stage.progress.add(Count::Connected, -1);
+        }
+    }
+
+    pub(super) async fn suffer(&mut self, blow: Blow) -> Result<()> {
+        match blow {
+            Blow::CopyDisk(cause) => drop(self.copied_us.insert(cause, self.stage.clock.unix_us())),
+            Blow::Strike(cause, harm) => {
+                let (from_s, holdings) = (self.stage.clock.now_s(), self.braced.remove(&cause));
+                self.timings.spells.push(Spell { cause, from_s, until_s: f64::INFINITY, holdings });
+                if harm.kills() {
+                    self.kill().await?;
+                }
+                if harm == Harm::Wipe {
+                    self.token = None;
+                }
+                self.record_fault(cause, harm, false);
+            }
+            Blow::Heal(cause) => {
+                if let Some(harm) = self.supervisor.harm(cause) {
+                    self.record_fault(cause, harm, true);
+                }
+            }
+        }
+        self.supervisor.take(blow).await?;
+        self.close_spells();
+        Ok(())
+    }
+
+    /// Kills the process, and reads what it had said by then. Those answers bind it like any others.
+    async fn kill(&mut self) -> Result<()> {
+        self.supervisor.process.kill().await;
+        while let Some(run) = &mut self.run
+            && let Some(line) = run.terminal.next_line().await
+        {
+            self.hear(line)?;
+        }
+        self.end_run();
+        Ok(())
+    }
+
+    fn record_fault(&self, cause: Cause, harm: Harm, is_healed: bool) {
+        let copied_us = self.copied_us.get(&cause).copied().unwrap_or_default();
+        self.stage.recorder.fault(Node::Device(self.index), harm, copied_us, is_healed);
+    }
+
+    /// Ends the spells whose faults have ended, if the device is running again.
+    fn close_spells(&mut self) {
+        if self.run.as_ref().is_some_and(|run| run.is_ready) {
+            let ended =
+                self.timings.spells.iter_mut().filter(|spell| self.supervisor.harm(spell.cause).is_none());
+            ended.for_each(|spell| spell.until_s = spell.until_s.min(self.stage.clock.now_s()));
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The task that owns one device: its loop, its orders, and what it sends.
+
+mod hear;
+mod life;
+
+use std::collections::{BTreeMap, HashMap};
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Order;
+use super::receipts::Receipts;
+use super::terminal::Terminal;
+use super::trade::Trader;
+use crate::clock::wake_at;
+use crate::host::{Count, Stage};
+use crate::machine::{Supervisor, usage};
+use crate::timings::{Action, DeviceTimings, Holdings};
+use crate::workload::{Cause, Harm};
+use crate::world::{ActionId, Device, DeviceIndex, ItemIndex, Kind, Line, Node, Schedule};
+
+pub(super) struct Driver {
+    stage: Arc<Stage>,
+    index: DeviceIndex,
+    supervisor: Supervisor,
+    /// Made anew after a wipe.
+    token: Option<String>,
+    run: Option<Run>,
+    last_request: u64,
+    awaiting_idle: Option<oneshot::Sender<Result<()>>>,
+    schedule: Option<Peekable<Schedule>>,
+    trader: Trader,
+    /// The number of the action that waits for each group, and whether that group confirms it.
+    receipts: Receipts<(u32, bool)>,
+    /// What it said it held, for each fault that is about to cut it off.
+    braced: BTreeMap<Cause, Holdings>,
+    /// When its disk was copied for each rollback, on the record's clock.
+    copied_us: BTreeMap<Cause, i64>,
+    timings: DeviceTimings,
+}
+
+/// One run of the process.
+struct Run {
+    terminal: Terminal,
+    is_ready: bool,
+    is_connected: bool,
+    /// The requests with no answer yet, and whether each is in the record.
+    open: HashMap<u64, (Purpose, bool)>,
+}
+
+/// What to do with a request's answer.
+enum Purpose {
+    /// An action, with the sale that it is about.
+    Action {
+        number: u32,
+        sale: ActionId,
+    },
+    /// One of the requests that the app makes whenever it starts.
+    StartUp,
+    Call(oneshot::Sender<Result<Box<RawValue>>>),
+    Brace(Cause),
+    /// Finds out whether this is the item that got a basket refused as sold out.
+    Suspect(ItemIndex),
+}
+
+impl Driver {
+    pub fn new(stage: Arc<Stage>, index: DeviceIndex) -> Result<Self> {
+        Ok(Self {
+            supervisor: Supervisor::new(stage.process(Node::Device(index))?),
+            trader: Trader::new(&stage.world, index),
+            stage,
+            index,
+            token: None,
+            run: None,
+            last_request: 0,
+            awaiting_idle: None,
+            schedule: None,
+            receipts: Receipts::default(),
+            braced: BTreeMap::new(),
+            copied_us: BTreeMap::new(),
+            timings: DeviceTimings::new(index),
+        })
+    }
+
+    /// Drives the device until there are no more orders, and then kills it.
+    pub async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> Result<DeviceTimings> {
+        loop {
+            let next_turn = self.schedule.as_mut().and_then(Peekable::peek);
+            let turn_due = next_turn.map(|&(at_s, _)| self.stage.clock.instant(at_s));
+            tokio::select! {
+                order = orders.recv() => match order {
+                    Some(order) => self.obey(order).await?,
+                    None => break,
+                },
+                line = next_line(&mut self.run) => match line {
+                    Some(line) => self.hear(line)?,
+                    None => self.mourn().await,
+                },
+                () = wake_at(turn_due) => self.take_turn(),
+                () = wake_at(self.supervisor.start_due()) => self.start().await?,
+            }
+        }
+        self.supervisor.process.kill().await;
+        self.end_run();
+        Ok(self.timings)
+    }
+
+    fn device(&self) -> &Device {
+        &self.stage.world.fleet[self.index]
+    }
+
+    async fn obey(&mut self, order: Order) -> Result<()> {
+        match order {
+            Order::Call { request, is_recorded, reply } => {
+                self.send(request, Purpose::Call(reply), is_recorded)
+            }
+            Order::AwaitIdle(reply) => {
+                self.awaiting_idle = Some(reply);
+                self.announce_if_idle();
+            }
+            Order::SellBacklog(baskets) => {
+                for basket in baskets {
+                    let wanted = basket.into_iter().map(Line::Item).collect();
+                    self.act(Action { wanted, ..Action::new(Kind::Backlog, f64::NEG_INFINITY) });
+                }
+            }
+            Order::BeginTraffic => {
+                self.schedule = Some(Schedule::new(&self.stage.world, self.index).peekable());
+                self.timings.cpu_s -= self.supervisor.process.cpu_time().as_secs_f64();
+            }
+            Order::EndTraffic => {
+                self.timings.cpu_s += self.supervisor.process.cpu_time().as_secs_f64();
+                if let Some(id) = self.supervisor.process.id() {
+                    let reading = tokio::task::spawn_blocking(move || usage::proportional_bytes(id));
+                    self.timings.proportional_bytes = reading.await?;
+                }
+            }
+            Order::Brace(cause) => self.send(json!({"op": "holdings"}), Purpose::Brace(cause), false),
+            Order::Suffer(blow) => self.suffer(blow).await?,
+        }
+        Ok(())
+    }
+
+    fn take_turn(&mut self) {
+        let Some((at_s, kind)) = self.schedule.as_mut().and_then(Iterator::next) else { return };
+        // One that is down with no fault to blame keeps its turns, and they count as never answered.
+        let is_under_fault = self.timings.spells.iter().any(|spell| spell.until_s == f64::INFINITY);
+        let is_running = self.run.as_ref().is_some_and(|run| run.is_ready);
+        if !self.supervisor.is_under(|harm| harm == Harm::Pause) && (is_running || !is_under_fault) {
+            self.act(Action::new(kind, at_s));
+        }
+    }
+
+    fn act(&mut self, mut action: Action) {
+        let stage = Arc::clone(&self.stage);
+        if self.run.as_ref().is_some_and(|run| run.is_connected) {
+            self.trader.refill(&stage.world);
+        }
+        let id = ActionId { device: self.index, number: self.timings.actions.len() as u32 };
+        let Some((request, sale)) = self.trader.act(&stage.world, &stage.noticeable, id, &mut action) else {
+            self.timings.idle_turns += 1;
+            return;
+        };
+        self.send(request, Purpose::Action { number: id.number, sale }, true);
+        action.issued_s = stage.clock.now_s();
+        stage.progress.add(Count::Issued, 1);
+        self.timings.actions.push(action);
+    }
+
+    /// Sends a request. If the process is not there to take it, it is dropped and never answered.
+    fn send(&mut self, mut request: Value, purpose: Purpose, is_recorded: bool) {
+        let Some(run) = self.run.as_mut().filter(|run| run.is_ready && !run.terminal.is_backed_up()) else {
+            return;
+        };
+        self.last_request += 1;
+        request["id"] = self.last_request.into();
+        let mut line = serde_json::to_vec(&request).expect("a JSON value can be written");
+        line.push(b'\n');
+        let line = Bytes::from(line);
+        if is_recorded {
+            self.stage.recorder.sent(self.index, line.clone());
+        }
+        run.terminal.send(&line);
+        run.open.insert(self.last_request, (purpose, is_recorded));
+    }
+}
+
+async fn next_line(run: &mut Option<Run>) -> Option<Bytes> {
+    match run {
+        Some(run) => run.terminal.next_line().await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,64 @@
+//! The parts of a device's output that the lab acts on. `docs/json-lines.md` has the whole of it.
+//!
+//! Gates print most of the lines, so names are borrowed from the line and never copied.
+
+use seamline_core::rights::Refusal;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+/// An answer or an event.
+#[derive(Deserialize)]
+pub(super) struct Output<'a> {
+    pub id: Option<u64>,
+    #[serde(borrow)]
+    pub ok: Option<&'a RawValue>,
+    pub error: Option<Failure>,
+    pub event: Option<&'a str>,
+    /// Of `received`.
+    pub group: Option<&'a str>,
+    /// Of `connection`.
+    pub server: Option<u64>,
+    /// Of `settled`, which is also an [`Outcome`].
+    pub sale: Option<&'a str>,
+    /// Of `gate` and `orders`.
+    #[serde(default)]
+    pub sold: Vec<&'a str>,
+    /// Of `gate`: each sale with its scan.
+    #[serde(default)]
+    pub scans: Vec<(&'a str, &'a str)>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Failure {
+    pub code: String,
+    pub message: String,
+}
+
+/// What came of a sale, a refund, an upgrade, a scan or a note.
+#[derive(Deserialize)]
+pub(super) struct Outcome<'a> {
+    pub outcome: Option<&'a str>,
+    pub reason: Option<Refusal>,
+    pub group: Option<&'a str>,
+    #[serde(default)]
+    pub lines: Vec<Units<'a>>,
+    #[serde(default)]
+    pub ended: Vec<Units<'a>>,
+}
+
+/// The answer to `holdings`.
+#[derive(Deserialize)]
+pub(super) struct Rights<'a> {
+    #[serde(borrow)]
+    pub rights: Vec<Units<'a>>,
+}
+
+/// Some units of one item: a line of a sale, or a right.
+#[derive(Deserialize)]
+pub(super) struct Units<'a> {
+    pub item: &'a str,
+    /// Ranges, each as its first unit and its length.
+    pub units: Vec<(u64, u64)>,
+    #[serde(default)]
+    pub seats: Vec<&'a str>,
+}

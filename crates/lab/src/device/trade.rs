@@ -1,0 +1,258 @@
+//! The person holding a device: turns each turn of the schedule into a request, from what the device shows.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use seamline_core::rights::Refusal;
+use serde_json::{Value, json};
+
+use crate::timings::{Action, Source};
+use crate::world::{
+    ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, Owner, Shelf, SiteIndex, Stream, TODAY, World,
+    customer, seeded,
+};
+
+const SALE_FOR_OTHER_SITE_ONE_IN: u32 = 50;
+const REFUND_OF_OTHER_SITE_ONE_IN: u32 = 10;
+/// How long a customer waits for another site's order to be found.
+const LOOKUP_TIMEOUT_MS: u64 = 5000;
+/// How much trade a till stocks up for. It is the same in every workload: a till cannot know what is coming.
+const PREPARE_HOURS: f64 = 0.05;
+
+/// This share of picks is among the latest sales, of which the newest is likeliest. The rest are of any.
+const RECENT_SHARE: f64 = 0.8;
+const RECENT_MEAN_AGE_SALES: f64 = 30.0;
+/// How many times a till picks again on finding a sale of its own.
+const REPICKS_MAX: usize = 2;
+const VISIBLE_SALES_MAX: usize = 1 << 16;
+const NOTICEABLE_SALES_MAX: usize = 4096;
+
+const NOTES: [&str; 4] = [
+    "Needs step-free access",
+    "Collecting on behalf of a friend",
+    "Asked for a VAT receipt",
+    "Wristband replaced",
+];
+
+/// Sales that have receipts, and whose customers may walk up to another site's till for a refund.
+#[derive(Default)]
+pub struct Noticeable(Mutex<VecDeque<ActionId>>);
+
+pub(super) struct Trader {
+    device: DeviceIndex,
+    site: SiteIndex,
+    random: ChaCha8Rng,
+    /// A till's.
+    shelf: Option<Shelf>,
+    /// The sales that the device has shown in this run, oldest first.
+    visible: VecDeque<ActionId>,
+}
+
+/// One line of a request, or one want.
+pub fn line_request(world: &World, line: Line) -> Value {
+    let listing = world.catalog.listing(line);
+    let mut request =
+        json!({"scope": world.scope_of(listing.owner), "item": listing.item, "price": listing.price});
+    if let Some(seat) = listing.seat {
+        request["seats"] = json!([seat]);
+    }
+    request
+}
+
+impl Trader {
+    pub fn new(world: &World, device: DeviceIndex) -> Self {
+        let site = world.fleet[device].site;
+        let shelf = match world.fleet[device].job {
+            Job::Till { stall } => Some(Shelf::of_stall(world, site, stall)),
+            _ => None,
+        };
+        let random = seeded(world.workload.seed, Stream::Choices, device.0 as usize);
+        Self { device, site, random, shelf, visible: VecDeque::new() }
+    }
+
+    /// What the device's app asks for each time it starts: its own watch first, then any audits.
+    pub fn watches(&self, world: &World) -> Vec<Value> {
+        let device = &world.fleet[self.device];
+        let own = match device.job {
+            Job::Till { stall } => {
+                json!({"op": "watch_orders", "day": TODAY, "stall": World::stall_name(stall)})
+            }
+            Job::Gate { .. } => json!({"op": "watch_gate", "day": TODAY}),
+            Job::Office { .. } | Job::Loader => return Vec::new(),
+        };
+        let audit =
+            |(stall, start)| json!({"op": "watch_audit", "day": TODAY, "stall": stall, "id_prefix": start});
+        [own].into_iter().chain(world.audited(self.site).filter(|_| device.is_auditor).map(audit)).collect()
+    }
+
+    /// Has a till get ready for its assortment, knowing only its popularity and the till's own mean rate.
+    pub fn preparation(&self, world: &World) -> Option<Value> {
+        let traffic = &world.workload.traffic;
+        let (mix, [fewest, most]) = (traffic.mix, traffic.basket);
+        let lines_per_action =
+            (mix.sale * (fewest + most) as f64 / 2.0 + mix.upgrade) / (mix.total() - mix.scan);
+        let lines_per_hour = world.fleet[self.device].actions_per_s * lines_per_action * 3600.0;
+        // A seat is one of a kind, and many stalls offer it. No till should sit on it.
+        let unseated = self.shelf.as_ref()?.demand().filter(|&(item, _)| world.catalog[item].seat.is_none());
+        let items = unseated.map(|(item, share)| {
+            let listing = world.catalog.listing(Line::Item(item));
+            json!({"scope": world.scope_of(listing.owner), "item": listing.item, "per_hour": lines_per_hour * share})
+        });
+        (lines_per_hour > 0.0)
+            .then(|| json!({"op": "prepare", "items": items.collect::<Vec<_>>(), "hours": PREPARE_HOURS}))
+    }
+
+    /// Fills in an action and returns its request, with the sale that it picked. None if there is nothing
+    /// to sell or to pick.
+    pub fn act(
+        &mut self,
+        world: &World,
+        elsewhere: &Noticeable,
+        id: ActionId,
+        action: &mut Action,
+    ) -> Option<(Value, ActionId)> {
+        let sale = match action.kind {
+            Kind::Sale | Kind::Flash(_) | Kind::Backlog => return Some((self.sell(world, id, action)?, id)),
+            Kind::Refund if self.random.random_ratio(1, REFUND_OF_OTHER_SITE_ONE_IN) => {
+                let foreign = elsewhere.pick(world, self.site, &mut self.random);
+                action.other_site = foreign.map(|sale| world.fleet[sale.device].site);
+                foreign.or_else(|| self.pick())?
+            }
+            Kind::Refund | Kind::Upgrade | Kind::Scan | Kind::Note => self.pick()?,
+        };
+        let (name, id) = (world.sale_name(sale), id.to_string());
+        let request = match action.kind {
+            Kind::Refund => json!({"op": "refund", "sale": name, "timeout_ms": LOOKUP_TIMEOUT_MS}),
+            Kind::Upgrade => {
+                self.fill_basket(world, 1, action);
+                json!({"op": "upgrade", "sale": name, "to": line_request(world, *action.wanted.first()?), "new_line": id})
+            }
+            Kind::Scan => json!({"op": "scan", "sale": name, "scan": id}),
+            _ => json!({"op": "note", "sale": name, "text": NOTES.choose(&mut self.random), "note": id}),
+        };
+        Some((request, sale))
+    }
+
+    fn sell(&mut self, world: &World, id: ActionId, action: &mut Action) -> Option<Value> {
+        let mut request =
+            json!({"op": "sell", "sale": world.sale_name(id), "customer": customer(false, &mut self.random)});
+        match action.kind {
+            Kind::Flash(flash) => action.wanted = vec![self.flash_line(world, flash.into())?],
+            Kind::Backlog => request["wait_ms"] = 0.into(),
+            _ => {
+                let [fewest, most] = world.workload.traffic.basket;
+                let lines = self.random.random_range(fewest..=most);
+                self.fill_basket(world, lines, action);
+                request["pending"] = true.into();
+                let sites = world.fleet.sites.len();
+                if sites > 1 && self.random.random_ratio(1, SALE_FOR_OTHER_SITE_ONE_IN) {
+                    let other = SiteIndex((self.site.0 + self.random.random_range(1..sites)) % sites);
+                    action.other_site = Some(other);
+                    request["gate_site"] = world.fleet[other].name.as_str().into();
+                }
+            }
+        }
+        request["lines"] = action.wanted.iter().map(|&line| line_request(world, line)).collect();
+        (!action.wanted.is_empty()).then_some(request)
+    }
+
+    fn flash_line(&mut self, world: &World, flash: usize) -> Option<Line> {
+        let &section = world.catalog.flash_sections[flash].choose(&mut self.random)?;
+        if self.random.random_bool(world.workload.flashes[flash].named_share) {
+            return world.catalog.sections[section as usize]
+                .seats
+                .choose(&mut self.random)
+                .copied()
+                .map(Line::Item);
+        }
+        Some(Line::AnySeat(section))
+    }
+
+    fn fill_basket(&mut self, world: &World, lines: usize, action: &mut Action) {
+        let Some(shelf) = &self.shelf else { return };
+        for item in shelf.basket(lines, &world.catalog, &mut self.random) {
+            let source = match world.catalog[item].owner {
+                _ if shelf.displays(item) && world.catalog[item].seat.is_none() => Source::Assortment,
+                Owner::Site(_) => Source::SiteSeam,
+                Owner::Tour => Source::TourSeam,
+            };
+            action.source = action.source.max(source);
+            action.wanted.push(Line::Item(item));
+        }
+    }
+
+    /// Any sale that the device shows, favouring recent ones made on other devices.
+    fn pick(&mut self) -> Option<ActionId> {
+        let count = self.visible.len();
+        let mut draw = || {
+            let age = match self.random.random_bool(RECENT_SHARE) {
+                true => (-RECENT_MEAN_AGE_SALES * (1.0 - self.random.random::<f64>()).ln()) as usize,
+                false => self.random.random_range(0..count.max(1)),
+            };
+            Some(self.visible[count.checked_sub(1)? - age % count])
+        };
+        (0..REPICKS_MAX).find_map(|_| draw().filter(|sale| sale.device != self.device)).or_else(draw)
+    }
+
+    pub fn see(&mut self, sale: ActionId) {
+        if self.visible.len() == VISIBLE_SALES_MAX {
+            self.visible.pop_front();
+        }
+        self.visible.push_back(sale);
+    }
+
+    /// The device has started again, and will say afresh what it shows.
+    pub fn forget_sales(&mut self) {
+        self.visible.clear();
+    }
+
+    /// The items of a basket that a refusal could be about, if it says that one is sold out.
+    pub fn suspects(world: &World, wanted: &[Line], refusal: Refusal) -> Vec<ItemIndex> {
+        let is_suspect = |item: ItemIndex| match refusal {
+            Refusal::SeatTaken => world.catalog[item].seat.is_some(),
+            Refusal::SoldOut => world.catalog[item].seat.is_none(),
+            _ => false,
+        };
+        let items =
+            wanted.iter().filter_map(|line| if let Line::Item(item) = *line { Some(item) } else { None });
+        items.filter(|&item| is_suspect(item)).collect()
+    }
+
+    /// Stops offering an item that has sold out.
+    pub fn withdraw(&mut self, item: ItemIndex) {
+        if let Some(shelf) = &mut self.shelf {
+            shelf.withdraw(item);
+        }
+    }
+
+    /// Draws others in place of those withdrawn. A till does this only while it is online.
+    pub fn refill(&mut self, world: &World) {
+        if let Some(shelf) = &mut self.shelf {
+            shelf.refill(&world.catalog, &mut self.random);
+        }
+    }
+}
+
+impl Noticeable {
+    pub(super) fn add(&self, sale: ActionId) {
+        let mut sales = self.0.lock().expect("no holder of the lock panics");
+        if sales.len() == NOTICEABLE_SALES_MAX {
+            sales.pop_front();
+        }
+        sales.push_back(sale);
+    }
+
+    /// A sale of any site but this one.
+    fn pick(&self, world: &World, site: SiteIndex, random: &mut impl Rng) -> Option<ActionId> {
+        let sales = self.0.lock().expect("no holder of the lock panics");
+        let from = random.random_range(0..=sales.len());
+        sales
+            .range(from..)
+            .chain(sales.range(..from))
+            .copied()
+            .find(|sale| world.fleet[sale.device].site != site)
+    }
+}

@@ -1,0 +1,184 @@
+//! After traffic has stopped: lets the fleet come to rest, and takes the final reads that `docs/record.md`
+//! asks for.
+//!
+//! Nothing here judges. A read that fails is reported and left out, and the checker then finds the gap.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout, timeout_at};
+
+use super::Host;
+use crate::device::DeviceHandle;
+use crate::world::{Device, Job, Node, ROOT, SiteIndex, TODAY, World};
+
+/// The final reads are taken this long after traffic stops at the latest, whether the fleet is at rest or not.
+const SETTLING_S_MAX: f64 = 60.0;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+const READS_AT_ONCE: usize = 32;
+/// Where each office says that its server has all that its devices saved.
+const MARKER_PREFIX: &str = "lab/settled/";
+const BOOKS: [&str; 4] = ["order", "stock", "ledger", "gate"];
+
+type Read<'a> = (&'a DeviceHandle, Value);
+
+impl Host {
+    pub(super) async fn close(&self) -> Result<()> {
+        let world = &self.stage.world;
+        let away = self.away();
+        let is_present = |handle: &&DeviceHandle| match world.fleet[handle.index].job {
+            Job::Office { server } => !away.contains(&Node::Server(server)),
+            _ => !away.contains(&Node::Device(handle.index)),
+        };
+        let handhelds: Vec<_> = self.devices_where(Device::is_handheld).filter(is_present).collect();
+        let offices: Vec<_> = self.devices_where(|device| !device.is_handheld()).filter(is_present).collect();
+        let markers = world.fleet.sites.iter().flat_map(|site| &site.hosts);
+        let markers = markers.filter(|&&server| !away.contains(&Node::Server(server))).count();
+
+        // Once every marker shows on a server, so does all that came before any of them: everything.
+        self.stage.say("traffic has stopped: waiting for the fleet to come to rest");
+        self.settle("drained", &handhelds, drain).await?;
+        self.settle("marked", &offices, async |office| mark(world, office).await).await?;
+        self.settle("spread", &offices, async |office| count_markers(office, markers).await).await?;
+        self.settle("synced", &[&handhelds[..], &offices].concat(), sync).await?;
+        self.stage.recorder.quiet();
+        self.board.meet("quiet").await?;
+
+        self.stage.say("taking the final reads");
+        let readers: Vec<_> =
+            offices.iter().copied().filter(|office| self.is_sites_reader(office, &away)).collect();
+        self.take(handhelds.iter().flat_map(|&device| own_reads(world, device))).await;
+        self.take(offices.iter().flat_map(|&office| digests().map(move |request| (office, request)))).await;
+        self.take(readers.iter().flat_map(|&office| books(world, office))).await;
+        for round in 0..2 {
+            self.board.meet(&format!("stock-{round}")).await?;
+            self.take(readers.iter().flat_map(|&office| stock(world, office))).await;
+            self.board.meet(&format!("holdings-{round}")).await?;
+            let tills = handhelds.iter().filter(|device| world.fleet[device.index].is_till());
+            self.take(tills.map(|&till| (till, json!({"op": "holdings"})))).await;
+        }
+        Ok(())
+    }
+
+    /// The processes that a fault has put out of reach for good.
+    fn away(&self) -> BTreeSet<Node> {
+        let faults = self.plan.workload.faults.iter().zip(&self.timings.targets);
+        let lasting = faults.filter(|(fault, _)| fault.for_s.is_none() && fault.harm.cuts_off());
+        lasting.flat_map(|(_, nodes)| nodes).copied().collect()
+    }
+
+    /// Whether an office is the first of its site's whose server is there.
+    fn is_sites_reader(&self, office: &DeviceHandle, away: &BTreeSet<Node>) -> bool {
+        let fleet = &self.stage.world.fleet;
+        let hosts = &fleet[fleet[office.index].site].hosts;
+        let first = hosts.iter().find(|&&server| !away.contains(&Node::Server(server)));
+        first.is_some_and(|&server| fleet[office.index].job == Job::Office { server })
+    }
+
+    /// Has each device try a step until it succeeds or time is up, and then waits for the other hosts.
+    async fn settle(
+        &self,
+        name: &str,
+        devices: &[&DeviceHandle],
+        step: impl AsyncFn(&DeviceHandle) -> Result<()>,
+    ) -> Result<()> {
+        let deadline = self.stage.clock.instant(self.plan.workload.duration_s + SETTLING_S_MAX);
+        let persist = async |device| {
+            while step(device).await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let outcomes = join_all(devices.iter().map(|&device| timeout_at(deadline, persist(device)))).await;
+        let late = devices.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err());
+        let late: Vec<_> = late.map(|(device, _)| Node::Device(device.index)).collect();
+        if !late.is_empty() {
+            self.stage.say(format_args!("not {name} in time: {}", self.stage.world.describe(&late)));
+        }
+        self.board.meet(name).await
+    }
+
+    async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
+        let reads = stream::iter(reads)
+            .map(async |(device, request)| timeout(READ_TIMEOUT, device.ask(request)).await?);
+        let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
+        let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+        if let Some(first) = failures.first() {
+            self.stage.say(format_args!("{} final reads failed, such as: {first:#}", failures.len()));
+        }
+    }
+}
+
+/// Succeeds once a device has answered everything, settled its pending sales, and had it all received.
+async fn drain(device: &DeviceHandle) -> Result<()> {
+    device.idle().await?;
+    let status = device.call_unrecorded(json!({"op": "status"})).await?;
+    ensure!(status["pending"] == 0, "it has pending sales");
+    sync(device).await
+}
+
+async fn sync(device: &DeviceHandle) -> Result<()> {
+    device.ask(json!({"op": "sync"})).await
+}
+
+async fn mark(world: &World, office: &DeviceHandle) -> Result<()> {
+    sync(office).await?;
+    let key = format!("{MARKER_PREFIX}{}", world.fleet[office.index].name);
+    office
+        .call_unrecorded(json!({"op": "commit", "edits": [{"scope": ROOT, "set": key, "value": ""}]}))
+        .await
+        .map(drop)
+}
+
+async fn count_markers(office: &DeviceHandle, expected: usize) -> Result<()> {
+    let found = office
+        .call_unrecorded(json!({"op": "fetch", "scope": ROOT, "prefixes": [MARKER_PREFIX], "digest": true}))
+        .await?;
+    ensure!(found["count"] == expected, "its server has not heard from all the others");
+    Ok(())
+}
+
+/// What a till or a gate shows of what it watches.
+fn own_reads<'a>(world: &World, handle: &'a DeviceHandle) -> Vec<Read<'a>> {
+    let device = &world.fleet[handle.index];
+    let prefix = match device.job {
+        Job::Till { stall } => format!("order/{TODAY}/{}/", World::stall_name(stall)),
+        _ => format!("gate/{TODAY}/"),
+    };
+    let mut requests = vec![json!({"op": "read", "prefixes": [{"prefix": prefix}], "digest": true})];
+    if device.is_watch_recorded {
+        requests.push(json!({"op": "sync"}));
+    }
+    requests.into_iter().map(|request| (handle, request)).collect()
+}
+
+/// What one server has of a site's four books, in short.
+fn digests() -> impl Iterator<Item = Value> {
+    let digest = |book| json!({"op": "fetch", "prefixes": [format!("{book}/{TODAY}/")], "digest": true, "timeout_ms": READ_TIMEOUT.as_millis()});
+    BOOKS.into_iter().map(digest)
+}
+
+/// A site's sales in full, a stall at a time, and its gate list.
+fn books<'a>(world: &World, office: &'a DeviceHandle) -> impl Iterator<Item = Read<'a>> {
+    let timeout_ms = READ_TIMEOUT.as_millis();
+    let stalls = (0..world.fleet[world.fleet[office.index].site].stalls).map(World::stall_name);
+    let audits = stalls.map(move |stall| json!({"op": "audit", "day": TODAY, "stall": stall, "detached": true, "timeout_ms": timeout_ms}));
+    let gate_list = json!({"op": "gate_list", "day": TODAY, "detached": true, "timeout_ms": timeout_ms});
+    audits.chain([gate_list]).map(move |request| (office, request))
+}
+
+/// The stock of an office's site. The first site's also reads the tour's.
+fn stock<'a>(world: &'a World, office: &'a DeviceHandle) -> impl Iterator<Item = Read<'a>> {
+    let site = world.fleet[office.index].site;
+    let scopes = [world.fleet[site].name.as_str()].into_iter().chain((site == SiteIndex(0)).then_some(ROOT));
+    scopes.map(move |scope| {
+        (
+            office,
+            json!({"op": "stock", "scope": scope, "touched": true, "timeout_ms": READ_TIMEOUT.as_millis()}),
+        )
+    })
+}

@@ -1,0 +1,206 @@
+//! One host's share of a run: [`setup`], then traffic and faults under the [`director`], then [`closing`].
+//!
+//! A run on one machine is the same thing with a list of one host.
+
+mod backlog;
+mod board;
+mod closing;
+mod director;
+mod progress;
+mod setup;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+
+use crate::clock::Clock;
+use crate::cluster::{Cluster, ServerHandle};
+use crate::device::{DeviceHandle, Noticeable};
+use crate::machine::{self, Exposure, Nursery, Process};
+use crate::network::{Network, Proxy};
+use crate::plan::Plan;
+use crate::recorder::{Recorder, Recording};
+use crate::timings::HostTimings;
+use crate::workload::Harm;
+use crate::world::{Device, DeviceIndex, Node, World};
+use board::Board;
+pub(crate) use progress::Count;
+use progress::Progress;
+
+/// How fast two hosts' clocks may drift apart. The checker is told to allow for it.
+const CLOCK_DRIFT_MAX: f64 = 50e-6;
+/// How much longer than its traffic a run is taken to last, for that allowance.
+const SETUP_AND_CLOSING_S: f64 = 600.0;
+
+/// Which share to run, and where.
+pub struct Share {
+    /// What `Plan::prepare` made.
+    pub prepared: PathBuf,
+    /// This host's place in the plan's list.
+    pub host: usize,
+    /// The Unix time, on the first host's clock, before which traffic does not start.
+    pub start_unix_s: f64,
+    /// The `seamline` binary.
+    pub seamline: PathBuf,
+    /// An empty directory for the processes' disks.
+    pub scratch: PathBuf,
+    /// An empty folder for this host's part of the record.
+    pub record: PathBuf,
+}
+
+/// What everything that runs on a host shares.
+pub(crate) struct Stage {
+    pub world: World,
+    pub cluster: Cluster,
+    pub clock: Clock,
+    pub proxy: Proxy,
+    pub recorder: Recorder,
+    pub noticeable: Noticeable,
+    pub progress: Progress,
+    network: Network,
+    nursery: Arc<Nursery>,
+    scratch: PathBuf,
+    exposures: BTreeMap<Node, Exposure>,
+}
+
+/// The processes of one host, and its way to the other hosts.
+struct Host {
+    index: usize,
+    plan: Plan,
+    stage: Arc<Stage>,
+    board: Board,
+    servers: Vec<ServerHandle>,
+    devices: BTreeMap<DeviceIndex, DeviceHandle>,
+    timings: HostTimings,
+}
+
+impl Share {
+    /// Runs this host's share, and writes its part of the record. Dropping the future ends every process.
+    pub async fn run(&self) -> Result<()> {
+        let plan = Plan::read(&self.prepared)?;
+        ensure!(self.host < plan.hosts.len(), "the plan has only {} hosts, counted from 0", plan.hosts.len());
+        let world = World::new(plan.workload.clone(), plan.hosts.len())?;
+        let exposures = exposures(&world)?;
+        let own = world.fleet.devices_where(|device| device.host == self.host).len();
+        let servers = world.fleet.servers.len();
+        machine::make_room_for(own, servers.div_ceil(plan.hosts.len()) * servers)?;
+
+        let local_clock = Clock::local();
+        let board = Board::open(&plan, self.host, local_clock.clone()).await?;
+        let plan_text = toml::to_string(&plan)?;
+        let plans = board.exchange("plan", &plan_text).await?;
+        ensure!(plans.iter().all(|other| *other == plan_text), "the hosts were given different plans");
+        let offset = board.measure_offset(&local_clock).await?;
+        let clock = local_clock.shifted(offset.offset_s);
+        let drift_s = if self.host == 0 {
+            0.0
+        } else {
+            CLOCK_DRIFT_MAX * (plan.workload.duration_s + SETUP_AND_CLOSING_S)
+        };
+        let recording =
+            Recording::start(&self.record, self.host, clock.clone(), offset.uncertainty_s + drift_s)?;
+
+        let network = Network::new(Arc::clone(&world.fleet), plan.round_trips());
+        let stage = Arc::new(Stage {
+            proxy: Proxy::start(network.clone(), plan.server_addresses(&world.fleet)).await?,
+            cluster: Plan::cluster(&self.prepared, &self.seamline),
+            recorder: recording.recorder(),
+            noticeable: Noticeable::default(),
+            progress: Progress::new(),
+            nursery: Arc::new(Nursery::new()?),
+            scratch: self.scratch.clone(),
+            world,
+            clock,
+            network,
+            exposures,
+        });
+        let cores = std::thread::available_parallelism()?.get();
+        let timings = HostTimings { plan: plan_text, host: self.host, cores, ..HostTimings::default() };
+        let (servers, devices) = Default::default();
+        let host =
+            Host { index: self.host, plan, stage: Arc::clone(&stage), board, servers, devices, timings };
+
+        let mut samples = Vec::new();
+        let outcome = tokio::select! {
+            outcome = host.run(self.start_unix_s) => outcome,
+            never = stage.observe(&mut samples) => never,
+        };
+        self.keep_logs(&stage)?;
+        recording.finish()?;
+        HostTimings { samples, ..outcome? }.write(&self.record)
+    }
+
+    /// Copies the logs that have anything in them, before the processes' directories go.
+    fn keep_logs(&self, stage: &Stage) -> Result<()> {
+        let folder = self.record.join("logs");
+        fs::create_dir_all(&folder)?;
+        for name in stage.world.fleet.nodes().map(|node| stage.world.fleet.name_of(node)) {
+            let log = self.scratch.join(&name).join("log");
+            if log.metadata().is_ok_and(|log| log.len() > 0) {
+                fs::copy(log, folder.join(format!("{name}.log")))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Host {
+    async fn run(mut self, earliest_start_unix_s: f64) -> Result<HostTimings> {
+        self.set_up().await?;
+        self.timings.setup_s = self.stage.progress.elapsed_s();
+        self.timings.targets = self.direct(earliest_start_unix_s).await?;
+        self.close().await?;
+
+        let left_over = self.board.measure_offset(&self.stage.clock).await?;
+        self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;
+        self.board.close().await?;
+        self.timings.devices = try_join_all(self.devices.into_values().map(DeviceHandle::finish)).await?;
+        self.timings.servers = try_join_all(self.servers.into_iter().map(ServerHandle::finish)).await?;
+        Ok(self.timings)
+    }
+
+    /// This host's running devices that pass a test.
+    fn devices_where(&self, test: impl Fn(&Device) -> bool) -> impl Iterator<Item = &DeviceHandle> {
+        self.devices.values().filter(move |handle| test(&self.stage.world.fleet[handle.index]))
+    }
+}
+
+impl Stage {
+    /// Makes a process's directory, ready for whichever faults may strike it.
+    pub fn process(&self, node: Node) -> Result<Process> {
+        let directory = self.scratch.join(self.world.fleet.name_of(node));
+        let exposure = self.exposures.get(&node).cloned().unwrap_or_default();
+        Process::new(Arc::clone(&self.nursery), &self.cluster.seamline, directory, exposure)
+    }
+}
+
+/// What each process must be started with. Fails if this machine cannot do one of the workload's faults.
+fn exposures(world: &World) -> Result<BTreeMap<Node, Exposure>> {
+    let mut exposures = BTreeMap::<Node, Exposure>::new();
+    let possible: Vec<BTreeSet<Node>> = world.may_strike();
+    for (fault, nodes) in world.workload.faults.iter().zip(possible) {
+        let libfaketime =
+            matches!(fault.harm, Harm::Clock { .. }).then(machine::find_libfaketime).transpose()?;
+        for node in nodes {
+            let exposure = exposures.entry(node).or_default();
+            exposure.libfaketime = exposure.libfaketime.take().or(libfaketime.clone());
+            exposure.to_full_disk |= fault.harm == Harm::DiskFull;
+        }
+    }
+    Ok(exposures)
+}
+
+/// Makes an empty folder for a record, in place of any record that was there.
+pub fn make_record_folder(folder: &Path) -> Result<()> {
+    if let Ok(entries) = fs::read_dir(folder) {
+        let is_ours = |name: &str| name == "logs" || name.starts_with("host");
+        let is_record = entries.flatten().all(|entry| is_ours(&entry.file_name().to_string_lossy()));
+        ensure!(is_record, "{} holds something other than a record: choose another folder", folder.display());
+        fs::remove_dir_all(folder)?;
+    }
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))
+}

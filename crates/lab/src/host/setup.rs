@@ -1,0 +1,201 @@
+//! Everything before the clock starts, all through the store's public interface: the cluster, the catalog,
+//! past sales, and a fleet that is online and stocked up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::Rng;
+use seamline_check::record::Remark;
+use seamline_core::limits::STOCK_CHANGES_MAX;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{Count, Host, Stage};
+use crate::cluster::{Endpoints, ServerHandle};
+use crate::device::{DeviceHandle, line_request};
+use crate::world::{
+    ActionId, Device, ItemIndex, Job, Line, Node, Owner, SiteIndex, Stream, World, customer, past_sales,
+    seeded,
+};
+
+/// How long any one step of the set-up may take before the store is taken to be stuck.
+pub(super) const PATIENCE: Duration = Duration::from_secs(300);
+/// Devices start so many to a core at a time. All at once, their handshakes would time out together.
+const STARTS_PER_CORE: usize = 4;
+/// Seat maps are large, so fewer of them go in one request.
+const SEATS_PER_REQUEST: usize = 10_000;
+const CATALOG_REQUESTS_IN_FLIGHT: usize = 2;
+/// Enough to keep a loader busy over the round trips to a far seam.
+const PAST_SALES_IN_FLIGHT: usize = 128;
+const PAST_SALE_ATTEMPTS_MAX: usize = 20;
+const PAST_DAYS: u32 = 30;
+
+impl Host {
+    pub(super) async fn set_up(&mut self) -> Result<()> {
+        self.start_servers().await?;
+        self.board.meet("servers").await?;
+
+        self.stage.say("creating the catalog");
+        self.start_devices(|device| matches!(device.job, Job::Office { .. })).await?;
+        let fleet = &self.stage.world.fleet;
+        let owners =
+            fleet.site_indices().map(|site| (Owner::Site(site), site)).chain([(Owner::Tour, SiteIndex(0))]);
+        let stocking = owners.filter_map(|(owner, site)| {
+            let job = Job::Office { server: fleet[site].hosts[0] };
+            let office = self.devices_where(move |device| device.site == site && device.job == job).next()?;
+            Some(create_items(&self.stage, office, owner))
+        });
+        try_join_all(stocking).await?;
+        self.board.meet("catalog").await?;
+
+        self.preload().await?;
+        self.board.meet("preloaded").await?;
+
+        self.stage.say("starting the tills and gates");
+        self.start_devices(Device::is_handheld).await?;
+        self.board.meet("fleet").await?;
+        self.build_backlog().await
+    }
+
+    async fn start_servers(&mut self) -> Result<()> {
+        let (stage, fleet) = (&self.stage, &self.stage.world.fleet);
+        for server in
+            fleet.server_indices().filter(|&server| fleet.host_of(Node::Server(server)) == self.index)
+        {
+            let [listen, admin] = self.plan.listen_addresses(self.index, server)?;
+            let proxy = Some(stage.proxy.url_for(&fleet.name_of(Node::Server(server))));
+            let (process, endpoints) =
+                (stage.process(Node::Server(server))?, Endpoints { listen, admin, proxy });
+            self.servers.push(ServerHandle::start(
+                &stage.cluster,
+                server,
+                process,
+                endpoints,
+                stage.clock.clone(),
+            ));
+        }
+        stage.say(format_args!("starting {} servers", self.servers.len()));
+        let founded = timeout(PATIENCE, try_join_all(self.servers.iter().map(ServerHandle::founded))).await;
+        founded.context("the servers did not begin to serve")?.map(drop)
+    }
+
+    async fn start_devices(&mut self, test: impl Fn(&Device) -> bool) -> Result<()> {
+        let fleet = &self.stage.world.fleet;
+        let own = fleet.devices_where(|device| device.host == self.index && test(device));
+        let starts = stream::iter(own).map(async |index| {
+            let started = timeout(PATIENCE, DeviceHandle::start(Arc::clone(&self.stage), index)).await;
+            anyhow::Ok((index, started.with_context(|| format!("{} did not get ready", fleet[index].name))??))
+        });
+        let started: Vec<_> =
+            starts.buffer_unordered(STARTS_PER_CORE * self.timings.cores).try_collect().await?;
+        self.devices.extend(started);
+        Ok(())
+    }
+
+    async fn preload(&mut self) -> Result<()> {
+        let world = &self.stage.world;
+        let wanted = world.workload.catalog.preload_sales;
+        if wanted == 0 {
+            return Ok(());
+        }
+        let stock: u64 =
+            world.catalog.items[..world.workload.catalog.items].iter().map(|item| item.stock).sum();
+        if stock < wanted && self.index == 0 {
+            self.timings.reductions.push(format!("the catalog has units for only {stock} of the past sales"));
+        }
+        self.stage.say(format_args!("making {wanted} past sales"));
+        let loaders =
+            world.fleet.devices_where(|device| device.host == self.index && device.job == Job::Loader);
+        let loading = loaders.into_iter().map(|index| {
+            let stage = Arc::clone(&self.stage);
+            let task = tokio::spawn(async move {
+                load(&stage, DeviceHandle::start(Arc::clone(&stage), index).await?).await
+            });
+            async { tokio_util::task::AbortOnDropHandle::new(task).await? }
+        });
+        try_join_all(loading).await.map(drop)
+    }
+}
+
+async fn create_items(stage: &Stage, office: &DeviceHandle, owner: Owner) -> Result<()> {
+    let (catalog, scope) = (&stage.world.catalog, stage.world.scope_of(owner));
+    let unseated =
+        catalog.indices().filter(|&item| catalog[item].owner == owner && catalog[item].seat.is_none());
+    let sections =
+        (0..catalog.sections.len() as u32).filter(|&index| catalog.sections[index as usize].owner == owner);
+    let mut batches: Vec<Vec<Line>> = Vec::new();
+    let mut seats_in_batch = 0;
+    for line in unseated.map(Line::Item).chain(sections.map(Line::AnySeat)) {
+        let seats = if let Line::AnySeat(_) = line { catalog.stock_of(line) as usize } else { 0 };
+        match batches.last_mut() {
+            Some(batch) if batch.len() < STOCK_CHANGES_MAX && seats_in_batch + seats <= SEATS_PER_REQUEST => {
+                batch.push(line)
+            }
+            _ => {
+                batches.push(vec![line]);
+                seats_in_batch = 0;
+            }
+        }
+        seats_in_batch += seats;
+    }
+    let create = async |batch: Vec<Line>| {
+        let items = batch.iter().map(|&line| (catalog.listing(line).item, catalog.stock_of(line))).collect();
+        stage.recorder.remark(office.index, Remark::Catalog { scope: scope.to_owned(), items });
+        let supply = |&line: &Line| match line {
+            Line::Item(item) => json!({"item": catalog.listing(line).item, "count": catalog[item].stock}),
+            Line::AnySeat(index) => {
+                json!({"item": catalog.listing(line).item, "seats": catalog.sections[index as usize].rows()})
+            }
+        };
+        let items: Vec<_> = batch.iter().map(supply).collect();
+        let request =
+            json!({"op": "create_items", "scope": scope, "items": items, "timeout_ms": PATIENCE.as_millis()});
+        office.call_unrecorded(request).await.map(drop)
+    };
+    stream::iter(batches).map(create).buffer_unordered(CATALOG_REQUESTS_IN_FLIGHT).try_collect().await
+}
+
+/// Makes one loader's past sales, and waits for their receipts. The loader leaves holding nothing.
+async fn load(stage: &Stage, loader: DeviceHandle) -> Result<()> {
+    let world = &stage.world;
+    let mut random = seeded(world.workload.seed, Stream::Choices, loader.index.0 as usize);
+    let items =
+        past_sales(world, loader.index).into_iter().flat_map(|(item, count)| (0..count).map(move |_| item));
+    let requests = (0..)
+        .zip(items)
+        .map(|(number, item)| past_sale(world, ActionId { device: loader.index, number }, item, &mut random));
+    let sales = stream::iter(requests).map(|request| sell_for_certain(stage, &loader, request));
+    sales.buffer_unordered(PAST_SALES_IN_FLIGHT).try_collect::<()>().await?;
+    loader.call_unrecorded(json!({"op": "hand_back"})).await?;
+    loader.call_unrecorded(json!({"op": "sync", "timeout_ms": PATIENCE.as_millis()})).await?;
+    loader.finish().await.map(drop)
+}
+
+fn past_sale(world: &World, id: ActionId, item: ItemIndex, random: &mut impl Rng) -> Value {
+    let site = &world.fleet[world.fleet[id.device].site];
+    let (day, stall) =
+        (random.random_range(0..PAST_DAYS), World::stall_name(random.random_range(0..site.stalls)));
+    let sale = format!("{}/past{day}/{stall}/{id}", site.name);
+    let lines = [line_request(world, Line::Item(item))];
+    json!({"op": "sell", "sale": sale, "lines": lines, "customer": customer(true, random), "wait_ms": 30_000})
+}
+
+/// The units are there, so a refusal only means that the seam is overloaded or still electing a leader.
+async fn sell_for_certain(stage: &Stage, loader: &DeviceHandle, request: Value) -> Result<()> {
+    let mut answer = Value::Null;
+    for _ in 0..PAST_SALE_ATTEMPTS_MAX {
+        answer = loader.call_unrecorded(request.clone()).await?;
+        if answer["outcome"] == "confirmed" {
+            let sale = serde_json::from_value(request["sale"].clone())?;
+            let lines = serde_json::from_value(answer["lines"].take())?;
+            stage.recorder.remark(loader.index, Remark::Preloaded { sale, lines });
+            stage.progress.add(Count::Preloaded, 1);
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    bail!("the past sale {} was refused again and again: {answer}", request["sale"])
+}

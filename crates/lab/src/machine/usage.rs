@@ -1,0 +1,51 @@
+//! What processes and the whole machine use, as the kernel counts it. Nothing is asked of the process.
+
+use std::path::Path;
+use std::time::Duration;
+
+use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats};
+
+/// The CPU time that a process has used, in user and kernel mode, over all its threads.
+pub fn cpu_time(id: u32) -> Option<Duration> {
+    let stat = Process::new(id as i32).ok()?.stat().ok()?;
+    Some(from_ticks(stat.utime + stat.stime))
+}
+
+/// The CPU time that all the machine's cores have spent on anything.
+pub fn machine_cpu_time() -> Option<Duration> {
+    let total = KernelStats::current().ok()?.total;
+    Some(from_ticks(total.user + total.nice + total.system + total.irq? + total.softirq?))
+}
+
+/// The most memory that a process has had resident at once.
+pub fn peak_resident_bytes(id: u32) -> Option<u64> {
+    Some(Process::new(id as i32).ok()?.status().ok()?.vmhwm? << 10)
+}
+
+/// A process's resident memory, with each shared page divided among those that share it.
+pub fn proportional_bytes(id: u32) -> Option<u64> {
+    let rollup = Process::new(id as i32).ok()?.smaps_rollup().ok()?;
+    rollup.memory_map_rollup.iter().next()?.extension.map.get("Pss").copied()
+}
+
+/// The size of all the files under a path.
+pub fn disk_bytes(path: &Path) -> u64 {
+    match path.read_dir() {
+        Ok(entries) => entries.flatten().map(|entry| disk_bytes(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}
+
+/// Whether every thread of a process has stopped or ended. A signal takes a moment to reach them all.
+pub(super) fn is_still(id: u32) -> bool {
+    let Ok(threads) = Process::new(id as i32).and_then(|process| process.tasks()) else { return true };
+    threads
+        .flatten()
+        .filter_map(|thread| thread.stat().ok())
+        .all(|stat| matches!(stat.state, 'T' | 'Z' | 'X'))
+}
+
+fn from_ticks(ticks: u64) -> Duration {
+    Duration::from_secs_f64(ticks as f64 / procfs::ticks_per_second() as f64)
+}

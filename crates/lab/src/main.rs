@@ -1,0 +1,229 @@
+//! `seamline-lab`: the command line. `docs/lab.md` is its manual.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Parser};
+use seamline_lab::host::{Share, make_record_folder};
+use seamline_lab::machine::find_seamline;
+use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
+use seamline_lab::report;
+use seamline_lab::workload::{Workload, draw_faults};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs workloads on real Seamline processes, under faults, and judges them
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run a workload on this machine, check its record, and report
+    Run {
+        #[command(flatten)]
+        workload: WorkloadChoice,
+        #[command(flatten)]
+        output: Output,
+        #[command(flatten)]
+        machine: Machine,
+    },
+    /// Judge a record against the promises
+    Check {
+        /// The record's folder
+        record: PathBuf,
+    },
+    /// For a run on many hosts: make the directory that each of them needs a copy of
+    Prepare {
+        #[command(flatten)]
+        workload: WorkloadChoice,
+        /// The names or addresses at which the hosts reach each other
+        #[arg(long, value_delimiter = ',', required = true, value_name = "HOST,...")]
+        hosts: Vec<String>,
+        /// The directory to make
+        #[arg(long, value_name = "DIR")]
+        into: PathBuf,
+        /// The first of the ports to use: one, and two more for each server
+        #[arg(long, default_value_t = DEFAULT_FIRST_PORT, value_name = "PORT")]
+        first_port: u16,
+        /// Add none of the workload's round trips, because the hosts' own network has them
+        #[arg(long)]
+        real_network: bool,
+        /// The seamline binary [default: the one beside this program]
+        #[arg(long, value_name = "PATH")]
+        seamline: Option<PathBuf>,
+    },
+    /// Run one host's share of a prepared run
+    Host {
+        /// What `prepare` made
+        #[arg(value_name = "DIR")]
+        prepared: PathBuf,
+        /// This host's place in the list of hosts, from 0
+        #[arg(long)]
+        index: usize,
+        /// When to start the traffic, if all hosts are set up by then [default: as soon as they are]
+        #[arg(long, value_name = "UNIX_SECONDS")]
+        start_at: Option<f64>,
+        /// The folder to make for this host's part of the record
+        #[arg(long, value_name = "DIR")]
+        record: PathBuf,
+        #[command(flatten)]
+        machine: Machine,
+    },
+    /// Put the hosts' parts of a record together, check it, and report
+    Merge {
+        /// Each host's folder
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(Args)]
+struct WorkloadChoice {
+    /// The workload
+    file: PathBuf,
+    /// Use this seed in place of the workload's
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Replace the workload's faults with a schedule drawn from the seed
+    #[arg(long)]
+    random_faults: bool,
+}
+
+#[derive(Args)]
+struct Output {
+    /// Where to write the report. OUT.html and the folder OUT.record go beside it
+    #[arg(long, value_name = "OUT.json")]
+    report: PathBuf,
+}
+
+#[derive(Args)]
+struct Machine {
+    /// The seamline binary [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    seamline: Option<PathBuf>,
+    /// Where to keep the processes' disks while they run. Choose a real disk, not memory
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    scratch: PathBuf,
+}
+
+fn main() -> ExitCode {
+    match execute(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Returns whether the promises were kept, as far as the command looks at them.
+fn execute(command: Command) -> Result<bool> {
+    match command {
+        Command::Run { workload, output, machine } => {
+            let plan = Plan::on_loopback(workload.read()?);
+            let prepared = tempfile::tempdir()?;
+            plan.prepare(prepared.path(), &find_seamline(machine.seamline.as_deref())?)?;
+            machine.run(prepared.path(), 0, None, &output.record())?;
+            prepared.close()?;
+            output.judge()
+        }
+        Command::Check { record } => {
+            let verdict = seamline_check::check(&record)?;
+            println!("{verdict}");
+            Ok(verdict.passed())
+        }
+        Command::Prepare { workload, hosts, into, first_port, real_network, seamline } => {
+            let plan = Plan { hosts, first_port, is_network_real: real_network, workload: workload.read()? };
+            plan.prepare(&into, &find_seamline(seamline.as_deref())?)?;
+            println!("Copy {} to each host, and run `seamline-lab host` on it there.", into.display());
+            Ok(true)
+        }
+        Command::Host { prepared, index, start_at, record, machine } => {
+            machine.run(&prepared, index, start_at, &record).map(|()| true)
+        }
+        Command::Merge { records, output } => {
+            gather(&records, &output.record())?;
+            output.judge()
+        }
+    }
+}
+
+impl WorkloadChoice {
+    fn read(&self) -> Result<Workload> {
+        let mut workload = Workload::read(&self.file)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        if self.random_faults {
+            workload.faults = draw_faults(&workload, workload.seed);
+        }
+        Ok(workload)
+    }
+}
+
+impl Machine {
+    /// Runs one host's share. However that ends, its processes and their disks are gone afterwards.
+    fn run(&self, prepared: &Path, host: usize, start_unix_s: Option<f64>, record: &Path) -> Result<()> {
+        let scratch = tempfile::Builder::new().prefix("seamline-lab-").tempdir_in(&self.scratch);
+        let scratch = scratch.with_context(|| format!("cannot use {}", self.scratch.display()))?;
+        let share = Share {
+            prepared: prepared.to_owned(),
+            host,
+            start_unix_s: start_unix_s.unwrap_or(0.0),
+            seamline: find_seamline(self.seamline.as_deref())?,
+            scratch: scratch.path().to_owned(),
+            record: record.to_owned(),
+        };
+        make_record_folder(record)?;
+        // The runtime is dropped before the scratch directory, and its tasks own the processes.
+        let runtime = tokio::runtime::Runtime::new()?;
+        runtime.block_on(async {
+            let (mut interrupt, mut terminate) =
+                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            tokio::select! {
+                outcome = share.run() => outcome,
+                _ = interrupt.recv() => bail!("interrupted"),
+                _ = terminate.recv() => bail!("terminated"),
+            }
+        })
+    }
+}
+
+impl Output {
+    fn record(&self) -> PathBuf {
+        self.report.with_extension("record")
+    }
+
+    fn judge(&self) -> Result<bool> {
+        eprintln!("checking {}", self.record().display());
+        let (report, verdict) = report::judge(&self.record(), &self.report)?;
+        println!("{verdict}\n{report}");
+        println!("Wrote {} and {}.", self.report.display(), self.report.with_extension("html").display());
+        Ok(verdict.passed())
+    }
+}
+
+/// Copies the hosts' files into one folder. Their logs stay where they are.
+fn gather(records: &[PathBuf], into: &Path) -> Result<()> {
+    let is_target = |record: &PathBuf| {
+        into.canonicalize()
+            .is_ok_and(|into| record.canonicalize().is_ok_and(|record| record.starts_with(into)))
+    };
+    match records {
+        // A record that is already in place is only judged again.
+        [only] if is_target(only) => return Ok(()),
+        _ if records.iter().any(is_target) => {
+            bail!("{} would be overwritten: choose another --report", into.display())
+        }
+        _ => make_record_folder(into)?,
+    }
+    for record in records {
+        for entry in fs::read_dir(record).with_context(|| format!("cannot read {}", record.display()))? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                fs::copy(entry.path(), into.join(entry.file_name()))?;
+            }
+        }
+    }
+    Ok(())
+}

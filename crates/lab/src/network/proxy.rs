@@ -1,0 +1,126 @@
+//! The SOCKS5 proxy (RFC 1928 and 1929) through which this host's processes connect.
+//!
+//! It listens on loopback only, and connects only to the run's own servers.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Network;
+use super::relay::relay;
+use crate::world::{Node, ServerIndex};
+
+const VERSION: u8 = 5;
+const METHOD_USER_AND_PASSWORD: u8 = 2;
+const COMMAND_CONNECT: u8 = 1;
+const ADDRESS_V4: u8 = 1;
+const ADDRESS_NAME: u8 = 3;
+const ADDRESS_V6: u8 = 4;
+const SUCCEEDED: u8 = 0;
+const CONNECTION_REFUSED: u8 = 5;
+/// A whole site may reconnect at once.
+const ACCEPT_BACKLOG: u32 = 4096;
+
+/// A running proxy. It takes no more connections once dropped.
+pub struct Proxy {
+    pub(super) address: SocketAddr,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+struct Directory {
+    network: Network,
+    nodes: HashMap<String, Node>,
+    servers: Vec<String>,
+}
+
+impl Proxy {
+    /// Starts a proxy to the servers at these addresses, in the fleet's order.
+    pub async fn start(network: Network, servers: Vec<String>) -> Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind(([127, 0, 0, 1], 0).into())?;
+        let listener = socket.listen(ACCEPT_BACKLOG)?;
+        let address = listener.local_addr()?;
+        let nodes = network.fleet.nodes().map(|node| (network.fleet.name_of(node), node)).collect();
+        let directory = Arc::new(Directory { network, nodes, servers });
+        let accepting = tokio::spawn(async move {
+            loop {
+                // A failed connection is routine here: processes are killed in mid-handshake on purpose.
+                let Ok((client, _)) = listener.accept().await else { continue };
+                tokio::spawn(carry(client, Arc::clone(&directory)));
+            }
+        });
+        Ok(Self { address, _accepting: AbortOnDropHandle::new(accepting) })
+    }
+
+    /// What to pass as `--proxy` to the process with this name.
+    pub fn url_for(&self, name: &str) -> String {
+        format!("socks5://{name}:x@{}", self.address)
+    }
+}
+
+async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
+    client.set_nodelay(true)?;
+    let name = authenticate(&mut client).await?;
+    let address = read_request(&mut client).await?;
+    let from = *directory.nodes.get(&name).context("not one of this run's processes")?;
+    let to = directory.servers.iter().position(|server| *server == address).context("not a server")?;
+    ensure!(directory.network.has_route(from, ServerIndex(to)), "not this office's server");
+    let mut path = directory.network.path(from, Node::Server(ServerIndex(to)));
+
+    // TCP's own handshake takes a round trip, and across a partition it hangs until the caller gives up.
+    tokio::select! {
+        biased;
+        () = path.open() => {}
+        _ = client.read_u8() => return Ok(()),
+    }
+    let conditions = path.now();
+    sleep(conditions.crossing_time(1) + conditions.crossing_time(1)).await;
+    let server = TcpStream::connect(address).await;
+    let outcome = if server.is_ok() { SUCCEEDED } else { CONNECTION_REFUSED };
+    client.write_all(&[VERSION, outcome, 0, ADDRESS_V4, 0, 0, 0, 0, 0, 0]).await?;
+    let mut server = server?;
+    server.set_nodelay(true)?;
+
+    let (from_client, to_client) = client.split();
+    let (from_server, to_server) = server.split();
+    let (up, down) =
+        tokio::join!(relay(from_client, to_server, path.clone()), relay(from_server, to_client, path));
+    Ok(up.and(down)?)
+}
+
+/// Returns the user name. Any password will do.
+async fn authenticate(client: &mut TcpStream) -> Result<String> {
+    ensure!(client.read_u8().await? == VERSION, "not SOCKS5");
+    ensure!(read_counted(client).await?.contains(&METHOD_USER_AND_PASSWORD), "no user name offered");
+    client.write_all(&[VERSION, METHOD_USER_AND_PASSWORD]).await?;
+    let version = client.read_u8().await?;
+    let name = read_counted(client).await?;
+    read_counted(client).await?;
+    client.write_all(&[version, SUCCEEDED]).await?;
+    Ok(String::from_utf8(name)?)
+}
+
+/// Returns the address that the client wants.
+async fn read_request(client: &mut TcpStream) -> Result<String> {
+    let [_, command, _, form] = client.read_u32().await?.to_be_bytes();
+    ensure!(command == COMMAND_CONNECT, "only CONNECT is served");
+    let host = match form {
+        ADDRESS_V4 => Ipv4Addr::from(client.read_u32().await?).to_string(),
+        ADDRESS_V6 => format!("[{}]", Ipv6Addr::from(client.read_u128().await?)),
+        ADDRESS_NAME => String::from_utf8(read_counted(client).await?)?,
+        _ => bail!("unknown form of address"),
+    };
+    Ok(format!("{host}:{}", client.read_u16().await?))
+}
+
+async fn read_counted(client: &mut TcpStream) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; client.read_u8().await?.into()];
+    client.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}

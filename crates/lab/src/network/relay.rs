@@ -1,0 +1,98 @@
+//! Carries one direction of a connection, holding each chunk back until it is due.
+//!
+//! A cut path delivers nothing, not even the news that the sender has gone. What was sent meanwhile arrives
+//! after it heals, as TCP's retransmissions would. Memory is bounded as TCP bounds it: with a full window,
+//! the relay stops reading and the sender blocks.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::time::{Instant, sleep_until};
+
+use super::path::Path;
+
+/// The most that is in flight one way: the size to which Linux lets a send buffer grow.
+const WINDOW_BYTES: usize = 4 << 20;
+const CHUNK_BYTES_MAX: usize = 64 << 10;
+/// Timers fire up to a millisecond late, never early. Aiming this much early makes the mean delay right.
+const TIMER_LATENESS: Duration = Duration::from_micros(500);
+
+thread_local! {
+    /// Shared by all the connections that a thread serves, so that an idle one has no buffer at all.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES_MAX]);
+}
+
+/// Bytes on their way. An empty chunk is the end of the stream.
+struct Chunk {
+    due: Instant,
+    bytes: Vec<u8>,
+}
+
+/// Relays until the sender's end of stream has been delivered, or the receiver is gone.
+pub(super) async fn relay(from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: Path) -> io::Result<()> {
+    let mut in_flight = VecDeque::<Chunk>::new();
+    let mut in_flight_bytes = 0;
+    let mut has_ended = false;
+    loop {
+        tokio::select! {
+            biased;
+            () = arrival(in_flight.front().map(|chunk| chunk.due), &mut path) => {
+                let bytes = take_due(&mut in_flight);
+                if bytes.is_empty() {
+                    return to.shutdown().await;
+                }
+                in_flight_bytes -= bytes.len();
+                to.write_all(&bytes).await?;
+            }
+            bytes = read(&from), if !has_ended && in_flight_bytes < WINDOW_BYTES => {
+                has_ended = bytes.is_empty();
+                in_flight_bytes += bytes.len();
+                let delay = path.now().crossing_time(bytes.len()).saturating_sub(TIMER_LATENESS);
+                in_flight.push_back(Chunk { due: Instant::now() + delay, bytes });
+            }
+        }
+    }
+}
+
+/// Returns when the oldest chunk may be delivered.
+async fn arrival(due: Option<Instant>, path: &mut Path) {
+    let Some(due) = due else { return std::future::pending().await };
+    if due > Instant::now() {
+        sleep_until(due).await;
+    }
+    path.open().await;
+}
+
+/// The oldest chunk, joined with those behind it that are due too, to save on writes.
+fn take_due(in_flight: &mut VecDeque<Chunk>) -> Vec<u8> {
+    let now = Instant::now();
+    let mut bytes = in_flight.pop_front().expect("a chunk is due").bytes;
+    while let Some(next) = in_flight.front()
+        && next.due <= now
+        && !next.bytes.is_empty()
+        && bytes.len() < CHUNK_BYTES_MAX
+    {
+        bytes.extend_from_slice(&next.bytes);
+        in_flight.pop_front();
+    }
+    bytes
+}
+
+/// Whatever the sender has written, or nothing once it has closed or died.
+async fn read(from: &ReadHalf<'_>) -> Vec<u8> {
+    loop {
+        if from.ready(Interest::READABLE).await.is_err() {
+            return Vec::new();
+        }
+        let read =
+            SCRATCH.with_borrow_mut(|scratch| from.try_read(scratch).map(|count| scratch[..count].to_vec()));
+        match read {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            read => return read.unwrap_or_default(),
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What the run cost: CPU, memory, metadata and Raft entries.
+
+use std::ops::Range;
+
+use super::figures::Figure;
+use super::{Report, Run, percentile, ratio, worst};
+use crate::cluster::{ServerTimings, Status};
+use crate::machine::DISK_FULL_METHOD;
+use crate::timings::HostSample;
+use crate::workload::Harm;
+use crate::world::{Kind, Node};
+
+const BYTES_PER_MB: f64 = (1 << 20) as f64;
+/// A flash sale's claims and returns are still being decided for a moment after its last request.
+const FLASH_TAIL_S: f64 = 1.0;
+/// How many exits are described. All are counted.
+const EXITS_SHOWN_MAX: usize = 10;
+
+type Counter = fn(&Status) -> u64;
+
+pub(super) fn add_figures(run: &Run, report: &mut Report) {
+    add_cpu(run, report);
+    add_metadata(run, report);
+    add_exits(run, report);
+    report.server_rss_mb = Figure(worst(
+        run.servers.iter().map(|server| Some(server.peak_resident_bytes as f64 / BYTES_PER_MB)),
+    ));
+    let handhelds = run.devices.iter().filter(|timings| run.world.fleet[timings.device].is_handheld());
+    let device_mb = handhelds.filter_map(|timings| Some(timings.proportional_bytes? as f64 / BYTES_PER_MB));
+    report.device_pss_mb = Figure(percentile(device_mb.clone(), 0.5));
+    report.note_figure("device_pss_max_mb", percentile(device_mb, 1.0));
+    report.flash_seam_entries =
+        Figure(worst((0..run.world.workload.flashes.len()).map(|flash| flash_entries(run, flash))));
+    report.note_figure("setup_s", worst(run.hosts.iter().map(|host| Some(host.setup_s))));
+    report.note_figure(
+        "clock_uncertainty_ms",
+        worst(run.hosts.iter().map(|host| Some(host.clock_uncertainty_s * 1e3))),
+    );
+    if run.world.workload.faults.iter().any(|fault| fault.harm == Harm::DiskFull) {
+        report.note("disk_full_method", DISK_FULL_METHOD);
+    }
+}
+
+/// How much a total grew over a span of time, reading between its samples.
+pub(super) fn growth(samples: impl Iterator<Item = (f64, f64)>, span: &Range<f64>) -> Option<f64> {
+    let samples: Vec<_> = samples.filter(|(at_s, _)| at_s.is_finite()).collect();
+    let total_at = |at_s: f64| {
+        let after = samples.partition_point(|sample| sample.0 < at_s);
+        let (early, late) = (samples.get(after.saturating_sub(1))?, samples.get(after).or(samples.last())?);
+        Some(early.1 + (late.1 - early.1) * ratio(at_s - early.0, late.0 - early.0).unwrap_or(0.0))
+    };
+    Some(total_at(span.end)? - total_at(span.start)?)
+}
+
+pub(super) fn server_cpu_s(server: &ServerTimings, span: &Range<f64>) -> Option<f64> {
+    growth(server.samples.iter().map(|sample| (sample.at_s, sample.cpu_s)), span)
+}
+
+/// The sum over all hosts of one of their CPU totals.
+pub(super) fn hosts_cpu_s(run: &Run, total: fn(&HostSample) -> f64, span: &Range<f64>) -> Option<f64> {
+    run.hosts
+        .iter()
+        .map(|host| growth(host.samples.iter().map(|sample| (sample.at_s, total(sample))), span))
+        .sum()
+}
+
+fn add_cpu(run: &Run, report: &mut Report) {
+    let traffic = 0.0..run.duration_s();
+    let is_sale = |kind| matches!(kind, Kind::Sale | Kind::Flash(_) | Kind::Backlog);
+    let sales = run.actions().filter(|(_, action)| is_sale(action.kind) && action.is_confirmed()).count();
+    let servers_s: Option<f64> = run.servers.iter().map(|server| server_cpu_s(server, &traffic)).sum();
+    report.server_cpu_us_per_sale = Figure(servers_s.and_then(|cpu_s| ratio(cpu_s * 1e6, sales as f64)));
+
+    let mut note_cores =
+        |key: &str, cpu_s: Option<f64>| report.note_figure(key, cpu_s.map(|cpu_s| cpu_s / run.duration_s()));
+    let devices_s = |are_gates: bool| {
+        let chosen =
+            run.devices.iter().filter(|timings| run.world.fleet[timings.device].is_gate() == are_gates);
+        Some(chosen.map(|timings| timings.cpu_s).sum())
+    };
+    note_cores("cores_servers", servers_s);
+    note_cores("cores_gates", devices_s(true));
+    note_cores("cores_tills", devices_s(false));
+    note_cores("cores_lab", hosts_cpu_s(run, |sample| sample.lab_cpu_s, &traffic));
+    note_cores("cores_machine", hosts_cpu_s(run, |sample| sample.machine_cpu_s, &traffic));
+    for server in &run.servers {
+        note_cores(&format!("cores_server_{}", server.server.id()), server_cpu_s(server, &traffic));
+    }
+    report.note("cores_available", run.hosts.iter().map(|host| host.cores).sum::<usize>());
+    let busy_share = run.hosts.iter().map(|host| {
+        let cpu_s = growth(host.samples.iter().map(|sample| (sample.at_s, sample.machine_cpu_s)), &traffic)?;
+        ratio(cpu_s, host.cores as f64 * run.duration_s())
+    });
+    report.note_figure("busiest_host_cpu_share", worst(busy_share));
+}
+
+/// How much a counter grew on all servers while traffic ran. It starts from zero in each of a server's runs.
+fn counted(run: &Run, counter: Counter) -> f64 {
+    let on_server = |server: &ServerTimings| {
+        let answered =
+            server.samples.iter().filter_map(|sample| Some((sample, counter(sample.status.as_ref()?))));
+        let steps = answered.clone().zip(answered.skip(1));
+        let in_traffic = steps.filter(|(_, (late, _))| (0.0..=run.duration_s()).contains(&late.at_s));
+        in_traffic
+            .map(|((early, before), (late, after))| {
+                after.saturating_sub(if early.run == late.run { before } else { 0 })
+            })
+            .sum::<u64>()
+    };
+    run.servers.iter().map(on_server).sum::<u64>() as f64
+}
+
+fn add_metadata(run: &Run, report: &mut Report) {
+    let per = |part: Counter, whole: Counter| ratio(counted(run, part), counted(run, whole));
+    let uploads =
+        per(|status| status.counters.uploaded_metadata_bytes, |status| status.counters.uploaded_groups);
+    // A group's dots are encoded once, when it is sealed. A batch's header is encoded for each link.
+    let dots = per(|status| status.counters.sealed_metadata_bytes, |status| status.counters.sealed_groups);
+    let headers = per(|status| status.traffic.header_bytes, |status| status.traffic.groups);
+    let links = dots.zip(headers).map(|(dots, headers)| dots + headers);
+    report.metadata_bytes_per_group = Figure(worst([uploads, links]));
+    report.note_figure("metadata_upload_bytes_per_group", uploads);
+    report.note_figure("metadata_link_bytes_per_group", links);
+    report.note_figure(
+        "metadata_bytes_per_cut",
+        per(|status| status.counters.cut_metadata_bytes, |status| status.counters.cuts_sent),
+    );
+    let rates: [(&str, Counter); 7] = [
+        ("gossip_bytes_per_s", |status| status.traffic.gossip_bytes),
+        ("link_bytes_per_s", |status| status.traffic.total_bytes),
+        ("groups_per_s", |status| status.counters.sealed_groups),
+        ("batches_per_s", |status| status.counters.sealed_batches),
+        ("cuts_per_s", |status| status.counters.cuts_sent),
+        ("rows_sent_per_s", |status| status.counters.rows_sent),
+        ("claims_per_s", |status| status.counters.claims),
+    ];
+    for (key, counter) in rates {
+        report.note_figure(key, Some(counted(run, counter) / run.duration_s()));
+    }
+    report.note_figure(
+        "server_disk_mb",
+        worst(run.servers.iter().map(|server| Some(server.disk_bytes as f64 / BYTES_PER_MB))),
+    );
+}
+
+/// The entries of a flash sale's seam while it ran, less what that seam takes for ordinary trade.
+fn flash_entries(run: &Run, flash: usize) -> Option<f64> {
+    let scope = run.world.flash_scope(flash);
+    let samples = run.servers.iter().flat_map(|server| &server.samples);
+    let mut entries: Vec<_> = samples
+        .filter_map(|sample| Some((sample.at_s, sample.status.as_ref()?.entries_of(scope)? as f64)))
+        .collect();
+    entries.sort_by(|one, other| one.0.total_cmp(&other.0));
+    // A voter that lags, or is rebuilding, knows of fewer.
+    for index in 1..entries.len() {
+        entries[index].1 = entries[index].1.max(entries[index - 1].1);
+    }
+    let during = |span: &Range<f64>| growth(entries.iter().copied(), span);
+    let spans: Vec<_> =
+        run.flash_spans().into_iter().map(|span| span.start..span.end + FLASH_TAIL_S).collect();
+    let seconds = (0..run.duration_s() as u32).map(|second| f64::from(second)..f64::from(second + 1));
+    let calm = seconds.filter(|second| !spans.iter().any(|span| super::run::overlap(span, second)));
+    let usual_per_s = percentile(calm.filter_map(|second| during(&second)), 0.5).unwrap_or(0.0);
+    let span = &spans[flash];
+    // Samples are half a second apart, and the rush's first moment is its dearest.
+    let widened = span.start - FLASH_TAIL_S..span.end;
+    Some((during(&widened)? - usual_per_s * (widened.end - widened.start.max(0.0))).max(0.0).round())
+}
+
+fn add_exits(run: &Run, report: &mut Report) {
+    let servers = run.servers.iter().map(|timings| (Node::Server(timings.server), &timings.exits));
+    let devices = run.devices.iter().map(|timings| (Node::Device(timings.device), &timings.exits));
+    let mut exits: Vec<_> =
+        servers.chain(devices).flat_map(|(node, exits)| exits.iter().map(move |exit| (node, exit))).collect();
+    let under_fault = exits.iter().filter(|(_, exit)| exit.was_under_fault).count();
+    report.note("exits_under_fault", under_fault);
+    report.note("exits_unprovoked", exits.len() - under_fault);
+    exits.sort_by_key(|(_, exit)| exit.was_under_fault);
+    let described = exits.iter().take(EXITS_SHOWN_MAX).map(|&(node, exit)| {
+        let circumstances = if exit.was_under_fault { "under a fault" } else { "unprovoked" };
+        format!(
+            "{} ended at {:.1} s, {circumstances}, with {}",
+            run.world.fleet.name_of(node),
+            exit.at_s,
+            exit.how
+        )
+    });
+    report.note("exits", described.collect::<Vec<_>>());
+}

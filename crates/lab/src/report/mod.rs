@@ -1,0 +1,73 @@
+//! From the hosts' timings and the checker's verdict to one flat report and one page.
+//!
+//! `docs/lab.md` defines every figure. Nothing here talks to the store, so a report can be made again from a
+//! record's folder alone.
+
+mod arrivals;
+mod chart;
+mod cost;
+mod figures;
+mod page;
+mod run;
+mod stock;
+mod tills;
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use seamline_check::Verdict;
+
+use arrivals::Arrivals;
+pub use figures::Report;
+use run::Run;
+
+/// Judges the record in a folder, and writes the report to a file and the page beside it.
+pub fn judge(record: &Path, output: &Path) -> Result<(Report, Verdict)> {
+    let verdict = seamline_check::check(record)?;
+    let run = Run::read(record)?;
+    let arrivals = Arrivals::new(&run);
+    let mut report = Report::of(&run, &arrivals);
+    report.violations = Some(verdict.violation_count());
+    (report.converged, report.stranded_units) = (verdict.converged, verdict.stranded_units);
+    report.leaked_units = verdict.leaked_units;
+    report.note("evidence_gaps", verdict.gaps.len());
+    report.note("edits_lost_with_devices", verdict.edits_lost_with_devices);
+    report.compare_with(&run.world.workload.expect);
+
+    let write =
+        |path: &Path, text| fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
+    write(output, serde_json::to_string_pretty(&report)? + "\n")?;
+    write(&output.with_extension("html"), page::render(&run, &arrivals, &report, &verdict.to_string())?)?;
+    Ok((report, verdict))
+}
+
+/// The value that so large a share of the values are at or below.
+fn percentile(values: impl IntoIterator<Item = f64>, share: f64) -> Option<f64> {
+    let mut values: Vec<_> = values.into_iter().collect();
+    let rank = ((values.len() as f64 * share).ceil() as usize).checked_sub(1)?;
+    Some(*values.select_nth_unstable_by(rank, f64::total_cmp).1)
+}
+
+/// The same for waits in seconds, in milliseconds.
+fn percentile_ms(waits_s: impl IntoIterator<Item = f64>, share: f64) -> Option<f64> {
+    percentile(waits_s, share).map(|wait_s| wait_s * 1e3)
+}
+
+/// The largest of those that were measured.
+fn worst(values: impl IntoIterator<Item = Option<f64>>) -> Option<f64> {
+    values.into_iter().flatten().reduce(f64::max)
+}
+
+/// The share of cases that are true, if there are any cases.
+fn share_of(cases: impl IntoIterator<Item = bool>) -> Option<f64> {
+    let (hits, all) = cases.into_iter().fold((0, 0), |(hits, all), hit| (hits + u64::from(hit), all + 1));
+    ratio(hits as f64, f64::from(all))
+}
+
+fn ratio(part: f64, whole: f64) -> Option<f64> {
+    (whole > 0.0).then(|| part / whole)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,132 @@
+//! All hosts' timings, put together as one run.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::cluster::ServerTimings;
+use crate::plan::Plan;
+use crate::timings::{Action, Answer, DeviceTimings, EXTENSION, HostTimings, Spell};
+use crate::workload::{Cause, Harm};
+use crate::world::{ActionId, DeviceIndex, Node, World};
+
+/// A device that is back from a fault is excused until its backlog has receipts, but for no longer than this.
+const DRAINING_S_MAX: f64 = 30.0;
+/// A server fault's window stays open this long after the fault.
+const AFTERMATH_S: f64 = 5.0;
+
+pub(super) struct Run {
+    pub world: World,
+    pub hosts: Vec<HostTimings>,
+    /// By their indices. A loader's are empty.
+    pub devices: Vec<DeviceTimings>,
+    pub servers: Vec<ServerTimings>,
+}
+
+impl Run {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let mut hosts = Vec::new();
+        for entry in std::fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                hosts.push(HostTimings::read(&path)?);
+            }
+        }
+        let text = &hosts.first().with_context(|| format!("{} has no timings", folder.display()))?.plan;
+        ensure!(hosts.iter().all(|host| host.plan == *text), "the records are of different runs");
+        let plan: Plan = toml::from_str(text)?;
+        ensure!(
+            hosts.len() == plan.hosts.len(),
+            "the run had {} hosts: merge all their records",
+            plan.hosts.len()
+        );
+        Ok(Self::new(World::new(plan.workload, plan.hosts.len())?, hosts))
+    }
+
+    pub fn new(world: World, mut hosts: Vec<HostTimings>) -> Self {
+        hosts.sort_by_key(|host| host.host);
+        let mut devices: Vec<_> =
+            world.fleet.devices_where(|_| true).into_iter().map(DeviceTimings::new).collect();
+        for timings in hosts.iter_mut().flat_map(|host| std::mem::take(&mut host.devices)) {
+            let index = timings.device.0 as usize;
+            devices[index] = timings;
+        }
+        let mut servers: Vec<_> =
+            hosts.iter_mut().flat_map(|host| std::mem::take(&mut host.servers)).collect();
+        servers.sort_by_key(|timings| timings.server);
+        Self { world, hosts, devices, servers }
+    }
+
+    pub fn duration_s(&self) -> f64 {
+        self.world.workload.duration_s
+    }
+
+    /// Each fault's targets.
+    pub fn targets(&self) -> &[Vec<Node>] {
+        &self.hosts[0].targets
+    }
+
+    pub fn device(&self, index: DeviceIndex) -> &DeviceTimings {
+        &self.devices[index.0 as usize]
+    }
+
+    /// Every action, those of the backlog included.
+    pub fn actions(&self) -> impl Iterator<Item = (ActionId, &Action)> {
+        self.devices.iter().flat_map(DeviceTimings::numbered)
+    }
+
+    pub fn harm(&self, cause: Cause) -> Harm {
+        match cause {
+            Cause::Backlog => Harm::Isolate,
+            Cause::Fault(index) => self.world.workload.faults[index].harm,
+        }
+    }
+
+    /// Whether a device was under a harm that passes a test, at any point in a span of time.
+    pub fn was_under(&self, device: DeviceIndex, span: Range<f64>, test: impl Fn(Harm) -> bool) -> bool {
+        let mut spells = self.device(device).spells.iter();
+        spells.any(|spell| test(self.harm(spell.cause)) && overlap(&(spell.from_s..spell.until_s), &span))
+    }
+
+    /// The times at which a device was under a fault, or draining the backlog of one.
+    pub fn excuses(&self, device: DeviceIndex) -> Vec<Range<f64>> {
+        let timings = self.device(device);
+        let drained_s = |spell: &Spell| {
+            let is_backlog = |action: &&Action| {
+                action.answered_s <= spell.until_s
+                    && matches!(action.answer, Answer::Confirmed | Answer::Pending)
+            };
+            let receipts = timings.actions.iter().filter(is_backlog).map(|action| action.received_s);
+            receipts.fold(spell.until_s, f64::max).min(spell.until_s + DRAINING_S_MAX)
+        };
+        timings.spells.iter().map(|spell| spell.from_s..drained_s(spell)).collect()
+    }
+
+    /// From the start of each server fault until a little after its end.
+    pub fn fault_windows(&self) -> Vec<Range<f64>> {
+        let on_servers = self.world.workload.faults.iter().filter(|fault| fault.target.is_server());
+        on_servers.map(|fault| fault.at_s..fault.until_s(self.duration_s()) + AFTERMATH_S).collect()
+    }
+
+    pub fn since_backlog_returned(&self, at_s: f64) -> Option<f64> {
+        Some(at_s - self.world.workload.backlog.as_ref()?.returns_at_s.min(self.duration_s()))
+    }
+
+    /// When each flash sale ran.
+    pub fn flash_spans(&self) -> Vec<Range<f64>> {
+        let flashes = self.world.workload.flashes.iter();
+        flashes.map(|flash| flash.at_s..(flash.at_s + flash.for_s).min(self.duration_s())).collect()
+    }
+}
+
+/// Whether two spans have a moment in common. An empty span counts as the moment at which it starts.
+pub(super) fn overlap(one: &Range<f64>, other: &Range<f64>) -> bool {
+    one.start <= other.end && other.start < one.end
+}
+
+impl DeviceTimings {
+    pub(super) fn numbered(&self) -> impl Iterator<Item = (ActionId, &Action)> {
+        (0..).zip(&self.actions).map(|(number, action)| (ActionId { device: self.device, number }, action))
+    }
+}

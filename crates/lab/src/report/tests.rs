@@ -1,0 +1,158 @@
+//! Each figure's definition, tried on a few hand-made timings.
+
+use seamline_core::rights::Refusal;
+
+use super::*;
+use crate::timings::{Action, Answer, Holdings, HostTimings, Spell};
+use crate::workload::{Cause, Flash, example};
+use crate::world::{ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, SiteIndex, World};
+
+/// In the smoke workload this fault isolates devices. The other kills a server from 9 s to 14 s.
+const ISOLATION: Cause = Cause::Fault(0);
+
+fn empty_run() -> Run {
+    let mut workload = example("smoke");
+    workload.flashes =
+        vec![Flash { at_s: 1.0, for_s: 2.0, requests_per_s: 10.0, seats: 2, named_share: 0.5, sites: 2 }];
+    Run::new(World::new(workload, 1).unwrap(), vec![HostTimings::default()])
+}
+
+impl Run {
+    fn report(&self) -> Report {
+        Report::of(self, &Arrivals::new(self))
+    }
+
+    fn till(&self, site: usize, number: usize) -> DeviceIndex {
+        self.world.fleet.devices_where(|device| device.is_till() && device.site == SiteIndex(site))[number]
+    }
+
+    fn seat(&self) -> ItemIndex {
+        self.world.catalog.indices().find(|&item| self.world.catalog[item].seat.is_some()).unwrap()
+    }
+
+    /// A request for one line, which is answered and, if it got an item, received after 10 ms.
+    fn ask(
+        &mut self,
+        device: DeviceIndex,
+        kind: Kind,
+        at_s: f64,
+        line: Line,
+        got: Option<ItemIndex>,
+    ) -> &mut Action {
+        let (answered_s, answer) =
+            (at_s + 0.01, got.map_or(Answer::Refused(Refusal::HeldByOthers), |_| Answer::Confirmed));
+        let mut action =
+            Action { issued_s: at_s, answer, answered_s, wanted: vec![line], ..Action::new(kind, at_s) };
+        if let Some(item) = got {
+            action.taken = vec![item];
+            (action.confirmed_s, action.received_s, action.confirmation_received_s) =
+                (answered_s, answered_s, answered_s);
+        }
+        let actions = &mut self.devices[device.0 as usize].actions;
+        actions.push(action);
+        actions.last_mut().unwrap()
+    }
+
+    /// A confirmed sale that shows at all its site's gates after a wait.
+    fn sell(&mut self, device: DeviceIndex, at_s: f64, wait_s: f64) -> &mut Action {
+        let id = ActionId { device, number: self.device(device).actions.len() as u32 };
+        let site = self.world.fleet[device].site;
+        let gates = self
+            .world
+            .fleet
+            .devices_where(|gate| gate.site == site && gate.job == Job::Gate { is_timed: true });
+        for gate in gates.into_iter().filter(|_| wait_s.is_finite()) {
+            self.devices[gate.0 as usize].sightings.push((id, (at_s + wait_s) as f32));
+        }
+        self.ask(device, Kind::Sale, at_s, Line::Item(ItemIndex(0)), Some(ItemIndex(0)))
+    }
+
+    fn isolate(&mut self, device: DeviceIndex, from_s: f64, until_s: f64, units: Vec<(ItemIndex, u64)>) {
+        let holdings = Some(Holdings { at_s: from_s, units });
+        self.devices[device.0 as usize].spells.push(Spell { cause: ISOLATION, from_s, until_s, holdings });
+    }
+}
+
+fn rounded(figure: figures::Figure) -> Option<f64> {
+    figure.0.map(f64::round)
+}
+
+#[test]
+fn what_was_not_measured_is_null_and_what_never_happened_is_the_largest_number() {
+    let mut run = empty_run();
+    assert!(run.report().figures()["tap_to_gate_p99_ms"].is_null());
+    run.sell(run.till(0, 0), 4.0, f64::INFINITY);
+    run.world.workload.faults.clear();
+    assert_eq!(run.report().figures()["tap_to_gate_p99_ms"], f64::MAX);
+}
+
+#[test]
+fn tap_to_gate_is_that_of_the_worst_site_however_small_its_share() {
+    let mut run = empty_run();
+    for _ in 0..500 {
+        run.sell(run.till(0, 0), 5.0, 0.03);
+    }
+    run.sell(run.till(1, 0), 5.0, 0.4);
+    assert_eq!(rounded(run.report().tap_to_gate_p50_ms), Some(400.0));
+}
+
+#[test]
+fn a_sale_that_a_server_fault_catches_on_its_way_belongs_to_the_window() {
+    let mut run = empty_run();
+    run.sell(run.till(0, 0), 8.99, 1.5);
+    run.sell(run.till(0, 0), 18.9, 0.7);
+    run.sell(run.till(0, 0), 19.1, 0.05);
+    let report = run.report();
+    assert_eq!(rounded(report.fault_window_p99_ms), Some(1500.0));
+    assert_eq!(rounded(report.tap_to_gate_p99_ms), Some(50.0));
+}
+
+#[test]
+fn a_returning_device_is_excused_only_until_its_backlog_has_receipts() {
+    let mut run = empty_run();
+    let till = run.till(0, 0);
+    run.isolate(till, 4.0, 5.0, Vec::new());
+    run.sell(till, 4.5, 2.0).received_s = 6.0;
+    run.sell(till, 5.5, 0.9);
+    run.sell(till, 6.5, 0.2);
+    let report = run.report();
+    assert_eq!(rounded(report.tap_to_gate_p99_ms), Some(200.0));
+    assert_eq!(report.offline_fill.0, Some(1.0));
+}
+
+#[test]
+fn a_refusal_is_false_only_if_the_unit_stays_unsold_for_five_more_seconds() {
+    let mut run = empty_run();
+    let (till, seat) = (run.till(0, 0), run.seat());
+    for (at_s, got) in [(1.0, None), (6.0, None), (10.0, Some(seat)), (12.0, None)] {
+        run.ask(till, Kind::Sale, at_s, Line::Item(seat), got);
+    }
+    assert_eq!(run.report().false_refusals.0, Some(0.25));
+}
+
+#[test]
+fn a_refusal_is_not_false_while_the_unit_is_stranded() {
+    let mut run = empty_run();
+    let (till, seat) = (run.till(0, 0), run.seat());
+    run.isolate(run.till(1, 0), 4.0, 16.0, vec![(seat, 1)]);
+    run.ask(till, Kind::Sale, 5.0, Line::Item(seat), None);
+    run.ask(till, Kind::Sale, 17.0, Line::Item(seat), None);
+    assert_eq!(run.report().false_refusals.0, Some(0.5));
+}
+
+#[test]
+fn a_flash_loser_is_one_who_asked_well_after_the_seat_had_gone() {
+    let mut run = empty_run();
+    let (till, section) = (run.till(0, 0), run.world.catalog.flash_sections[0][0]);
+    let seat = run.world.catalog.sections[section as usize].seats[0];
+    run.ask(till, Kind::Flash(0), 1.0, Line::AnySeat(section), Some(seat));
+    run.ask(till, Kind::Flash(0), 1.2, Line::Item(seat), None).answered_s = 1.6;
+    run.ask(till, Kind::Flash(0), 2.0, Line::Item(seat), None).answered_s = 2.03;
+    let report = run.report();
+    assert_eq!(report.flash_sold.0, Some(0.5));
+    assert_eq!(
+        (rounded(report.flash_winner_p99_ms), rounded(report.flash_loser_p99_ms)),
+        (Some(400.0), Some(30.0))
+    );
+    assert_eq!(report.edits_per_s.0, Some(4.0 / 25.0));
+}

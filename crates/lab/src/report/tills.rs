@@ -1,0 +1,207 @@
+//! The figures that are taken where the customer stands: answers, receipts, refusals and flash sales.
+
+use std::collections::BTreeMap;
+
+use super::figures::Figure;
+use super::stock::StockHistory;
+use super::{Report, Run, percentile_ms, share_of, worst};
+use crate::timings::{Action, Answer, Source};
+use crate::workload::Harm;
+use crate::world::{ActionId, ItemIndex, Kind, Line};
+
+const ON_TIME_S: f64 = 0.05;
+/// A request that is still pending after this long is as good as refused. A refusal is false only if the
+/// units were still there this long after it.
+const GRACE_S: f64 = 5.0;
+/// A flash request that came this long after its seat had gone could have been turned away at once.
+const LOSER_AFTER_S: f64 = 0.3;
+
+type Actions<'a> = [(ActionId, &'a Action)];
+
+pub(super) fn add_figures(run: &Run, report: &mut Report) {
+    let (backlog, actions): (Vec<_>, Vec<_>) =
+        run.actions().partition(|(_, action)| action.kind == Kind::Backlog);
+    let lateness_s = || actions.iter().map(|(_, action)| action.issued_s - action.scheduled_s);
+    report.issued_on_time = Figure(share_of(lateness_s().map(|late_s| late_s <= ON_TIME_S)));
+    report.note_figure("issue_lateness_p99_ms", percentile_ms(lateness_s(), 0.99));
+    report.note("actions", actions.len());
+    report.note(
+        "actions_with_nothing_to_act_on",
+        run.devices.iter().map(|timings| timings.idle_turns).sum::<u64>(),
+    );
+
+    let received = actions.iter().filter(|(_, action)| action.confirmation_received_s.is_finite());
+    let edits: u64 =
+        received.map(|(_, action)| if matches!(action.kind, Kind::Scan | Kind::Note) { 1 } else { 4 }).sum();
+    report.edits_per_s = Figure(Some(edits as f64 / run.duration_s()));
+
+    let (flash, ordinary): (Vec<_>, Vec<_>) =
+        actions.iter().partition(|(_, action)| matches!(action.kind, Kind::Flash(_)));
+    add_waits(run, &ordinary, report);
+    add_answers(&ordinary, report);
+    report.offline_fill = Figure(offline_fill(run, &ordinary));
+
+    let stock = StockHistory::new(run, true);
+    let in_trade = false_refusals(run, &stock, &ordinary);
+    report.note_figure("false_refusals_in_trade", in_trade);
+    report.false_refusals = Figure(in_trade);
+    for (index, sections) in (0..).zip(&run.world.catalog.flash_sections) {
+        let requests: Vec<_> =
+            flash.iter().copied().filter(|(_, action)| action.kind == Kind::Flash(index)).collect();
+        let refused = false_refusals(run, &stock, &requests);
+        report.note_figure(&format!("flash_{}_false_refusals", index + 1), refused);
+        report.false_refusals.0 = worst([report.false_refusals.0, refused]);
+        add_flash(run, usize::from(index) + 1, sections, &requests, report);
+    }
+    add_backlog(run, &backlog, report);
+}
+
+/// Whether a till could be expected to answer: it was not stopped between the tap and its answer.
+fn could_answer(run: &Run, &(id, action): &(ActionId, &Action)) -> bool {
+    !run.was_under(id.device, waiting(action), |harm| harm.kills() || harm == Harm::Pause)
+}
+
+fn is_connected(run: &Run, &(id, action): &(ActionId, &Action)) -> bool {
+    !run.was_under(id.device, waiting(action), Harm::cuts_off)
+}
+
+fn waiting(action: &Action) -> std::ops::Range<f64> {
+    action.scheduled_s..action.answered_s.min(action.scheduled_s + GRACE_S)
+}
+
+fn add_waits(run: &Run, actions: &Actions, report: &mut Report) {
+    let answer_wait_s = |(_, action): &(ActionId, &Action)| action.answered_s - action.scheduled_s;
+    let is_foreign_refund = |action: &Action| action.kind == Kind::Refund && action.other_site.is_some();
+    let at_tills = || actions.iter().filter(|each| each.1.kind != Kind::Scan && could_answer(run, each));
+    let local = || at_tills().filter(|(_, action)| !is_foreign_refund(action)).map(answer_wait_s);
+    report.tap_to_answer_p99_ms = Figure(percentile_ms(local(), 0.99));
+    report.note_figure("tap_to_answer_p50_ms", percentile_ms(local(), 0.5));
+
+    let connected = || at_tills().filter(|each| is_connected(run, each));
+    let foreign = connected().filter(|(_, action)| is_foreign_refund(action));
+    report.note_figure("other_site_refund_p99_ms", percentile_ms(foreign.map(answer_wait_s), 0.99));
+    let sources = [
+        ("assortment", Source::Assortment),
+        ("site_claim", Source::SiteSeam),
+        ("tour_claim", Source::TourSeam),
+    ];
+    for (share, suffix) in [(0.5, "p50_ms"), (0.99, "p99_ms")] {
+        for (name, source) in sources {
+            let sales =
+                connected().filter(|(_, action)| action.kind == Kind::Sale && action.source == source);
+            report.note_figure(
+                &format!("tap_to_answer_{name}_{suffix}"),
+                percentile_ms(sales.map(answer_wait_s), share),
+            );
+        }
+        let saved =
+            || connected().map(|(_, action)| action).filter(|action| action.answer == Answer::Confirmed);
+        let from_tap = saved().map(|action| action.received_s - action.scheduled_s);
+        report.note_figure(&format!("tap_to_receipt_{suffix}"), percentile_ms(from_tap, share));
+        let from_answer = saved().map(|action| action.received_s - action.answered_s);
+        report.note_figure(&format!("answer_to_receipt_{suffix}"), percentile_ms(from_answer, share));
+    }
+}
+
+/// How many sales got each kind of answer.
+fn add_answers(actions: &Actions, report: &mut Report) {
+    let mut counts = BTreeMap::<String, u64>::new();
+    for (_, action) in actions.iter().filter(|(_, action)| action.kind == Kind::Sale) {
+        let answer = match action.answer {
+            Answer::None => "unanswered".into(),
+            Answer::Confirmed => "confirmed".into(),
+            Answer::Pending => "pending".into(),
+            Answer::Failed => "failed".into(),
+            Answer::Refused(reason) => {
+                format!("refused_{}", serde_json::json!(reason).as_str().unwrap_or_default())
+            }
+        };
+        *counts.entry(answer).or_default() += 1;
+    }
+    counts.into_iter().for_each(|(answer, count)| report.note(&format!("sales_{answer}"), count));
+}
+
+fn offline_fill(run: &Run, actions: &Actions) -> Option<f64> {
+    let is_offline =
+        |harm: Harm| harm == Harm::Isolate || matches!(harm, Harm::SlowLink { .. }) && harm.cuts_off();
+    let mut sales = actions.iter().filter(|each @ (id, action)| {
+        let tap = action.scheduled_s..action.scheduled_s;
+        let is_stocked_sale = action.kind == Kind::Sale && action.source == Source::Assortment;
+        is_stocked_sale && run.was_under(id.device, tap, is_offline) && could_answer(run, each)
+    });
+    let first = sales.next()?;
+    let stock = StockHistory::new(run, false);
+    // A sale that was confirmed was in stock, even if it took the last unit.
+    let is_in_stock = |action: &Action| {
+        action.answer == Answer::Confirmed
+            || action
+                .wanted
+                .iter()
+                .all(|&line| stock.was_available(line, action.scheduled_s..action.scheduled_s))
+    };
+    let in_stock = [first].into_iter().chain(sales).filter(|(_, action)| is_in_stock(action));
+    share_of(in_stock.map(|(_, action)| action.answer == Answer::Confirmed))
+}
+
+fn false_refusals(run: &Run, stock: &StockHistory, actions: &Actions) -> Option<f64> {
+    let is_request = |action: &Action| !action.wanted.is_empty() && action.answer != Answer::Failed;
+    let requests = actions.iter().filter(|each| is_request(each.1) && is_connected(run, each));
+    share_of(requests.map(|(_, action)| {
+        let span = action.scheduled_s..waiting(action).end + GRACE_S;
+        let is_refused = action.confirmed_s > action.scheduled_s + GRACE_S;
+        is_refused && action.wanted.iter().all(|&line| stock.was_available(line, span.clone()))
+    }))
+}
+
+fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, report: &mut Report) {
+    let mut sold_s = BTreeMap::<ItemIndex, f64>::new();
+    for (_, action) in requests {
+        for &seat in &action.taken {
+            sold_s
+                .entry(seat)
+                .and_modify(|at_s| *at_s = at_s.min(action.confirmed_s))
+                .or_insert(action.confirmed_s);
+        }
+    }
+    let gone_s = |seat: &ItemIndex| sold_s.get(seat).copied().unwrap_or(f64::INFINITY);
+    let seats = || sections.iter().flat_map(|&section| &run.world.catalog.sections[section as usize].seats);
+    let sold_out_s = seats().map(gone_s).fold(0.0, f64::max);
+    let is_loser = |action: &Action| {
+        let too_late_s = if let [Line::Item(seat)] = &action.wanted[..] { gone_s(seat) } else { sold_out_s };
+        !action.is_confirmed() && action.scheduled_s >= too_late_s + LOSER_AFTER_S
+    };
+    let p99_ms = |losers: bool| {
+        let asked = requests.iter().filter(|each| is_connected(run, each) && is_loser(each.1) == losers);
+        percentile_ms(asked.map(|(_, action)| action.answered_s - action.scheduled_s), 0.99)
+    };
+    let (sold, winners, losers) = (sold_s.len() as f64 / seats().count() as f64, p99_ms(false), p99_ms(true));
+    report.flash_sold.0 = Some(report.flash_sold.0.map_or(sold, |other| other.min(sold)));
+    report.flash_winner_p99_ms.0 = worst([report.flash_winner_p99_ms.0, winners]);
+    report.flash_loser_p99_ms.0 = worst([report.flash_loser_p99_ms.0, losers]);
+    let sold_out_after_s = sold_out_s - run.world.workload.flashes[number - 1].at_s;
+    let own = [
+        ("sold", Some(sold)),
+        ("sold_out_s", Some(sold_out_after_s)),
+        ("winner_p99_ms", winners),
+        ("loser_p99_ms", losers),
+    ];
+    own.into_iter().for_each(|(name, figure)| report.note_figure(&format!("flash_{number}_{name}"), figure));
+}
+
+fn add_backlog(run: &Run, sales: &Actions, report: &mut Report) {
+    let mut reductions: Vec<_> = run.hosts.iter().flat_map(|host| host.reductions.clone()).collect();
+    if let Some(backlog) = &run.world.workload.backlog {
+        let fleet = &run.world.fleet;
+        let tills = fleet.devices_where(|device| device.is_till() && fleet[device.site].has_backlog).len();
+        let confirmed = || sales.iter().filter(|(_, action)| action.is_confirmed());
+        let (made, wanted) = (confirmed().count(), tills * backlog.sales_per_device);
+        if made < wanted {
+            reductions.push(format!("the backlog's tills could confirm only {made} of {wanted} sales"));
+        }
+        report.note("backlog_sales", made);
+        let received_s = worst(confirmed().map(|(_, action)| Some(action.received_s)));
+        report.backlog_received_s = Figure(received_s.and_then(|at_s| run.since_backlog_returned(at_s)));
+    }
+    report.reduced = !reductions.is_empty();
+    report.note("reductions", reductions);
+}

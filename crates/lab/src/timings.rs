@@ -1,0 +1,193 @@
+//! What one host measured: the raw times from which the report's figures are worked out.
+//!
+//! The record says what happened, for the checker. This says when it was meant to happen and when it did.
+//! Times are in seconds from the start of traffic, and what never happened did so at infinity.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use seamline_core::rights::Refusal;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::ServerTimings;
+use crate::workload::Cause;
+use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, SiteIndex};
+
+/// The extension of a file of timings, which lies in the record's folder.
+pub const EXTENSION: &str = "timings";
+
+/// All that one host measured.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct HostTimings {
+    /// The text of the plan that it ran, which must be the same on all hosts.
+    pub plan: String,
+    pub host: usize,
+    pub cores: usize,
+    pub setup_s: f64,
+    /// How far this host's clock may have been from the first host's, after correction.
+    pub clock_uncertainty_s: f64,
+    /// What had to be scaled down.
+    pub reductions: Vec<String>,
+    /// Each fault's targets on all hosts, by the fault's index.
+    pub targets: Vec<Vec<Node>>,
+    pub samples: Vec<HostSample>,
+    pub servers: Vec<ServerTimings>,
+    pub devices: Vec<DeviceTimings>,
+}
+
+/// The CPU time used so far, at one moment.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct HostSample {
+    pub at_s: f64,
+    pub lab_cpu_s: f64,
+    pub machine_cpu_s: f64,
+}
+
+/// All that was measured of one device.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeviceTimings {
+    pub device: DeviceIndex,
+    /// By their numbers.
+    pub actions: Vec<Action>,
+    /// How many scheduled actions had nothing to act on, such as a scan before any sale.
+    pub idle_turns: u64,
+    /// At a timed gate, when each sale and scan showed. One may be here again, with a later time.
+    pub sightings: Vec<(ActionId, f32)>,
+    pub spells: Vec<Spell>,
+    pub exits: Vec<Exit>,
+    /// CPU time used while traffic ran.
+    pub cpu_s: f64,
+    /// Its share of memory when traffic stopped, if it was running.
+    pub proportional_bytes: Option<u64>,
+}
+
+/// One thing that a device was asked to do.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Action {
+    pub kind: Kind,
+    pub scheduled_s: f64,
+    pub issued_s: f64,
+    pub answer: Answer,
+    pub answered_s: f64,
+    /// When it was known to stand: at its answer, or when a pending sale was settled in its favour.
+    pub confirmed_s: f64,
+    /// When the group that its answer named had a receipt.
+    pub received_s: f64,
+    /// When the group that confirmed it had one. That is the same group, unless it was pending.
+    pub confirmation_received_s: f64,
+    pub wanted: Vec<Line>,
+    pub source: Source,
+    /// The item of each unit that it was sold.
+    pub taken: Vec<ItemIndex>,
+    /// Each unit that it gave back: the sale that had it, its item, and its number.
+    pub returned: Vec<(ActionId, ItemIndex, u64)>,
+    /// The site whose gates a sale is for, or whose order is refunded, if that is not the device's own.
+    pub other_site: Option<SiteIndex>,
+}
+
+/// What a device first said to an action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Nothing.
+    None,
+    /// That it is saved, and final.
+    Confirmed,
+    Pending,
+    Refused(Refusal),
+    /// That it made no sense for that sale, such as a second refund, or that the device's disk failed.
+    Failed,
+}
+
+/// The farthest place that the rights for an action's lines should have to come from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// Unseated items of the assortment, which the till can hold in advance.
+    Assortment,
+    SiteSeam,
+    TourSeam,
+}
+
+/// The time that a device spent under one fault.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Spell {
+    pub cause: Cause,
+    pub from_s: f64,
+    /// When the fault had ended and the device was running.
+    pub until_s: f64,
+    /// What it could sell with no network when it was asked, just before it was cut off.
+    pub holdings: Option<Holdings>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Holdings {
+    pub at_s: f64,
+    pub units: Vec<(ItemIndex, u64)>,
+}
+
+/// A process ended by itself, and was started again.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Exit {
+    pub at_s: f64,
+    pub was_under_fault: bool,
+    /// Its exit status and the end of its log.
+    pub how: String,
+}
+
+impl HostTimings {
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let file = File::create(folder.join(format!("host{}.{EXTENSION}", self.host)))?;
+        let mut output = postcard::to_io(self, BufWriter::new(zstd::Encoder::new(file, 1)?))?;
+        output.flush()?;
+        output.into_parts().0.finish()?;
+        Ok(())
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let bytes = zstd::decode_all(File::open(path)?)?;
+        postcard::from_bytes(&bytes)
+            .with_context(|| format!("{} is from another version of the lab", path.display()))
+    }
+}
+
+impl DeviceTimings {
+    pub fn new(device: DeviceIndex) -> Self {
+        let (actions, sightings, spells, exits) = Default::default();
+        Self {
+            device,
+            actions,
+            idle_turns: 0,
+            sightings,
+            spells,
+            exits,
+            cpu_s: 0.0,
+            proportional_bytes: None,
+        }
+    }
+}
+
+impl Action {
+    /// An action to which nothing has happened yet.
+    pub fn new(kind: Kind, scheduled_s: f64) -> Self {
+        Self {
+            kind,
+            scheduled_s,
+            issued_s: f64::INFINITY,
+            answer: Answer::None,
+            answered_s: f64::INFINITY,
+            confirmed_s: f64::INFINITY,
+            received_s: f64::INFINITY,
+            confirmation_received_s: f64::INFINITY,
+            wanted: Vec::new(),
+            source: Source::Assortment,
+            taken: Vec::new(),
+            returned: Vec::new(),
+            other_site: None,
+        }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed_s < f64::INFINITY
+    }
+}

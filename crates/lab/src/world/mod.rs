@@ -1,0 +1,110 @@
+//! The world of a run: who is where, what is for sale, and when each device acts.
+//!
+//! All of it follows from the workload and its seed, with no clock and no I/O, so every host of a run
+//! derives the same world without being told.
+
+mod aim;
+mod catalog;
+mod fleet;
+mod name;
+mod preload;
+mod schedule;
+mod shelf;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::workload::Workload;
+pub use aim::ServerLoad;
+pub use catalog::{Catalog, ItemIndex, Line, Listing, Owner, Section};
+pub use fleet::{Device, DeviceIndex, Fleet, Job, Node, ROOT, ServerIndex, SiteIndex};
+pub use name::{ActionId, TODAY};
+pub use preload::{customer, past_sales};
+pub use schedule::{Kind, Schedule};
+pub use shelf::Shelf;
+
+const NAMES_SHOWN_MAX: usize = 3;
+
+/// Everything that is settled before any process starts.
+pub struct World {
+    /// What it was made from.
+    pub workload: Workload,
+    /// The sites, servers and devices.
+    pub fleet: Arc<Fleet>,
+    /// The items, the flash sales' seats included.
+    pub catalog: Catalog,
+    /// The sites that take part in each flash sale.
+    pub flash_sites: Vec<Vec<SiteIndex>>,
+}
+
+/// What a random stream is for. Each purpose has its own, so that one more draw in one shifts no other.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Stream {
+    Fleet,
+    Catalog,
+    Assortment,
+    FlashSites,
+    Schedule,
+    Choices,
+    Preload,
+    Backlog,
+    Targets,
+    FaultSchedule,
+}
+
+/// The generator for one purpose and one thing that it serves, such as a device.
+pub(crate) fn seeded(seed: u64, stream: Stream, index: usize) -> ChaCha8Rng {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    random.set_stream((stream as u64) << 32 | index as u64);
+    random
+}
+
+/// The weight of a rank, counted from 0, under Zipf's law.
+fn zipf_weight(rank: usize, exponent: f64) -> f64 {
+    (rank as f64 + 1.0).powf(-exponent).max(f64::MIN_POSITIVE)
+}
+
+impl World {
+    /// The world of a workload that is spread over so many hosts.
+    pub fn new(workload: Workload, hosts: usize) -> anyhow::Result<Self> {
+        let fleet = Arc::new(Fleet::new(&workload, hosts));
+        let flash_sites: Vec<_> = (workload.flashes.iter().enumerate())
+            .map(|(index, flash)| {
+                let mut sites: Vec<_> = fleet.site_indices().collect();
+                sites.shuffle(&mut seeded(workload.seed, Stream::FlashSites, index));
+                // A site that is offline could not take part, so it is the last to be asked.
+                sites.sort_by_key(|&site| fleet[site].has_backlog);
+                sites.truncate(flash.sites);
+                sites
+            })
+            .collect();
+        let catalog = Catalog::new(&workload, &flash_sites)?;
+        Ok(Self { workload, fleet, catalog, flash_sites })
+    }
+
+    /// Some processes, in a few words.
+    pub fn describe(&self, nodes: &[Node]) -> String {
+        let names: Vec<_> =
+            nodes.iter().take(NAMES_SHOWN_MAX).map(|&node| self.fleet.name_of(node)).collect();
+        match nodes.len() - names.len() {
+            0 => names.join(", "),
+            more => format!("{} and {more} more", names.join(", ")),
+        }
+    }
+
+    /// The scope whose seam owns an owner's items.
+    pub fn scope_of(&self, owner: Owner) -> &str {
+        match owner {
+            Owner::Tour => ROOT,
+            Owner::Site(site) => &self.fleet[site].name,
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) fn example_world(name: &str) -> World {
+    World::new(crate::workload::example(name), 1).unwrap()
+}

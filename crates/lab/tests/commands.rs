@@ -1,0 +1,74 @@
+//! The lab's commands, on real servers and devices. The `seamline` binary must have been built beside it.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/every-fault.toml");
+
+fn lab(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_seamline-lab"));
+    command.current_dir(directory).args(arguments);
+    command
+}
+
+/// Whether any process has a directory among its arguments.
+fn is_in_use(directory: &Path) -> bool {
+    let directory = directory.to_string_lossy();
+    let processes = procfs::process::all_processes().into_iter().flatten().flatten();
+    processes.flat_map(|process| process.cmdline()).flatten().any(|argument| argument.contains(&*directory))
+}
+
+#[test]
+fn two_hosts_run_every_fault_and_their_merged_record_keeps_the_promises() {
+    let directory = tempfile::tempdir().unwrap();
+    let lab = |arguments: &[&str]| lab(directory.path(), arguments);
+    let hosts = format!("127.0.{0}.2,127.0.{0}.3", rand::random_range(1..255));
+    assert!(lab(&["prepare", WORKLOAD, "--hosts", &hosts, "--into", "plan"]).status().unwrap().success());
+    let running =
+        ["0", "1"].map(|index| lab(&["host", "plan", "--index", index, "--record", index]).spawn().unwrap());
+    assert_eq!(running.map(|mut host| host.wait().unwrap().success()), [true, true]);
+
+    assert!(!lab(&["merge", "0", "--report", "half.json"]).output().unwrap().status.success());
+    assert!(lab(&["merge", "0", "1", "--report", "out.json"]).status().unwrap().success());
+    assert!(lab(&["check", "out.record"]).output().unwrap().status.success());
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.path().join("out.json")).unwrap()).unwrap();
+    assert_eq!((&report["violations"], &report["converged"]), (&0.into(), &true.into()));
+    for key in [
+        "fault_window_p99_ms",
+        "flash_sold",
+        "backlog_visible_s",
+        "metadata_bytes_per_group",
+        "device_pss_mb",
+    ] {
+        assert!(report[key].is_number(), "{key} was not measured");
+    }
+    assert!(std::fs::read_to_string(directory.path().join("out.html")).unwrap().contains("wipe server-"));
+}
+
+#[test]
+fn an_interrupted_run_leaves_no_process_and_no_disk() {
+    let (directory, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let arguments = ["run", WORKLOAD, "--report", "out.json", "--scratch", scratch.path().to_str().unwrap()];
+    let mut run = lab(directory.path(), &arguments).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("set up in")));
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(2));
+    assert!(!is_in_use(scratch.path()));
+    assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn an_invalid_workload_is_refused_before_anything_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    let text = std::fs::read_to_string(WORKLOAD).unwrap().replace("seed", "sead");
+    std::fs::write(directory.path().join("bad.toml"), text).unwrap();
+    let output = lab(directory.path(), &["run", "bad.toml", "--report", "out.json"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("sead"));
+}
