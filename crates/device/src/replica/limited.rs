@@ -91,6 +91,11 @@ impl<S: Storage> Replica<S> {
         self.till.is_restocking(&(scope, item.to_owned()))
     }
 
+    /// The same for any item at all.
+    pub fn is_restocking_any(&self) -> bool {
+        self.till.is_restocking_any()
+    }
+
     /// What the device can sell with no network.
     pub fn holdings(&self) -> Vec<Holding> {
         self.till.holdings.list()

@@ -196,6 +196,10 @@ impl Till {
         self.to_restock.contains(item) || self.restocking.contains_key(item)
     }
 
+    pub fn is_restocking_any(&self) -> bool {
+        !self.restocking.is_empty() || !self.to_restock.is_empty()
+    }
+
     /// Stops stocking up on some items.
     pub fn forget_demand(&mut self, is_chosen: impl Fn(&ItemId) -> bool) {
         self.demand.forget(&is_chosen);

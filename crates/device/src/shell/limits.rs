@@ -171,7 +171,14 @@ impl Device {
 
     /// Hands back everything. Await [`Commit::received`] before putting the device away: no timeout ever frees
     /// a right, so until then the units are stranded.
+    ///
+    /// If it is online, it first waits for the top-ups that it has asked for, which would otherwise arrive
+    /// after it has been put away.
     pub async fn end_shift(&self) -> Result<Commit, Error> {
+        let answered = self.shared().until(Signal::Restocked, |replica, now| {
+            (!replica.is_restocking_any() || replica.is_offline(now)).then_some(())
+        });
+        timeout(PREPARE_TIME, answered).await.unwrap_or(Ok(()))?;
         self.saved(self.shared().call(|replica, now| replica.hand_back(now, None))?).await
     }
 
