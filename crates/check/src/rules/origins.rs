@@ -16,7 +16,7 @@ pub struct Sightings<'a>(Vec<SmallVec<[Sighting<'a>; 1]>>);
 struct Sighting<'a> {
     change: Change,
     earliest: Shown<'a>,
-    /// A look by some other device.
+    /// A look by some other device, other than a final read.
     other: Option<Shown<'a>>,
 }
 
@@ -36,7 +36,7 @@ impl<'a> Sightings<'a> {
                 if look.told < known.earliest.1.told {
                     std::mem::swap(&mut later, &mut known.earliest);
                 }
-                if later.0.device != known.earliest.0.device {
+                if later.0.device != known.earliest.0.device && !history.is_final_look(later.0, later.1) {
                     known.other = Some(later);
                 }
             }
