@@ -21,6 +21,9 @@ const ONE_WAY_MS: u64 = 40;
 /// From a decision to every cut: a Raft round, a batch's way to a second disk, and its way to the others.
 const SETTLE_MS: u64 = 3 * ONE_WAY_MS + 10;
 
+type Batch = Vec<(Ticket, Request)>;
+
+/// Each queue holds what is on its way, with the millisecond at which it arrives.
 struct Fleet {
     ms: u64,
     leader: Leader,
@@ -29,7 +32,7 @@ struct Fleet {
     hosts: usize,
     rows: BTreeMap<String, Row>,
     mark: u64,
-    requests: VecDeque<(u64, usize, Vec<(Ticket, Request)>)>,
+    requests: VecDeque<(u64, usize, Batch)>,
     answers: VecDeque<(u64, ServerId, Answers)>,
     decisions: VecDeque<(u64, Group)>,
     forwarded: usize,
