@@ -22,7 +22,7 @@ pub struct SeamStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SeamCondition {
-    /// Learning from the other voters what it may have promised before it started.
+    /// Learning from the other voters what it may have promised before it started, or syncing that.
     Starting,
     /// All have answered, but too many of their disks are empty, and none was told to found the seam.
     Unfounded,

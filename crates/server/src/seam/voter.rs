@@ -146,6 +146,7 @@ impl Voter {
                 (SeamCondition::Unfounded, vec![])
             }
             Phase::Starting { restart, .. } => (SeamCondition::Starting, restart.unheard()),
+            Phase::Running(node) if !node.has_rejoined() => (SeamCondition::Starting, vec![]),
             Phase::Running(_) if self.leader.is_some() => (SeamCondition::Leading, vec![]),
             Phase::Running(node) if node.leading_term().is_some() => (SeamCondition::TakingOver, vec![]),
             Phase::Running(node) if node.has_leader() => (SeamCondition::Following, vec![]),

@@ -87,6 +87,11 @@ impl Node {
         (self.raw.raft.state == StateRole::Leader).then_some(self.raw.raft.term)
     }
 
+    /// Whether the memory that it started from is on disk. Until then, a crash could make it forget again.
+    pub fn has_rejoined(&self) -> bool {
+        self.unsynced.front().is_none_or(|first| first.ready > 0)
+    }
+
     /// Whether this voter knows of a leader.
     pub fn has_leader(&self) -> bool {
         self.raw.raft.leader_id != raft::INVALID_ID

@@ -33,7 +33,9 @@ impl Machine {
     fn start(me: usize, memory: Memory, start: u64) -> Self {
         let mut node = Node::new((VOTERS[me], StartId(start)), &VOTERS, memory.clone(), 0, 1 + 2 * me);
         node.set_may_lead(true);
+        assert!(!node.has_rejoined());
         node.synced(0, &mut Vec::new());
+        assert!(node.has_rejoined());
         Self { node, disk: memory, unsynced: Vec::new(), writes: 0 }
     }
 
