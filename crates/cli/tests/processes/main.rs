@@ -3,8 +3,11 @@
 #![allow(clippy::unwrap_used, reason = "the harness fails a test by panicking, as the tests do")]
 
 mod bad_input;
+mod commands;
 mod faults;
 mod harness;
 mod identity;
+mod races;
 mod replication;
+mod selling;
 mod up;

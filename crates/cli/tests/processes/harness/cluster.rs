@@ -163,10 +163,20 @@ impl Cluster {
         device
     }
 
+    /// A `seamline device` command, for a device that has enrolled or is given a token.
+    pub fn device_command(&self, name: &str) -> Command {
+        let proxy = self.network.url_for(name);
+        self.command("device", &format!("--data {name} --witness {name}.witness --proxy {proxy}"))
+    }
+
     /// Cuts a device off from all servers but these. With none, it is offline.
     pub fn let_reach(&self, device: &Device, servers: &[u16]) {
+        self.let_name_reach(&device.identity().name, servers);
+    }
+
+    pub fn let_name_reach(&self, name: &str, servers: &[u16]) {
         for server in self.addresses.keys() {
-            self.network.set_reachable(&device.identity().name, *server, servers.contains(server));
+            self.network.set_reachable(name, *server, servers.contains(server));
         }
     }
 

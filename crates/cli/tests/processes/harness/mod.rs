@@ -1,8 +1,11 @@
 //! What the tests share: a cluster of server processes, a network that can be cut, and patient waiting.
 
 mod cluster;
+#[path = "../../../src/demo/handheld.rs"]
+mod handheld;
 mod network;
 mod raw;
+mod staff;
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -14,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::cluster::Cluster;
 pub use self::raw::{RawDevice, add};
+pub use self::staff::{Staff, assert_has, line, sale};
 
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
 /// Long enough for a machine that is busy with much else. No test measures speed.

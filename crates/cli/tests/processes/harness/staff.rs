@@ -1,0 +1,156 @@
+//! `seamline device --json` processes at work in the stall `main`, on the day `fri`.
+
+use std::time::Duration;
+
+use seamline_core::Scope;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::handheld::Handheld;
+use super::{Cluster, in_time, output_of};
+
+/// One device process. It is an operator, and watches its stall's orders and its site's gate list.
+pub struct Staff {
+    name: String,
+    handheld: Handheld,
+}
+
+/// The name of a sale at `north`.
+pub fn sale(id: &str) -> String {
+    format!("north/fri/main/{id}")
+}
+
+/// A line for one seat of the item `arena`.
+pub fn line(seat: &str, price: i64) -> Value {
+    json!({ "item": "arena", "seats": [seat], "price": price })
+}
+
+/// Checks the fields that `expected` names, at any depth, and ignores the rest. Lists must be as long.
+#[track_caller]
+pub fn assert_has(actual: &Value, expected: Value) {
+    assert!(has(actual, &expected), "expected {expected}\n     got {actual}");
+}
+
+fn has(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().all(|(name, field)| has(&actual[name], field))
+        }
+        (Value::Array(these), Value::Array(those)) => {
+            these.len() == those.len() && these.iter().zip(those).all(|(this, that)| has(this, that))
+        }
+        _ => actual == expected,
+    }
+}
+
+impl Staff {
+    pub async fn join(cluster: &Cluster, name: &str, home: Scope) -> Self {
+        let arguments = format!("--cluster . --home {home} --name {name} --role operator");
+        let token = output_of(&mut cluster.command("token", &arguments)).await;
+        let mut command = cluster.device_command(name);
+        let handheld =
+            in_time("enrolment", Handheld::start(command.args(["--token", token.trim()]))).await.unwrap();
+        let mut staff = Self { name: name.to_owned(), handheld };
+        staff.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main" })).await;
+        staff.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
+        staff
+    }
+
+    /// Joins, and creates what the tests sell: eight seats in `arena` and ten of `tour`'s `shirt`.
+    pub async fn open_shop(cluster: &Cluster, name: &str, home: Scope) -> Self {
+        let mut staff = Self::join(cluster, name, home).await;
+        let arena = json!({ "item": "arena", "seats": [["1A", "1B", "1C", "1D"], ["2A", "2B", "2C", "2D"]] });
+        staff.until(json!({ "op": "create_items", "items": [arena] }), json!({})).await;
+        staff
+            .until(
+                json!({ "op": "create_items", "scope": "tour", "items": [{ "item": "shirt", "count": 10 }] }),
+                json!({}),
+            )
+            .await;
+        staff
+    }
+
+    pub async fn stop(self) {
+        self.handheld.kill().await.unwrap();
+    }
+
+    /// Kills the process, does something to its files, and starts it again.
+    pub async fn restart(self, cluster: &Cluster, meanwhile: impl FnOnce()) -> Self {
+        let Self { name, handheld } = self;
+        handheld.kill().await.unwrap();
+        meanwhile();
+        let handheld =
+            in_time("a restart", Handheld::start(&mut cluster.device_command(&name))).await.unwrap();
+        Self { name, handheld }
+    }
+
+    pub async fn ask(&mut self, request: Value) -> Value {
+        in_time(&request.to_string(), self.handheld.ask(request)).await.unwrap()
+    }
+
+    /// The code of the error with which a request must fail.
+    pub async fn error(&mut self, request: Value) -> Value {
+        in_time(&request.to_string(), self.handheld.answer(request)).await.unwrap()["error"]["code"].take()
+    }
+
+    /// Repeats a request until it succeeds with all that is expected.
+    pub async fn until(&mut self, request: Value, expected: Value) -> Value {
+        in_time(&format!("{request} to give {expected}"), async {
+            loop {
+                let answer = self.handheld.answer(request.clone()).await.unwrap()["ok"].take();
+                if has(&answer, &expected) {
+                    return answer;
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await
+    }
+
+    /// The first event that has all that is expected.
+    pub async fn event(&mut self, expected: Value) -> Value {
+        in_time(&expected.to_string(), self.handheld.event(|event| has(event, &expected))).await.unwrap()
+    }
+
+    /// How many events so far have all that is expected.
+    pub fn events_like(&self, expected: &Value) -> usize {
+        self.handheld.events.iter().filter(|event| has(event, expected)).count()
+    }
+
+    /// Sells, however long a busy machine takes to answer.
+    pub async fn sell(&mut self, id: &str, lines: &[Value]) -> Value {
+        let request = json!({ "op": "sell", "sale": sale(id), "lines": lines });
+        self.until(request, json!({ "outcome": "confirmed" })).await
+    }
+
+    pub async fn hold(&mut self, seat: &str) {
+        self.until(json!({ "op": "hold", "item": "arena", "seats": [seat] }), json!({ "outcome": "held" }))
+            .await;
+    }
+
+    pub async fn sync(&mut self) {
+        self.until(json!({ "op": "sync" }), json!({})).await;
+    }
+
+    /// Waits until an item's report has all that is expected.
+    pub async fn until_stock(&mut self, scope: &str, item: &str, expected: Value) {
+        self.until(json!({ "op": "stock", "scope": scope, "item": item }), json!({ "items": [expected] }))
+            .await;
+    }
+
+    /// Cuts the device off, and waits until it knows.
+    pub async fn go_offline(&mut self, cluster: &Cluster) {
+        cluster.let_name_reach(&self.name, &[]);
+        self.until(
+            json!({ "op": "hold", "item": "no-such-item", "wait_ms": 0 }),
+            json!({ "reason": "offline" }),
+        )
+        .await;
+    }
+
+    /// Lets the device reach only these servers, and waits until it is synced through one of them.
+    pub async fn go_online(&mut self, cluster: &Cluster, servers: &[u16]) {
+        cluster.let_name_reach(&self.name, servers);
+        self.sync().await;
+    }
+}
