@@ -76,6 +76,7 @@ pub(crate) enum Table {
     Bookmark = b'h',
     Life = b'i',
     Outbox = b'j',
+    Memos = b'm',
 }
 
 impl Table {

@@ -8,7 +8,7 @@ use std::slice;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use seamline_core::{InvalidGroup, codec};
+use seamline_core::{InvalidGroup, Shape, codec};
 use seamline_device::{Device, Dot, Outcome, Pending, Refused, Spends, Transaction, View};
 use tokio::time::timeout;
 
@@ -16,7 +16,8 @@ use crate::books::write::Writer;
 use crate::books::{Book, Intent, Slot};
 use crate::sale::{CUSTOMER_BYTES_MAX, basket};
 use crate::{
-    Answer, Error, GateList, Line, Name, Order, Purchase, Receipt, Sale, SaleName, Settled, State, Upgrade,
+    Answer, Error, GateList, Line, Name, Order, Purchase, Receipt, Sale, SaleName, Sample, Settled, State,
+    Upgrade,
 };
 
 /// How long a detached read of an order waits for this device's own groups to reach a server.
@@ -51,9 +52,12 @@ impl Till {
         let _under_way = self.begin(&name, &gate)?;
         let intent =
             Intent { sale: name, gate, customer, prices: lines.iter().map(|line| line.price).collect() };
-        let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| match spends {
-            Some(spends) => confirm(transaction, &intent, spends),
-            None => Ok(Receipt { group: transaction.dot(), sold: Vec::new(), ended: Vec::new() }),
+        let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| {
+            remember(transaction, &intent.sale);
+            match spends {
+                Some(spends) => confirm(transaction, &intent, spends),
+                None => Ok(Receipt { group: transaction.dot(), sold: Vec::new(), ended: Vec::new() }),
+            }
         };
         let outcome = if may_pend {
             let (_, key) = Book::Orders.place(&intent.sale, &Slot::Pending);
@@ -142,6 +146,15 @@ impl Till {
         Ok(commit.await?.value)
     }
 
+    /// Drops all that this device keeps of a day's orders. It can then no longer tell which names were used.
+    pub async fn forget_day(&self, day: Name) -> Result<(), Error> {
+        let orders = Sample::day(self.device.home(), day).orders();
+        for shape in self.device.shapes()?.iter().filter(|shape| orders.covers(shape.scope, &shape.prefix)) {
+            self.device.unwatch(shape.scope, &shape.prefix)?;
+        }
+        Ok(self.device.forget_memos(&orders.prefix).await?)
+    }
+
     /// Checks all that could keep a sale from being written later, since a pending one would never settle.
     fn begin(&self, name: &SaleName, gate: &GateList) -> Result<UnderWay<'_>, Error> {
         if name.site != self.device.home() {
@@ -184,10 +197,19 @@ fn answer(outcome: Outcome<Receipt>) -> Answer {
     }
 }
 
+/// A second sale under one name would overwrite the first, and strand its units. A till that watches its stall
+/// sees the name in use; any other needs a memo.
+fn remember(transaction: &mut Transaction<'_>, sale: &SaleName) {
+    let Shape { scope, prefix } = Book::Orders.shape(sale);
+    if !transaction.holds(scope, &prefix) {
+        transaction.memo(&prefix);
+    }
+}
+
 fn is_known(view: &View<'_>, sale: &SaleName) -> Result<bool, Error> {
-    let shape = Book::Orders.shape(sale);
-    Ok(view.holds(shape.scope, &shape.prefix)
-        && !view.scan_after(shape.scope, &shape.prefix, None, 1)?.is_empty())
+    let Shape { scope, prefix } = Book::Orders.shape(sale);
+    Ok(view.has_memo(&prefix)?
+        || view.holds(scope, &prefix) && !view.scan_after(scope, &prefix, None, 1)?.is_empty())
 }
 
 /// None if the device does not hold the order's rows.

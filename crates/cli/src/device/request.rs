@@ -75,6 +75,9 @@ pub enum Op {
     Order {
         sale: SaleName,
     },
+    ForgetDay {
+        day: Name,
+    },
     WatchGate {
         day: Name,
         events: Option<bool>,

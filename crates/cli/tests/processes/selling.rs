@@ -114,6 +114,11 @@ async fn a_name_sells_once_even_in_a_stall_that_is_not_watched() {
     for request in requests {
         assert_eq!(till.error(request).await, "conflict");
     }
+    till.ask(json!({ "op": "forget_day", "day": "fri" })).await;
+    assert_eq!(
+        till.error(json!({ "op": "read", "prefixes": [{ "prefix": "order/fri/main/" }] })).await,
+        "not_held"
+    );
 }
 
 #[tokio::test]

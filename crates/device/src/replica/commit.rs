@@ -13,6 +13,7 @@ use crate::{Error, Transaction};
 
 /// A catch-up needs no sync, but gets one this often, so that a sale's own sync never has much to flush.
 const UNSYNCED_BYTES_MAX: usize = 256 << 10;
+const FORGET_STEP_MEMOS: usize = 1024;
 
 /// A transaction that has been written and shown, but perhaps not yet saved.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -70,8 +71,8 @@ impl<S: Storage> Replica<S> {
         now: Moment,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
-        let (value, edits) = self.draft(transaction)?;
-        Ok(self.append(now, value, edits, Batch::default(), false)?)
+        let (value, (edits, batch)) = self.draft(transaction)?;
+        Ok(self.append(now, value, edits, batch, false)?)
     }
 
     /// Runs a transaction and checks its edits as [`Self::commit`] would, then throws them away.
@@ -79,9 +80,20 @@ impl<S: Storage> Replica<S> {
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        let (value, edits) = self.draft(transaction)?;
+        let (value, (edits, _)) = self.draft(transaction)?;
         check_edits(&edits, self.identity.home, &self.topology).map_err(Error::from)?;
         Ok(value)
+    }
+
+    /// Drops some of the memos whose names have a prefix, and says whether there were any.
+    pub fn forget_memos(&mut self, prefix: &str) -> Result<bool, Error> {
+        let first = Table::Memos.key_at(0, prefix);
+        // No byte of UTF-8 is this large.
+        let end = [&first[..], &[u8::MAX]].concat();
+        let memos = self.storage.scan(&first..&end, FORGET_STEP_MEMOS)?;
+        let batch = Batch { changes: memos.into_iter().map(|(key, _)| (key, None)).collect() };
+        self.write(&batch)?;
+        Ok(!batch.changes.is_empty())
     }
 
     /// Reports the end of an [`Output::Sync`].
@@ -128,9 +140,9 @@ impl<S: Storage> Replica<S> {
     pub(super) fn draft<T, E>(
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
-    ) -> Result<(T, Vec<Edit>), E> {
+    ) -> Result<(T, (Vec<Edit>, Batch)), E> {
         let mut draft = Transaction::new(self.view(), self.next_dot());
-        Ok((transaction(&mut draft)?, draft.into_edits()))
+        Ok((transaction(&mut draft)?, draft.into_parts()))
     }
 
     /// Writes a group, in one batch with whatever else goes with it.

@@ -51,8 +51,8 @@ impl<S: Storage> Replica<S> {
             match self.till.decision(basket) {
                 Some(Ok(spends)) => {
                     let spending = self.spend_edits(&spends);
-                    self.draft(|draft| transaction(draft, spends)).and_then(|(value, edits)| {
-                        Ok(self.append(now, value, [edits, spending].concat(), Batch::default(), false)?)
+                    self.draft(|draft| transaction(draft, spends)).and_then(|(value, (edits, batch))| {
+                        Ok(self.append(now, value, [edits, spending].concat(), batch, false)?)
                     })
                 }
                 _ => Err(Error::InvalidArgument("only a basket whose needs are met can be confirmed".into())

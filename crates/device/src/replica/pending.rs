@@ -115,11 +115,11 @@ impl<S: Storage> Replica<S> {
             needs: pending.needs.clone(),
             intent: pending.intent.clone(),
         };
-        let (value, edits) = self.draft(|draft| {
+        let (value, (edits, mut batch)) = self.draft(|draft| {
             draft.put(self.identity.home, &pending.key, codec::encode(&row))?;
             transaction(draft)
         })?;
-        let (number, mut batch) = (self.pendings.last_number + 1, Batch::default());
+        let number = self.pendings.last_number + 1;
         batch.put(record_key(number), &Record { pending, life: self.life.id, dot: self.next_dot() });
         let committed = self.append(now, value, edits, batch, false)?;
         self.pendings.last_number = number;
@@ -161,11 +161,10 @@ impl<S: Storage> Replica<S> {
             Err(refused) => (PendingState::Declined(*refused), Vec::new()),
         };
         let row = codec::encode(&PendingRow { state, needs: Vec::new(), intent: Bytes::new() });
-        let (value, edits) = self.draft(|draft| {
+        let (value, (edits, mut batch)) = self.draft(|draft| {
             draft.write(self.identity.home, &pending.key, vec![dot], Some(row.into()));
             transaction(draft, &pending, answer)
         })?;
-        let mut batch = Batch::default();
         batch.delete(record_key(number));
         let committed = self.append(now, value, [edits, spending].concat(), batch, true)?;
         self.pendings.answered.pop_back();

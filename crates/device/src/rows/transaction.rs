@@ -7,6 +7,7 @@ use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, key};
 
 use super::{Entry, Kind, View};
 use crate::Error;
+use crate::storage::{Batch, Table};
 
 /// Edits, in any scopes, that every replica will show all at once.
 ///
@@ -17,6 +18,7 @@ pub struct Transaction<'a> {
     view: View<'a>,
     dot: Dot,
     edits: Vec<Edit>,
+    memos: Batch,
 }
 
 impl<'a> Deref for Transaction<'a> {
@@ -29,7 +31,7 @@ impl<'a> Deref for Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub(crate) fn new(view: View<'a>, dot: Dot) -> Self {
-        Self { view, dot, edits: Vec::new() }
+        Self { view, dot, edits: Vec::new(), memos: Batch::default() }
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
@@ -95,6 +97,12 @@ impl<'a> Transaction<'a> {
         self.push(Return { grant: spend.grant.clone(), units: spend.units.clone(), closes: false }.edit());
     }
 
+    /// Leaves a memo on this device alone, saved with the group or not at all. It is how a device that writes
+    /// rows which it doesn't watch can tell later that it has: see [`View::has_memo`].
+    pub fn memo(&mut self, name: &str) {
+        self.memos.put(Table::Memos.key_at(0, name), &());
+    }
+
     /// Writes a value, or with none removes, in place of the versions named.
     pub(crate) fn write(&mut self, scope: Scope, key: &str, mut replaces: Vec<Dot>, value: Option<Bytes>) {
         replaces.retain(|dot| dot.writer != self.dot.writer);
@@ -110,8 +118,9 @@ impl<'a> Transaction<'a> {
         self.edits.push(edit);
     }
 
-    pub(crate) fn into_edits(self) -> Vec<Edit> {
-        self.edits
+    /// Its group, and what must be written to this device's disk along with it.
+    pub(crate) fn into_parts(self) -> (Vec<Edit>, Batch) {
+        (self.edits, self.memos)
     }
 
     fn write_member(

@@ -59,6 +59,11 @@ impl<'a> View<'a> {
             .collect())
     }
 
+    /// Whether an earlier transaction left this [`crate::Transaction::memo`].
+    pub fn has_memo(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.storage.get(&Table::Memos.key_at(0, name))?.is_some())
+    }
+
     /// All that there is under a key.
     pub fn entry(&self, scope: Scope, key: &str) -> Result<Option<Entry>, Error> {
         let row = self.row(scope, key)?;

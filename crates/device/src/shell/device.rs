@@ -185,6 +185,14 @@ impl Device {
         self.shared().call(|replica, _| replica.unwatch(&Shape::new(scope, prefix)))
     }
 
+    /// Drops every [`Transaction::memo`] whose name has a prefix. Until then, each stays.
+    pub async fn forget_memos(&self, prefix: &str) -> Result<(), Error> {
+        while self.shared().call(|replica, _| replica.forget_memos(prefix))? {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
     /// The shapes that it watches.
     pub fn shapes(&self) -> Result<Vec<Shape>, Error> {
         self.shared().look(|replica| Ok(replica.shapes()))

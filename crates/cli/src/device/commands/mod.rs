@@ -98,6 +98,7 @@ impl Commands {
             Op::Order { sale } => {
                 Ok(json!({ "order": show::order(within(timeout, self.till.order(&sale)).await?) }))
             }
+            Op::ForgetDay { day } => Ok(self.till.forget_day(day).await.map(done)?),
             Op::WatchGate { day, events, initial } => {
                 self.watch(id, Subject::Gate(self.gate_list(None, day)), events, initial).await
             }
