@@ -9,11 +9,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seamline_core::{Scope, ServerId, ServerInfo, Topology};
 use seamline_link::Authority;
+use seamline_server::FOUNDING_VERSION;
 use serde::{Deserialize, Serialize};
 
 /// Where `seamline up` keeps its cluster unless told otherwise.
 pub const DEFAULT_DIRECTORY: &str = ".seamline";
 
+const UPDATE_NOTE: &str = "# Written by `seamline cluster`. Editing this file does not change the cluster.\n";
 const OWNER_ONLY: u32 = 0o600;
 const READABLE_BY_ALL: u32 = 0o644;
 
@@ -21,6 +23,9 @@ const READABLE_BY_ALL: u32 = 0o644;
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The placement that it was written from, once `seamline cluster` has seen the cluster change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
     pub root: Scope,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
@@ -58,11 +63,7 @@ impl Config {
     pub fn topology(&self) -> Result<Topology> {
         let mut servers = BTreeMap::new();
         for ServerEntry { id, address, region } in &self.servers {
-            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-            ensure!(
-                port.is_some_and(|port| port != 0),
-                "server {id}'s address {address:?} must be HOST:PORT"
-            );
+            check_address(*id, address)?;
             let info = ServerInfo { address: address.clone(), region: region.clone() };
             ensure!(servers.insert(*id, info).is_none(), "two servers have the id {id}");
         }
@@ -70,10 +71,26 @@ impl Config {
         for ScopeEntry { name, hosts } in &self.scopes {
             ensure!(scopes.insert(*name, hosts.clone()).is_none(), "two scopes have the name {name}");
         }
-        let topology = Topology { version: 1, root: self.root, servers, scopes };
+        let topology =
+            Topology { version: self.version.unwrap_or(FOUNDING_VERSION), root: self.root, servers, scopes };
         topology.check()?;
         Ok(topology)
     }
+}
+
+impl From<&Topology> for Config {
+    fn from(topology: &Topology) -> Self {
+        let Topology { version, root, servers, scopes } = topology.clone();
+        let server = |(id, ServerInfo { address, region })| ServerEntry { id, address, region };
+        let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();
+        Self { version: Some(version), root, servers: servers.into_iter().map(server).collect(), scopes }
+    }
+}
+
+pub fn check_address(server: ServerId, address: &str) -> Result<()> {
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+    ensure!(port.is_some_and(|port| port != 0), "server {server}'s address {address:?} must be HOST:PORT");
+    Ok(())
 }
 
 /// What `seamline init` writes.
@@ -103,6 +120,7 @@ impl ClusterDirectory<'_> {
             !self.holds_a_cluster(),
             "{directory} already holds a cluster, whose authority must not be lost"
         );
+        ensure!(config.version.is_none(), "that configuration is a running cluster's: remove its `version`");
         fs::create_dir_all(self.0).with_context(|| format!("cannot create {directory}"))?;
 
         let authority = Authority::generate();
@@ -112,6 +130,26 @@ impl ClusterDirectory<'_> {
         }
         write(&self.authority_path(), &authority.to_pem(), OWNER_ONLY)?;
         Ok(File::open(self.0)?.sync_all()?)
+    }
+
+    /// Rewrites the configuration, for the sake of new servers, new tokens and the next command.
+    pub fn update(&self, topology: &Topology) -> Result<()> {
+        let draft = self.0.join(format!("cluster.toml.{}", std::process::id()));
+        write(
+            &draft,
+            &(UPDATE_NOTE.to_owned() + &toml::to_string(&Config::from(topology))?),
+            READABLE_BY_ALL,
+        )?;
+        Ok(fs::rename(draft, self.config_path())?)
+    }
+
+    /// Makes an identity for a server that was added, unless it has one.
+    pub fn create_identity(&self, server: ServerId) -> Result<()> {
+        let path = self.identity_path(server);
+        if path.exists() {
+            return Ok(());
+        }
+        write(&path, &self.authority()?.server_identity(server).to_pem(), OWNER_ONLY)
     }
 
     pub fn topology(&self) -> Result<Topology> {

@@ -1,5 +1,6 @@
 //! The `seamline` command. Each subcommand is one module, with an `Arguments` and a `run`.
 
+mod change;
 mod cluster;
 mod demo;
 mod device;
@@ -26,6 +27,8 @@ enum Command {
     Init(init::Arguments),
     /// Run one server
     Server(server::Arguments),
+    /// Show a running cluster, or change its servers and scopes
+    Cluster(change::Arguments),
     /// Make one-time tokens with which devices join
     Token(token::Arguments),
     /// Run a device, to type at or to drive with JSON lines
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
         Command::Up(arguments) => up::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
         Command::Server(arguments) => server::run(arguments),
+        Command::Cluster(arguments) => change::run(arguments),
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
         Command::Import(arguments) => import::run(&arguments),

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use seamline_link::{Proxy, ServerIdentity};
+use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Options};
 use tokio::sync::oneshot;
 
@@ -46,6 +47,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { config, identity, data, found, listen, admin, proxy, supervised } = arguments;
     let (topology, identity) = (Config::read(&config)?.topology()?, read_identity(&identity)?);
     let id = identity.id();
+    ensure!(
+        !found || topology.version == FOUNDING_VERSION,
+        "this cluster was founded long ago: leave out --found"
+    );
     allow_many_connections();
     let announce = |Addresses { listen, admin }| {
         let status = admin.map(|admin| format!(", status at http://{admin}/status")).unwrap_or_default();

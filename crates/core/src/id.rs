@@ -43,6 +43,11 @@ impl WriterId {
     pub fn of_seam(scope: Scope) -> Self {
         Self(fingerprint(&[b"seam", scope.as_str().as_bytes()]))
     }
+
+    /// The writer of a seam's decisions from the one with which an operator forced it on.
+    pub fn of_forced_seam(scope: Scope, sequence: u64) -> Self {
+        Self(fingerprint(&[b"forced", &sequence.to_le_bytes(), scope.as_str().as_bytes()]))
+    }
 }
 
 impl HolderId {

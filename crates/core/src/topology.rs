@@ -84,7 +84,11 @@ impl Topology {
 
     /// Whether a server keeps a scope's rows.
     pub fn is_host(&self, server: ServerId, scope: Scope) -> bool {
-        scope == self.root || self.voters(scope).contains(&server)
+        if scope == self.root {
+            self.servers.contains_key(&server)
+        } else {
+            self.voters(scope).contains(&server)
+        }
     }
 
     /// Whether a device of `home` can watch `scope`. Only its home and the root are sure to be on

@@ -1,6 +1,6 @@
 //! The cluster's own certificate authority, and the part of it that each server gets.
 //!
-//! The root's key stays with the operator, and is needed only to make servers and tokens. Servers hold the
+//! The root's key stays with the operator, and is needed only to make servers and tokens, and to give orders. Servers hold the
 //! device issuer instead, so that any host can enrol a device while the operator is away.
 
 use std::fmt;
@@ -59,14 +59,20 @@ impl Authority {
         write_pem([self.root.blocks(), self.device_issuer.blocks()].concat())
     }
 
+    /// Makes credentials with which to give servers orders.
+    pub fn operator_credentials(&self) -> Credentials {
+        self.certify(&certificate::for_operator())
+    }
+
+    fn certify(&self, params: &CertificateParams) -> Credentials {
+        let key = generate_key();
+        let chain = vec![self.root.sign(params, &key)];
+        Credentials { root: self.root.certificate.clone(), chain, key: key.serialize_der() }
+    }
+
     /// Makes a server's identity.
     pub fn server_identity(&self, id: ServerId) -> ServerIdentity {
-        let key = generate_key();
-        let credentials = Credentials {
-            root: self.root.certificate.clone(),
-            chain: vec![self.root.sign(&certificate::for_server(id), &key)],
-            key: key.serialize_der(),
-        };
+        let credentials = self.certify(&certificate::for_server(id));
         let Signer { certificate, issuer } = &self.device_issuer;
         let device_issuer = Signer::load(certificate.clone(), issuer.key().serialized_der());
         ServerIdentity { id, credentials, device_issuer: device_issuer.expect("it was loaded before") }

@@ -2,7 +2,7 @@
 //!
 //! A server is known by a DNS name under [`SERVER_DOMAIN`]. The device issuer is constrained to names under
 //! [`DEVICE_DOMAIN`], and every chain is checked against that constraint. So nothing that it signs can pass
-//! as a server, even if its key is stolen from one.
+//! as a server or as the operator, even if its key is stolen from one.
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -17,6 +17,7 @@ use webpki::EndEntityCert;
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
 const SERVER_DOMAIN: &str = "server.seamline.invalid";
 const DEVICE_DOMAIN: &str = "device.seamline.invalid";
+const OPERATOR_NAME: &str = "operator.seamline.invalid";
 /// A device's certificate carries its encoded [`Identity`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
 
@@ -27,6 +28,8 @@ pub enum Caller {
     Server(ServerId),
     /// An enrolled device.
     Device(Identity),
+    /// Whoever has the cluster's authority, and so may change the cluster.
+    Operator,
     /// Someone with no certificate, who may only ask to enrol.
     Stranger,
 }
@@ -40,6 +43,9 @@ impl Caller {
             .find_map(|name| name.strip_suffix(SERVER_DOMAIN)?.strip_suffix('.')?.parse().ok());
         if let Some(number) = server {
             return Some(Self::Server(ServerId(number)));
+        }
+        if certificate.valid_dns_names().any(|name| name == OPERATOR_NAME) {
+            return Some(Self::Operator);
         }
         let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(IDENTITY_URI_PREFIX))?;
         codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok().map(Self::Device)
@@ -68,6 +74,10 @@ pub(crate) fn for_server(server: ServerId) -> CertificateParams {
     let mut params = for_holder(server_name(server));
     params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     params
+}
+
+pub(crate) fn for_operator() -> CertificateParams {
+    for_holder(OPERATOR_NAME.to_owned())
 }
 
 pub(crate) fn for_device(identity: &Identity) -> CertificateParams {

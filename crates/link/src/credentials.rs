@@ -49,7 +49,7 @@ impl Credentials {
     pub fn identity(&self) -> Option<Identity> {
         match self.holder()? {
             Caller::Device(identity) => Some(identity),
-            Caller::Server(_) | Caller::Stranger => None,
+            Caller::Server(_) | Caller::Operator | Caller::Stranger => None,
         }
     }
 

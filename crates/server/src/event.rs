@@ -6,6 +6,7 @@ use seamline_core::{Identity, Moment, Position, ServerId, Topology};
 
 use crate::disk::Volume;
 use crate::lanes::Frontier;
+use crate::placement::Atlas;
 use crate::state::State;
 use crate::{Counters, PeerMessage};
 
@@ -69,6 +70,8 @@ pub(crate) struct Output {
 pub(crate) struct Context<'a> {
     pub now: Moment,
     pub me: ServerId,
+    pub atlas: &'a Atlas,
+    /// The part of the atlas that most need.
     pub topology: &'a Topology,
     /// The latest cut.
     pub state: &'a State,

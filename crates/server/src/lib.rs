@@ -9,7 +9,7 @@
 //! 3. `state` merges it into rows,
 //! 4. `cuts` sends those rows to the devices that watch them.
 //!
-//! Beside that path, `seam` hands out the rights that limited sales need.
+//! Beside that path, `seam` hands out the rights that limited sales need, and `placement` changes the cluster.
 //! `shell` makes a real process of it, with `storage`, `net` and `admin` doing the I/O.
 
 mod cuts;
@@ -18,6 +18,7 @@ mod event;
 mod keeping;
 mod lanes;
 mod message;
+mod placement;
 mod records;
 mod seam;
 mod server;
@@ -38,7 +39,10 @@ mod storage;
 
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;
-pub use seam::{SeamCondition, SeamStatus, decide};
+pub use placement::{
+    FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Verdict,
+};
+pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};
 pub use server::Server;
 pub use settings::{Settings, Tuning};
 pub use status::{Condition, Counters, PeerStatus, ScopeStatus, Status};

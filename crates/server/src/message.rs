@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::cuts::ReadMessage;
 use crate::keeping::CopyMessage;
 use crate::lanes::LaneMessage;
+use crate::placement::PlacementMessage;
 use crate::seam::SeamMessage;
 
 /// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
@@ -18,6 +19,7 @@ pub(crate) enum Topic {
     Reads(ReadMessage),
     Copies(CopyMessage),
     Seam(SeamMessage),
+    Placement(PlacementMessage),
 }
 
 impl From<LaneMessage> for PeerMessage {
@@ -29,6 +31,12 @@ impl From<LaneMessage> for PeerMessage {
 impl From<SeamMessage> for PeerMessage {
     fn from(message: SeamMessage) -> Self {
         Self(Topic::Seam(message))
+    }
+}
+
+impl From<PlacementMessage> for PeerMessage {
+    fn from(message: PlacementMessage) -> Self {
+        Self(Topic::Placement(message))
     }
 }
 

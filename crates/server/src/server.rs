@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use seamline_core::protocol::Goodbye;
-use seamline_core::{LaneId, Moment, ServerId, Topology};
+use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
 use crate::keeping::{CopyMessage, Keeping};
 use crate::lanes::{Frontier, Lanes};
 use crate::message::Topic;
+use crate::placement::{self, Atlas, PlacementMessage, Placing};
 use crate::seam::Seams;
 use crate::sessions::Sessions;
 use crate::state::State;
-use crate::{Action, Condition, Event, Settings, Status, Tuning};
+use crate::{Action, Condition, Event, Order, Overview, Settings, Status, Tuning, Verdict};
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,13 +25,16 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// an error it must be dropped. It may then be started again from its disk.
 pub struct Server {
     id: ServerId,
-    topology: Topology,
+    atlas: Atlas,
+    /// The scopes that the atlas gives this server.
+    kept: Vec<Scope>,
     tuning: Tuning,
     state: State,
     lanes: Lanes,
     sessions: Sessions,
     seams: Seams,
     keeping: Keeping,
+    placing: Placing,
     output: Output,
     tick_at: Moment,
 }
@@ -41,7 +45,8 @@ macro_rules! context {
         &mut Context {
             now: $now,
             me: $server.id,
-            topology: &$server.topology,
+            atlas: &$server.atlas,
+            topology: $server.atlas.topology(),
             state: &$server.state,
             output: &mut $server.output,
         }
@@ -51,14 +56,16 @@ macro_rules! context {
 impl Server {
     /// Recovers whatever the disk holds, and opens a new lane.
     pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
-        let seams = Seams::open(&settings, disk.seams, now)?;
+        let state = State::open(disk.state, settings.tuning.tombstones)?;
+        let atlas = Atlas::open(&state, settings.topology.clone())?;
+        let seams = Seams::open(&settings, &atlas, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
-        let state = State::open(disk.state, tuning.tombstones)?;
         let keeping = Keeping::new(&state, topology.root, tuning.clone(), now)?;
         let lanes = Lanes::open(LaneId { server: id, nonce: seed }, disk.lanes, &state, tuning.clone(), now)?;
         let mut server = Self {
             id,
-            topology,
+            kept: atlas.kept_by(id),
+            atlas,
             state,
             lanes,
             sessions: Sessions::new(&tuning),
@@ -66,6 +73,7 @@ impl Server {
             output: Output::default(),
             tick_at: now,
             keeping,
+            placing: Placing::new(seed, now),
             tuning,
         };
         server.keep(now)?;
@@ -77,17 +85,24 @@ impl Server {
         let refusal = self.refusal();
         let context = context!(self, now);
         match event {
-            Event::Connected(session, identity) => match refusal {
-                None => self.sessions.on_connected(session, identity, context),
-                Some(reason) => self.sessions.dismiss(session, reason, context),
-            },
+            Event::Connected(session, identity) => {
+                match refusal.filter(|_| context.topology.is_host(self.id, identity.home)) {
+                    None => self.sessions.on_connected(session, identity, context),
+                    Some(reason) => self.sessions.dismiss(session, reason, context),
+                }
+            }
             Event::Device(session, message) => {
                 self.sessions.on_message(session, message, &mut self.seams, context)?
             }
             Event::Disconnected(session) => self.sessions.forget(session),
             Event::Enrol(session, enrolment) => self.seams.on_enrol(session, enrolment, context),
-            Event::Peer(from, _) if !context.topology.servers.contains_key(&from) => {}
             Event::Peer(from, message) => match message.0 {
+                // A server whose disk and configuration are both old may know none of today's members.
+                Topic::Placement(PlacementMessage::Atlas(atlas)) => self.learn(Some(*atlas), now)?,
+                Topic::Placement(PlacementMessage::Report(standing, edition)) => {
+                    self.placing.on_report(from, standing, edition, context)
+                }
+                _ if !context.atlas.knows(from) => {}
                 Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
                 Topic::Seam(message) => self.seams.on_message(from, message, context),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
@@ -131,11 +146,38 @@ impl Server {
         Ok((actions, wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now)))
     }
 
+    /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
+    pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
+        let context = context!(self, now);
+        Ok((self.placing.on_order(order, &mut self.seams, context)?, self.placing.overview(context)))
+    }
+
+    /// Follows any later placement or charter that is in another server's atlas, or else in the latest cut.
+    fn learn(&mut self, heard: Option<Atlas>, now: Moment) -> Result<()> {
+        let version = self.topology().version;
+        let has_changed = match heard {
+            Some(atlas) => self.atlas.merge(atlas),
+            None => self.atlas.read_cut(&self.state)?,
+        };
+        if has_changed {
+            self.state.store_atlas(&self.atlas)?;
+            self.kept = self.atlas.kept_by(self.id);
+            self.seams.follow(self.id, &self.atlas);
+        }
+        if self.topology().version != version {
+            self.sessions.on_topology(context!(self, now));
+        }
+        Ok(())
+    }
+
     /// Works towards hosting the scopes that this server should, and no others.
     fn keep(&mut self, now: Moment) -> Result<Option<Moment>> {
-        let progress = self.keeping.advance(self.id, &self.topology, &mut self.lanes, &mut self.state)?;
+        let progress = self.keeping.advance(&self.kept, &self.atlas, &mut self.lanes, &mut self.state)?;
         if progress.has_dropped {
             self.sessions.dismiss_homeless(context!(self, now));
+        }
+        if progress.has_gained {
+            self.learn(None, now)?;
         }
         let copy_at = self.keeping.poll(&self.lanes, context!(self, now));
         Ok(if progress.has_more { Some(now) } else { copy_at })
@@ -147,9 +189,12 @@ impl Server {
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
-        self.keeping.on_cut(&applied, self.topology.root)?;
+        self.keeping.on_cut(&applied, self.atlas.topology().root)?;
         self.seams.on_cut(&applied);
         self.sessions.on_cut(&applied, context!(self, now))?;
+        if placement::has_news(&applied) {
+            self.learn(None, now)?;
+        }
         Ok(true)
     }
 
@@ -166,11 +211,20 @@ impl Server {
         }
         self.sessions.tick(context!(self, now))?;
         self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;
-        let root = self.topology.root;
-        if self.seams.leads(root)
-            && let Some(decree) = self.keeping.raise_floor(&self.lanes, context!(self, now))
-        {
-            self.seams.decree(root, &decree, context!(self, now));
+        self.govern(now)
+    }
+
+    /// Does this server's part in changing the cluster, and as the root's leader, raises the floor.
+    fn govern(&mut self, now: Moment) -> Result<()> {
+        let (root, is_serving) = (self.topology().root, self.refusal().is_none());
+        let context = context!(self, now);
+        let overview = self.placing.tick(is_serving, &mut self.seams, context)?;
+        if self.seams.leads(root) {
+            let checkpoints = self.keeping.checkpoints(&self.lanes, context);
+            let step = placement::next_step(&overview, self.keeping.floor(), &checkpoints);
+            if let Some(decree) = step.or_else(|| self.keeping.raise_floor(&self.lanes, context)) {
+                self.seams.decree(root, &decree, context);
+            }
         }
         Ok(())
     }
@@ -186,19 +240,26 @@ impl Server {
 
     /// The cluster as this server knows it.
     pub fn topology(&self) -> &Topology {
-        &self.topology
+        self.atlas.topology()
+    }
+
+    /// The servers that it may send to, with their addresses.
+    pub fn peers(&self) -> impl Iterator<Item = (ServerId, &str)> {
+        let members = self.topology().servers.iter().map(|(&id, info)| (id, info.address.as_str()));
+        members.chain(self.placing.visitors(&self.atlas)).filter(|(id, _)| *id != self.id)
     }
 
     /// How the server is doing.
     pub fn status(&self, now: Moment) -> Status {
-        let peers = || self.topology.servers.keys().copied().filter(|&peer| peer != self.id);
+        let peers = || self.topology().servers.keys().copied().filter(|&peer| peer != self.id);
         Status {
             id: self.id,
             condition: self.lanes.condition(),
             repaired: peers().all(|peer| self.lanes.has_caught_up_with(peer))
-                && self.keeping.is_whole(self.id, &self.topology),
+                && self.keeping.is_whole(self.id, &self.atlas),
             cut: self.state.position().map(|position| position.to_string()),
             scopes: self.state.kept().map(|(scope, kept)| kept.status(scope)).collect(),
+            placement: self.topology().version,
             floor: self.keeping.floor().edition.number,
             sessions: self.sessions.len(),
             log_bytes: self.lanes.log_bytes(),

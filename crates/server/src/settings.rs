@@ -9,7 +9,7 @@ use seamline_core::{ServerId, Topology};
 pub struct Settings {
     /// Which server it is.
     pub id: ServerId,
-    /// The cluster, as configured.
+    /// The cluster, as configured. Once the server has heard of a change, it goes by that instead.
     pub topology: Topology,
     /// Whether this is the first start of a new cluster. An empty disk alone never founds one.
     pub found: bool,

@@ -19,6 +19,8 @@ pub struct Status {
     pub cut: Option<String>,
     /// The scopes that it hosts, or is on its way to hosting.
     pub scopes: Vec<ScopeStatus>,
+    /// The version of the placement that it knows.
+    pub placement: u64,
     /// How many times the floor has been raised, as far as it knows.
     pub floor: u64,
     /// How many devices are connected.
@@ -100,6 +102,8 @@ pub struct Counters {
     pub seam_entries: u64,
     /// Edits that used a unit of a right for a second time. Each is an alarm.
     pub double_spends: u64,
+    /// Decisions of a forced seam's old voters that turned up afterwards. Each is an alarm.
+    pub overruled_decisions: u64,
     /// Times that a scope was compared with another host's after merging the same groups.
     pub digests_compared: u64,
     /// Times that the two differed. Each is an alarm, and a bug.

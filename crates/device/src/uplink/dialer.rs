@@ -3,7 +3,11 @@
 //! A host that swallows packets looks like a slow link, so waiting for it and giving up on it are both wrong.
 //! Attempts are hedged instead: the next host is tried soon, the earlier attempt goes on, and the first to
 //! connect wins.
+//!
+//! A device's home may have moved while it was away. So when none of its hosts will have it, it now and then calls
+//! one of the other servers that it knows of. Any of them answers with the latest topology.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -25,6 +29,10 @@ const BACKOFF_MAX: Duration = Duration::from_secs(3);
 const FAILOVER_TIME: Duration = Duration::from_secs(2);
 /// A session that lasted this long wipes out all earlier failures.
 const HEALTHY_TIME: Duration = Duration::from_secs(5);
+/// How often every host must have failed before the device asks another server for the way.
+const FAILURES_BEFORE_ASKING: u32 = 2;
+/// How long after one has answered it asks again. Asking ends the attempts on hosts, so this outlasts the longest.
+const ASK_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Names one connection, or one attempt at it. Whatever comes from any but the current one is ignored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +42,9 @@ pub struct ConnectionId(pub u64);
 pub(crate) struct Dialer {
     /// In this device's order of preference.
     hosts: Vec<Host>,
+    /// The other servers, the next to ask first.
+    guides: VecDeque<(ServerId, String)>,
+    ask_at: Moment,
     attempts: Vec<Attempt>,
     connections_made: u64,
     hedge_at: Moment,
@@ -61,6 +72,8 @@ impl Dialer {
     pub fn new(now: Moment, seed: u64, identity: &Identity, topology: &Topology) -> Self {
         let mut dialer = Self {
             hosts: Vec::new(),
+            guides: VecDeque::new(),
+            ask_at: now,
             attempts: Vec::new(),
             connections_made: 0,
             hedge_at: now,
@@ -86,6 +99,9 @@ impl Dialer {
         };
         self.hosts = topology.hosts(identity.home).into_iter().filter_map(host).collect();
         self.hosts.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
+        let guides = topology.servers.iter().filter(|(server, _)| !topology.is_host(**server, identity.home));
+        self.guides = guides.map(|(&server, info)| (server, info.address.clone())).collect();
+        self.guides.rotate_left(identity.device.0 as usize % self.guides.len().max(1));
     }
 
     /// Ends the attempts that are overdue and starts one if it is time. Returns a server that never answered.
@@ -104,13 +120,30 @@ impl Dialer {
             self.connections_made += 1;
             self.hedge_at = now + HEDGE_DELAY;
         }
+        if self.next_ask_at().is_some_and(|at| at <= now) {
+            self.ask_the_way(now, outputs);
+        }
         silent
+    }
+
+    fn next_ask_at(&self) -> Option<Moment> {
+        let is_lost = self.hosts.iter().all(|host| host.failures >= FAILURES_BEFORE_ASKING);
+        (is_lost && !self.guides.is_empty()).then_some(self.ask_at)
+    }
+
+    fn ask_the_way(&mut self, now: Moment, outputs: &mut Vec<Output>) {
+        let (connection, (server, address)) = (ConnectionId(self.connections_made), self.guides[0].clone());
+        outputs.push(Output::Connect { connection, server, address });
+        self.attempts.push(Attempt { connection, server, deadline: now + ATTEMPT_TIME });
+        self.connections_made += 1;
+        self.guides.rotate_left(1);
+        self.ask_at = now + ATTEMPT_TIME;
     }
 
     /// When [`Self::dial`] next has something to do.
     pub fn dial_at(&self) -> Option<Moment> {
         let starts = self.idle_hosts().map(|host| host.retry_at.max(self.hedge_at));
-        starts.chain(self.attempts.iter().map(|attempt| attempt.deadline)).min()
+        starts.chain(self.attempts.iter().map(|attempt| attempt.deadline)).chain(self.next_ask_at()).min()
     }
 
     /// Picks the winner and ends the other attempts. None if this attempt was already given up.
@@ -134,6 +167,9 @@ impl Dialer {
                 host.failed_since_welcome = false;
                 host.failures = if served >= HEALTHY_TIME { 0 } else { host.failures };
             }
+        }
+        if self.is_guide(server) {
+            self.ask_at = now + ASK_INTERVAL;
         }
         self.back_off(now, server);
     }
@@ -161,10 +197,14 @@ impl Dialer {
         Some(self.attempts.remove(index).server)
     }
 
+    fn is_guide(&self, server: ServerId) -> bool {
+        self.hosts.iter().all(|host| host.server != server)
+    }
+
     fn idle_hosts(&self) -> impl Iterator<Item = &Host> {
-        self.hosts.iter().filter(|host| {
-            self.attempts.len() < ATTEMPTS_MAX
-                && self.attempts.iter().all(|attempt| attempt.server != host.server)
+        let on_hosts = self.attempts.iter().filter(|attempt| !self.is_guide(attempt.server)).count();
+        self.hosts.iter().filter(move |host| {
+            on_hosts < ATTEMPTS_MAX && self.attempts.iter().all(|attempt| attempt.server != host.server)
         })
     }
 }

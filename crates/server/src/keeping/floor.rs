@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Result, Volume};
 use crate::lanes::Frontier;
+use crate::seam::decide::{Guard, decided_value};
 use crate::state::{Applied, State};
 
 /// In the root scope: this row holds the [`Edition`], and one row under it holds each lane's position.
@@ -64,7 +65,7 @@ impl Floor {
     }
 
     fn absorb(&mut self, key: &str, row: &Row) -> Result<()> {
-        let Some(value) = row.value() else { return Ok(()) };
+        let Some(value) = decided_value(row) else { return Ok(()) };
         if key == FLOOR_KEY {
             self.edition = codec::decode(value).map_err(Volume::State.damaged())?;
         } else {
@@ -73,9 +74,9 @@ impl Floor {
         Ok(())
     }
 
-    /// The value that [`FLOOR_KEY`] has now, which a raise must find unchanged.
-    pub fn guard(&self) -> Option<Bytes> {
-        (self.edition.number > 0).then(|| codec::encode(&self.edition).into())
+    /// Holds for as long as this is the floor.
+    pub fn guard(&self) -> Guard {
+        (FLOOR_KEY.to_owned(), (self.edition.number > 0).then(|| codec::encode(&self.edition).into()))
     }
 
     /// The rows that raise the floor to what the servers have made durable, if that is possible and worthwhile.

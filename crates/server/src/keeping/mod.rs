@@ -16,18 +16,19 @@ mod copy;
 mod floor;
 mod source;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
 pub(crate) use floor::{Checkpoint, Floor};
-use seamline_core::{Moment, Scope, ServerId, Topology};
+use seamline_core::{Moment, Scope, ServerId};
 
 use self::copy::{Ask, Copier};
-use self::floor::FLOOR_KEY;
 use self::source::Source;
 use crate::disk::{Result, Volume};
 use crate::event::{Context, Output};
 use crate::lanes::{Frontier, Lanes};
+use crate::placement::{Atlas, PLACEMENT_KEY};
 use crate::seam::decide::Decree;
 use crate::state::{Applied, Stage, State};
 use crate::{Action, Tuning};
@@ -53,6 +54,8 @@ pub(crate) struct Keeping {
 pub(crate) struct Progress {
     /// A scope that was hosted no longer is.
     pub has_dropped: bool,
+    /// A scope has become hosted.
+    pub has_gained: bool,
     /// There is more to do at once.
     pub has_more: bool,
 }
@@ -81,21 +84,22 @@ impl Keeping {
     }
 
     /// Whether every scope that this server should host is on its disk.
-    pub fn is_whole(&self, me: ServerId, topology: &Topology) -> bool {
-        assigned(me, topology).all(|scope| self.checkpoint.scopes.contains(&scope))
+    pub fn is_whole(&self, me: ServerId, atlas: &Atlas) -> bool {
+        atlas.kept_by(me).iter().all(|scope| self.checkpoint.scopes.contains(scope))
     }
 
     /// Does the part of the work that changes the state. It must come before each step of the lane.
     pub fn advance(
         &mut self,
-        me: ServerId,
-        topology: &Topology,
+        wanted: &[Scope],
+        atlas: &Atlas,
         lanes: &mut Lanes,
         state: &mut State,
     ) -> Result<Progress> {
         let mut progress = Progress::default();
+        let topology = atlas.topology();
         let has_skipped = lanes.take_skipped();
-        let is_unwanted = |&scope: &Scope| has_skipped || !topology.is_host(me, scope);
+        let is_unwanted = |scope: &Scope| has_skipped || !wanted.contains(scope);
         for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
             tracing::info!(%scope, "dropping a scope");
             progress.has_dropped |= state.hosts(scope);
@@ -107,16 +111,16 @@ impl Keeping {
                 self.floor = Floor::default();
             }
         }
-        self.missing = assigned(me, topology).filter(|&scope| !state.hosts(scope)).collect();
-        self.missing.sort_by_key(|&scope| scope != topology.root);
+        self.missing = wanted.iter().copied().filter(|&scope| !state.hosts(scope)).collect();
         for scope in self.missing.clone() {
-            if state.stage(scope).is_none() && lanes.base() == Frontier::default() {
-                state.start_scope(scope, Stage::Replaying(Frontier::default()))?;
+            if state.stage(scope).is_none() && self.is_all_in_log(scope, atlas, &lanes.base()) {
+                state.start_scope(scope, Stage::Replaying(lanes.base()))?;
             }
             if !progress.has_more {
                 progress.has_more = self.replay(scope, lanes, state)?;
             }
             if state.hosts(scope) {
+                progress.has_gained = true;
                 lanes.on_hosted();
                 if scope == topology.root {
                     self.floor = Floor::load(state, scope)?;
@@ -124,6 +128,14 @@ impl Keeping {
             }
         }
         Ok(progress)
+    }
+
+    /// Whether a log that starts at `base` has a scope's whole history, so that there is nothing to copy.
+    fn is_all_in_log(&self, scope: Scope, atlas: &Atlas, base: &Frontier) -> bool {
+        let birth = atlas.placement.births.get(&scope);
+        let is_younger =
+            birth.is_some_and(|birth| birth.topology_version > self.floor.edition.topology_version);
+        *base == Frontier::default() || (is_younger && self.floor.frontier.covers(base))
     }
 
     /// Replays a page of the log into a scope, if it is at that stage. Returns whether there is more.
@@ -207,16 +219,20 @@ impl Keeping {
             return None;
         }
         self.raise_at = context.now + RAISE_INTERVAL;
-        let mut checkpoints = lanes.checkpoints(&self.floor, context.now);
         // With its own checkpoint among them, the decree comes after all that it lets servers forget.
-        checkpoints.insert(context.me, self.checkpoint.clone());
+        let checkpoints = self.checkpoints(lanes, context);
         let is_long = lanes.log_bytes() > self.tuning.log_bytes_max;
         let writes = self.floor.raise(&checkpoints, context.me, context.topology, is_long)?;
         let writes = writes.into_iter().map(|(key, value)| (key, Some(value))).collect();
-        Some(Decree { guard: FLOOR_KEY.into(), expected: self.floor.guard(), writes })
+        // It counted on these hosts and scopes, so it must not be agreed after they have changed.
+        let placement = (PLACEMENT_KEY.to_owned(), context.atlas.placement.row_value());
+        Some(Decree { guards: vec![self.floor.guard(), placement], writes })
     }
-}
 
-fn assigned(me: ServerId, topology: &Topology) -> impl Iterator<Item = Scope> {
-    topology.scopes.keys().copied().filter(move |&scope| topology.is_host(me, scope))
+    /// This server's checkpoint, and those that its peers have reported against the same floor.
+    pub fn checkpoints(&self, lanes: &Lanes, context: &Context) -> BTreeMap<ServerId, Checkpoint> {
+        let mut checkpoints = lanes.checkpoints(&self.floor, context.now);
+        checkpoints.insert(context.me, self.checkpoint.clone());
+        checkpoints
+    }
 }

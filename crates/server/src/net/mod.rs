@@ -1,8 +1,9 @@
 //! Connections. All TLS, encoding and decoding happens here, off the state machine's thread.
 //!
-//! Devices, peers and newcomers all call one port, and are told apart by their certificates.
+//! Devices, peers, operators and newcomers all call one port, and are told apart by their certificates.
 
 mod devices;
+mod operators;
 mod outlet;
 mod peers;
 
@@ -83,6 +84,10 @@ impl Reception {
             Caller::Device(identity) => {
                 drop(place);
                 devices::serve(session, identity, link, &self.inbox).await;
+            }
+            Caller::Operator => {
+                drop(place);
+                operators::serve(link, &self.inbox).await;
             }
             Caller::Server(peer) => {
                 drop(place);

@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_core::ServerId;
 use seamline_core::limits::FRAME_BYTES_MAX;
-use seamline_core::{ServerId, Topology};
 use seamline_link::{Dialer, Link, LinkError, Receiver, Sender};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::outlet;
 use crate::shell::Inbox;
-use crate::{PeerDecoder, PeerEncoder, PeerMessage, Traffic};
+use crate::{PeerDecoder, PeerEncoder, PeerMessage, Server, Traffic};
 
 /// Beyond this, a message would arrive too late to be of use, and would delay those after it.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
@@ -36,10 +36,8 @@ const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// This server's outgoing links.
 pub(crate) struct PeerLinks {
-    me: ServerId,
     dialer: Dialer,
     runtime: Handle,
-    topology_version: Option<u64>,
     links: BTreeMap<ServerId, (String, mpsc::Sender<PeerMessage>)>,
     traffic: SharedTraffic,
 }
@@ -54,33 +52,27 @@ impl SharedTraffic {
 }
 
 impl PeerLinks {
-    pub fn new(me: ServerId, dialer: Dialer, runtime: Handle) -> Self {
-        Self {
-            me,
-            dialer,
-            runtime,
-            topology_version: None,
-            links: BTreeMap::new(),
-            traffic: SharedTraffic::default(),
-        }
+    pub fn new(dialer: Dialer, runtime: Handle) -> Self {
+        Self { dialer, runtime, links: BTreeMap::new(), traffic: SharedTraffic::default() }
     }
 
-    /// Keeps one link to each other server of the topology.
-    pub fn follow(&mut self, topology: &Topology) {
-        if self.topology_version.replace(topology.version) == Some(topology.version) {
+    /// Keeps one link to each of the server's peers, and to no other.
+    pub fn follow(&mut self, server: &Server) {
+        let is_linked = |(peer, address)| self.links.get(&peer).is_some_and(|link| link.0 == address);
+        if server.peers().count() == self.links.len() && server.peers().all(is_linked) {
             return;
         }
-        self.links.retain(|peer, (address, _)| {
-            topology.servers.get(peer).is_some_and(|info| info.address == *address)
-        });
-        for (&peer, info) in topology.servers.iter().filter(|(peer, _)| **peer != self.me) {
+        let peers: BTreeMap<_, _> = server.peers().collect();
+        self.links.retain(|peer, (address, _)| peers.get(peer) == Some(&address.as_str()));
+        for (peer, address) in peers {
             self.links.entry(peer).or_insert_with(|| {
                 let (link, channel) = outlet::channel();
                 let (address, dialer, traffic) =
-                    (info.address.clone(), self.dialer.clone(), self.traffic.clone());
-                self.runtime
-                    .spawn(Outgoing { peer, address, dialer, channel, traffic, last_failure: None }.run());
-                (info.address.clone(), link)
+                    (address.to_owned(), self.dialer.clone(), self.traffic.clone());
+                let outgoing =
+                    Outgoing { peer, address: address.clone(), dialer, channel, traffic, last_failure: None };
+                self.runtime.spawn(outgoing.run());
+                (address, link)
             });
         }
     }

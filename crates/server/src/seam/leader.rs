@@ -10,7 +10,8 @@ use std::time::Duration;
 use seamline_core::rights::{RETURN_PREFIX, Refusal};
 use seamline_core::{Group, Moment, Scope, ServerId, codec};
 
-use super::decide::{Book, Draft, Outcome, Rows, Shelf};
+use super::charter::{CHARTER_KEY, Charter};
+use super::decide::{Book, Decree, Draft, Outcome, Rows, Shelf};
 use super::message::{Answer, Answers, Epoch, Request, Ticket};
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
@@ -34,6 +35,8 @@ pub(super) struct Leader {
     book: Book,
     requests: Requests,
     decided_at: Option<Moment>,
+    /// Whether it has made its epoch's final decision.
+    has_handed_over: bool,
 }
 
 #[derive(Default)]
@@ -75,10 +78,12 @@ struct RecallWait {
 
 impl Leader {
     /// Takes over. `cut` must include every decision that was ever committed, the last being `sequence`.
-    pub fn new(scope: Scope, reign: (Epoch, u64), sequence: u64, cut: &dyn Rows) -> Self {
+    pub fn new(scope: Scope, charter: &Charter, term: u64, sequence: u64, cut: &dyn Rows) -> Self {
+        let reign = (charter.epoch, term);
         let returns = cut.scan(RETURN_PREFIX).into_iter().map(|(key, _)| key).collect();
         let requests = Requests { reign, settled: sequence, returns, ..Requests::default() };
-        Self { book: Book::new(scope, sequence), requests, decided_at: None }
+        let book = Book::new(scope, sequence).kept_by(charter.writer);
+        Self { book, requests, decided_at: None, has_handed_over: false }
     }
 
     /// The epoch and the term in which it leads.
@@ -120,6 +125,9 @@ impl Leader {
 
     /// When [`Self::decide`] next has something to do.
     pub fn due_at(&self) -> Option<Moment> {
+        if self.has_handed_over {
+            return None;
+        }
         let requests = &self.requests;
         let is_prompt = requests.is_anyone_waiting || requests.recalls.values().any(|wait| wait.units > 0);
         let interval = if is_prompt { PROMPT_INTERVAL } else { LEISURELY_INTERVAL };
@@ -156,6 +164,18 @@ impl Leader {
         self.decided_at = decision.as_ref().map(|_| now).or(self.decided_at);
         self.settle(self.settled());
         decision
+    }
+
+    /// Makes the final decision, unless it has: the charter of the next epoch. The desks ask again there.
+    pub fn hand_over(&mut self, next: Charter, cut: &dyn Rows) -> Option<Group> {
+        if std::mem::replace(&mut self.has_handed_over, true) {
+            return None;
+        }
+        let charter = Charter { epoch: Epoch(self.book.sequence() + 1), ..next };
+        let writes = vec![(CHARTER_KEY.to_owned(), Some(codec::encode(&charter).into()))];
+        let mut draft = self.book.draft(cut);
+        draft.decree(Decree { guards: Vec::new(), writes });
+        draft.finish()
     }
 
     /// The answers that are ready, for each desk.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::decide::{Claimant, Decree, Shelf};
 use super::raft::{RaftMessage, Recollection, StartId};
 
-/// Counts a seam's sets of voters. Each has a Raft group of its own, and ignores the others' messages.
+/// Names one of a seam's sets of voters, later ones being greater. Each has a Raft group of its own, and ignores the others' messages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 

@@ -8,6 +8,7 @@
 //! 3. `raft` puts the decision in order, and
 //! 4. the `voter` that leads emits it into its lane. The right reaches the device in a cut.
 
+mod charter;
 pub mod decide;
 mod desk;
 mod leader;
@@ -21,27 +22,35 @@ mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub(crate) use charter::CHARTER_KEY;
+pub use charter::Charter;
+pub use message::Epoch;
 pub(crate) use message::SeamMessage;
 use seamline_core::protocol::{RequestId, ToDevice};
 use seamline_core::rights::{Claim, ClaimId, Enrolment, RETURN_PREFIX, Refusal, StockError, StockRequest};
-use seamline_core::{Group, Identity, Moment, Role, Scope, ServerId, WriterId};
+use seamline_core::{Group, Identity, Moment, Role, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
 
 use self::decide::{Claimant, Decree};
 use self::desk::{Desk, Hosted};
-use self::message::{Answer, Body, Epoch, Request};
-use self::raft::{Recollection, StartId, TICK};
-use self::storage::{SeamLog, with_rows};
+use self::message::{Answer, Body, Request};
+use self::raft::{Memory, Recollection, StartId, TICK};
+use self::storage::{GroupId, SeamLog, with_rows};
 use self::voter::Voter;
 use crate::disk::{Files, Result};
 use crate::event::Context;
-use crate::state::{Applied, State};
+use crate::placement::Atlas;
+use crate::state::Applied;
 use crate::{Action, EnrolError, SessionId, Settings};
 
 /// This server's part in every seam.
 pub(crate) struct Seams {
     log: SeamLog,
     voters: BTreeMap<Scope, Voter>,
+    /// What it remembers of other epochs. A crash can take the atlas back to one, so they are kept until a start
+    /// finds a later charter on disk.
+    dormant: BTreeMap<GroupId, Memory>,
+    found: bool,
     /// Opened on first use.
     desks: BTreeMap<Scope, Desk<Client>>,
     seed: u64,
@@ -72,17 +81,46 @@ impl Post {
 }
 
 impl Seams {
-    pub fn open(settings: &Settings, files: Box<dyn Files>, now: Moment) -> Result<Self> {
-        let &Settings { id, seed, found, .. } = settings;
-        let (log, mut memories) = SeamLog::open(files, settings.tuning.segment_bytes)?;
-        let scopes = settings.topology.scopes.iter().filter(|(_, voters)| voters.contains(&id));
-        let voters = scopes.map(|(&scope, voters)| {
-            let group = (scope, Epoch::default());
-            let own = Recollection { memory: memories.remove(&group), founding: found };
-            (scope, Voter::new(group, voters, id, own, StartId(seed)))
+    pub fn open(settings: &Settings, atlas: &Atlas, files: Box<dyn Files>, now: Moment) -> Result<Self> {
+        let &Settings { seed, found, .. } = settings;
+        let (log, mut dormant) = SeamLog::open(files, settings.tuning.segment_bytes)?;
+        dormant
+            .retain(|(scope, epoch), _| atlas.charters.get(scope).is_none_or(|known| known.epoch <= *epoch));
+        let (voters, desks, post) = Default::default();
+        let mut seams = Self { log, voters, dormant, found, desks, seed, tick_at: now, post };
+        seams.follow(settings.id, atlas);
+        Ok(seams)
+    }
+
+    /// Votes in just those epochs that the atlas says this server should.
+    pub fn follow(&mut self, me: ServerId, atlas: &Atlas) {
+        self.voters.retain(|scope, voter| {
+            let goes_on = atlas.charters.get(scope).is_some_and(|charter| charter.epoch == voter.group().1);
+            if !goes_on {
+                self.dormant.extend(voter.memory().map(|memory| (voter.group(), memory.clone())));
+            }
+            goes_on
         });
-        let (desks, post) = Default::default();
-        Ok(Self { log, voters: voters.collect(), desks, seed, tick_at: now, post })
+        for (&scope, charter) in atlas.charters.iter().filter(|(_, charter)| charter.voters.contains(&me)) {
+            self.voters.entry(scope).or_insert_with(|| {
+                let memory = self.dormant.remove(&(scope, charter.epoch));
+                let own = Recollection { memory, founding: self.found && charter.is_configured() };
+                Voter::new(scope, charter.clone(), me, own, StartId(self.seed))
+            });
+        }
+    }
+
+    /// Ends a seam's epoch in favour of other voters, if this server leads it.
+    pub fn hand_over(&mut self, scope: Scope, voters: Vec<ServerId>, topology_version: u64) {
+        if let Some(voter) = self.voters.get_mut(&scope).filter(|voter| voter.leader.is_some()) {
+            voter.successors = Some((voters, topology_version));
+        }
+    }
+
+    /// Puts a forced charter into this server's lane.
+    pub fn emit(&mut self, group: Group) {
+        let bytes = codec::encoded_len(&group);
+        self.post.groups.push_back((group, bytes));
     }
 
     pub fn on_claims(
@@ -98,7 +136,7 @@ impl Seams {
             let (scope, client) = (claim.scope, Client::Claim(session, claim.id));
             match self.desk(scope, context) {
                 Some(desk) => {
-                    with_cut(context.state, scope, |cut| desk.claim(now, client, claimant, claim, cut))?;
+                    with_cut(context, scope, |cut| desk.claim(now, client, claimant, claim, cut))?;
                 }
                 None => {
                     context.tell_device(session, ToDevice::Refused(vec![(claim.id, Refusal::UnknownItem)]))
@@ -137,7 +175,7 @@ impl Seams {
     /// Submits a decree to a scope's seam. It may be lost: watch the rows, and submit it again.
     pub fn decree(&mut self, scope: Scope, decree: &Decree, context: &mut Context) {
         let Some(ticket) = self.desk(scope, context).map(Desk::take_ticket) else { return };
-        for &voter in context.topology.voters(scope) {
+        for &voter in context.atlas.voters(scope) {
             self.post.send(voter, scope, Body::Requests(vec![(ticket, Request::Decree(decree.clone()))]));
         }
     }
@@ -198,9 +236,9 @@ impl Seams {
         }
         let mut due_at = self.tick_at;
         for (&scope, desk) in self.desks.iter_mut().filter(|(_, desk)| !desk.is_idle()) {
-            with_cut(context.state, scope, |cut| desk.advance(context.now, cut))?;
+            with_cut(context, scope, |cut| desk.advance(context.now, cut))?;
             let (leader, batches) = desk.take_requests();
-            for &to in leader.as_ref().map_or(context.topology.voters(scope), std::slice::from_ref) {
+            for &to in leader.as_ref().map_or(context.atlas.voters(scope), std::slice::from_ref) {
                 for batch in &batches {
                     context.output.counters.seam_requests += batch.len() as u64;
                     self.post.send(to, scope, Body::Requests(batch.clone()));
@@ -216,7 +254,8 @@ impl Seams {
             due_at = context.now;
         }
         let memories = self.voters.values().filter_map(|voter| Some((voter.group(), voter.memory()?)));
-        context.output.actions.extend(self.log.poll(memories)?);
+        let dormant = self.dormant.iter().map(|(&group, memory)| (group, memory));
+        context.output.actions.extend(self.log.poll(memories.chain(dormant))?);
         Ok(due_at)
     }
 
@@ -266,11 +305,12 @@ impl Seams {
     }
 }
 
-fn with_cut<T>(state: &State, scope: Scope, read: impl FnOnce(Option<Hosted<'_>>) -> T) -> Result<T> {
-    if !state.hosts(scope) {
+fn with_cut<T>(context: &Context, scope: Scope, read: impl FnOnce(Option<Hosted<'_>>) -> T) -> Result<T> {
+    let state = context.state;
+    let Some(charter) = context.atlas.charters.get(&scope).filter(|_| state.hosts(scope)) else {
         return Ok(read(None));
-    }
-    let mark = state.mark(scope, WriterId::of_seam(scope))?;
+    };
+    let mark = state.mark(scope, charter.writer)?;
     with_rows(state, scope, |rows| read(Some(Hosted { rows, mark })))
 }
 

@@ -9,10 +9,11 @@ use seamline_core::protocol::RequestId;
 use seamline_core::rights::*;
 use seamline_core::*;
 
+use super::Charter;
 use super::decide::Claimant;
 use super::desk::{Desk, Hosted};
 use super::leader::Leader;
-use super::message::{Answer, Answers, Epoch, Request, Ticket};
+use super::message::{Answer, Answers, Request, Ticket};
 
 const DESKS: usize = 6;
 const ITEM: &str = "arena";
@@ -58,7 +59,7 @@ impl Fleet {
         let rows = BTreeMap::new();
         let mut fleet = Self {
             ms: 0,
-            leader: Leader::new(scope(), (Epoch(0), 1), 0, &rows),
+            leader: Leader::new(scope(), &Charter::first(scope(), Vec::new(), 1), 1, 0, &rows),
             desks: (0..DESKS).map(|_| Desk::new(0)).collect(),
             hosts,
             rows,
@@ -249,7 +250,7 @@ fn a_new_leader_is_sent_all_that_the_old_one_left_unanswered_and_grants_it_once(
     }
     assert!(fleet.mark > 1 && !fleet.decisions.is_empty());
     (fleet.decisions, fleet.answers, fleet.requests) = Default::default();
-    fleet.leader = Leader::new(scope(), (Epoch(0), 2), fleet.mark, &fleet.rows);
+    fleet.leader = Leader::new(scope(), &Charter::first(scope(), Vec::new(), 1), 2, fleet.mark, &fleet.rows);
     fleet.announce_leader();
     fleet.run(3 * ONE_WAY_MS + SETTLE_MS + 10);
     assert_eq!(

@@ -9,13 +9,13 @@
 //!   So it comes after the returns that it used, whichever server's lane it ends up in.
 //! - A new leader decides nothing until its cut includes every decision in its log.
 
-use seamline_core::{Group, Moment, Position, Scope, ServerId, WriterId, codec};
+use seamline_core::{Group, Moment, Position, Scope, ServerId, codec};
 
 use super::leader::Leader;
 use super::message::{Answers, Body, Epoch, VoterMessage};
 use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart, StartId};
 use super::storage::{GroupId, SeamLog, with_rows};
-use super::{Post, SeamCondition, SeamStatus};
+use super::{Charter, Post, SeamCondition, SeamStatus};
 use crate::disk::{Result, Volume};
 use crate::event::Context;
 
@@ -27,9 +27,9 @@ const ASK_INTERVAL_TICKS: u32 = 3;
 
 pub(super) struct Voter {
     scope: Scope,
-    epoch: Epoch,
-    writer: WriterId,
-    voters: Vec<ServerId>,
+    charter: Charter,
+    /// The voters and topology version of the next epoch, when it is time to hand over.
+    pub successors: Option<(Vec<ServerId>, u64)>,
     start: StartId,
     /// Whether it was told to found the seam, and has not yet seen a leader.
     founding: bool,
@@ -47,15 +47,13 @@ enum Phase {
 }
 
 impl Voter {
-    pub fn new(group: GroupId, voters: &[ServerId], me: ServerId, own: Recollection, start: StartId) -> Self {
-        let (scope, epoch) = group;
+    pub fn new(scope: Scope, charter: Charter, me: ServerId, own: Recollection, start: StartId) -> Self {
         let founding = own.founding;
-        let restart = Restart::new(own, voters.iter().copied().filter(|&voter| voter != me));
+        let restart = Restart::new(own, charter.voters.iter().copied().filter(|&voter| voter != me));
         Self {
             scope,
-            epoch,
-            writer: WriterId::of_seam(scope),
-            voters: voters.to_vec(),
+            charter,
+            successors: None,
             start,
             founding,
             phase: Phase::Starting { restart, ticks: 0 },
@@ -66,7 +64,7 @@ impl Voter {
     }
 
     pub fn group(&self) -> GroupId {
-        (self.scope, self.epoch)
+        (self.scope, self.charter.epoch)
     }
 
     pub fn memory(&self) -> Option<&Memory> {
@@ -77,7 +75,7 @@ impl Voter {
     }
 
     pub fn receive(&mut self, from: ServerId, epoch: Epoch, message: VoterMessage, post: &mut Post) {
-        if epoch != self.epoch || !self.voters.contains(&from) {
+        if epoch != self.charter.epoch || !self.charter.voters.contains(&from) {
             return;
         }
         match (message, &mut self.phase) {
@@ -103,11 +101,17 @@ impl Voter {
     pub fn tick(&mut self, may_lead: bool, post: &mut Post, context: &Context) -> Result<()> {
         match &mut self.phase {
             Phase::Starting { restart, ticks } => {
+                // A charter that the cluster agreed is the order to found, until the epoch's first decision.
+                if !self.charter.is_configured() {
+                    let mark = context.state.mark(self.scope, self.charter.writer)?;
+                    self.founding = may_lead && mark == self.charter.epoch.0;
+                    restart.set_founding(self.founding);
+                }
                 let is_due = ticks.is_multiple_of(ASK_INTERVAL_TICKS);
                 *ticks = ticks.wrapping_add(1);
                 // If all have answered and that was not enough, they may know more by now.
                 let unheard = Some(restart.unheard()).filter(|unheard| !unheard.is_empty());
-                for voter in unheard.unwrap_or_else(|| self.voters.clone()) {
+                for voter in unheard.unwrap_or_else(|| self.charter.voters.clone()) {
                     if is_due && voter != context.me {
                         self.send(voter, VoterMessage::Ask(self.start), post);
                     }
@@ -116,7 +120,7 @@ impl Voter {
             Phase::Running(node) => {
                 node.set_may_lead(may_lead);
                 node.tick();
-                node.compact(context.state.mark(self.scope, self.writer)?);
+                node.compact(context.state.mark(self.scope, self.charter.writer)?);
                 self.founding &= !node.has_leader();
             }
         }
@@ -158,10 +162,16 @@ impl Voter {
 
     fn try_to_resume(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
         let Phase::Starting { restart, .. } = &self.phase else { return Ok(()) };
-        let Some(memory) = restart.outcome() else { return Ok(()) };
+        let Some(mut memory) = restart.outcome() else { return Ok(()) };
+        memory.log.base.sequence = memory.log.base.sequence.max(self.charter.epoch.0);
         let write = log.write(self.group(), &Change::Reset(memory.clone()))?;
-        let node =
-            Node::new((context.me, self.start), &self.voters, memory, write, self.patience_ticks(context));
+        let node = Node::new(
+            (context.me, self.start),
+            &self.charter.voters,
+            memory,
+            write,
+            self.patience_ticks(context),
+        );
         self.phase = Phase::Running(Box::new(node));
         Ok(())
     }
@@ -169,11 +179,12 @@ impl Voter {
     /// No two voters of a seam are equally patient, so they seldom split a vote. The least patient usually
     /// wins, and that is a different one for each of the scopes that they share.
     fn patience_ticks(&self, context: &Context) -> usize {
-        let place = self.voters.iter().filter(|&&voter| voter < context.me).count();
-        let is_shared = |voters: &Vec<ServerId>| self.voters.iter().all(|voter| voters.contains(voter));
+        let place = self.charter.voters.iter().filter(|&&voter| voter < context.me).count();
+        let is_shared =
+            |voters: &Vec<ServerId>| self.charter.voters.iter().all(|voter| voters.contains(voter));
         let turn =
             context.topology.scopes.range(..self.scope).filter(|(_, voters)| is_shared(voters)).count();
-        1 + 2 * ((place + turn) % self.voters.len()) + usize::from(self.start.0.is_multiple_of(2))
+        1 + 2 * ((place + turn) % self.charter.voters.len()) + usize::from(self.start.0.is_multiple_of(2))
     }
 
     fn flush(&mut self, log: &mut SeamLog) -> Result<()> {
@@ -189,11 +200,11 @@ impl Voter {
         // A scope that is still being copied has rows and a mark, but they are not those of the cut.
         let position = context.state.position().filter(|_| context.state.hosts(self.scope));
         let (Some(term), Some(position)) = (node.leading_term(), position) else {
-            self.leader = None;
+            (self.leader, self.successors) = (None, None);
             return Ok(None);
         };
-        let (scope, reign) = (self.scope, (self.epoch, term));
-        let mark = context.state.mark(scope, self.writer)?;
+        let (scope, reign) = (self.scope, (self.charter.epoch, term));
+        let mark = context.state.mark(scope, self.charter.writer)?;
         node.compact(mark);
         self.emitted = emit(node, self.emitted.max(mark), post, context)?;
 
@@ -201,9 +212,13 @@ impl Voter {
         let committed = node.memory().log.sequence_at(node.committed_index());
         self.leader.take_if(|leader| leader.reign() != reign || mark > committed.max(leader.settled()));
         if self.leader.is_none() && node.is_all_committed() && mark >= committed {
+            if Charter::load(context.state, scope)?.is_some_and(|latest| latest.epoch > self.charter.epoch) {
+                return Ok(None);
+            }
             tracing::info!(%scope, term, "leading the seam");
-            self.leader =
-                Some(with_rows(context.state, scope, |rows| Leader::new(scope, reign, mark, rows))?);
+            self.leader = Some(with_rows(context.state, scope, |rows| {
+                Leader::new(scope, &self.charter, term, mark, rows)
+            })?);
             for &server in context.topology.servers.keys() {
                 post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
             }
@@ -214,10 +229,15 @@ impl Voter {
         let in_flight = &node.memory().log.entries;
         let has_room = in_flight.len() < DECISIONS_IN_FLIGHT_MAX
             && in_flight.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_IN_FLIGHT_MAX;
-        if has_room
-            && leader.due_at().is_some_and(|at| at <= context.now)
-            && let Some(group) = with_rows(context.state, scope, |rows| leader.decide(context.now, rows))?
-        {
+        let decision = if let Some((voters, topology_version)) = self.successors.take() {
+            let next = Charter { voters, topology_version, ..self.charter.clone() };
+            with_rows(context.state, scope, |rows| leader.hand_over(next, rows))?
+        } else if has_room && leader.due_at().is_some_and(|at| at <= context.now) {
+            with_rows(context.state, scope, |rows| leader.decide(context.now, rows))?
+        } else {
+            None
+        };
+        if let Some(group) = decision {
             node.propose(group.dot.sequence, &(position, &group));
             context.output.counters.seam_entries += 1;
         }
@@ -228,7 +248,7 @@ impl Voter {
     }
 
     fn send(&self, to: ServerId, message: VoterMessage, post: &mut Post) {
-        post.send(to, self.scope, Body::Voter(self.epoch, message));
+        post.send(to, self.scope, Body::Voter(self.charter.epoch, message));
     }
 }
 

@@ -106,6 +106,14 @@ impl Sessions {
         ids.into_iter().for_each(|id| self.dismiss_if_homeless(id, context));
     }
 
+    /// Tells every device of a new topology, and sends on those whose home has left.
+    pub fn on_topology(&mut self, context: &mut Context) {
+        self.dismiss_homeless(context);
+        for (&id, _) in self.sessions.iter().filter(|(_, session)| matches!(session.phase, Phase::Open(_))) {
+            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+        }
+    }
+
     fn dismiss_if_homeless(&mut self, id: SessionId, context: &mut Context) {
         let (home, topology) = (self.sessions[&id].identity.home, context.topology);
         if !topology.is_host(context.me, home) {
@@ -222,7 +230,10 @@ impl Sessions {
         let Phase::Waiting(hello) = &session.phase else { unreachable!("the session is waiting") };
         let staged = hello.shapes.iter().filter_map(|watched| Some(watched.staged.as_ref()?.latest));
         let mut seen = hello.shown.iter().map(|shown| shown.position).chain(staged);
-        if !seen.all(|position| context.await_position(position)) {
+        // A device that knows a later topology may have edited scopes that this server has never heard of.
+        if !seen.all(|position| context.await_position(position))
+            || hello.topology_version > context.topology.version
+        {
             return Ok(());
         }
         let open = Phase::Open(HolderId::of_life(session.identity.device, hello.life));

@@ -45,7 +45,7 @@ impl Driver {
         let mut on_serving = Some(on_serving);
         loop {
             let (actions, wake_at) = self.server.poll(self.clock.now())?;
-            self.peers.follow(self.server.topology());
+            self.peers.follow(&self.server);
             for action in actions {
                 self.carry_out(action);
             }
@@ -74,6 +74,7 @@ impl Driver {
                 self.server.handle(Event::Disconnected(session), now)?;
             }
             Input::Report(reply) => drop(reply.send(self.report())),
+            Input::Order(order, reply) => drop(reply.send(self.server.order(&order, now)?)),
             Input::Stop(outcome) => return outcome.map(ControlFlow::Break),
         }
         Ok(ControlFlow::Continue(()))

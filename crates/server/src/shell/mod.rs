@@ -121,7 +121,7 @@ pub fn run(
     thread::scope(|scope| {
         let start = |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, &inbox)?));
         let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
-        let peers = PeerLinks::new(id, dialer, network.handle().clone());
+        let peers = PeerLinks::new(dialer, network.handle().clone());
         let driver = Driver { server, clock, peers, syncs, replies: Default::default() };
         Ok(driver.run(&inputs, || on_serving(addresses))?)
     })

@@ -5,6 +5,7 @@
 //! | `version` | the format's version |
 //! | `cut` | the latest cut: see [`super::history`] |
 //! | `earlier` | the frontier as of this server's last start |
+//! | `atlas` | the latest placement and charters heard of. It outlasts a rebuild of the root |
 //! | `kept/<scope>` | how far a scope is from being hosted: see [`super::kept`] |
 //! | `/<scope>/r<key>` | a row, and the stamp of its last change |
 //! | `/<scope>/m<writer>` | a mark |
@@ -20,6 +21,7 @@ pub(super) const FORMAT_VERSION: u32 = 1;
 pub(super) const VERSION: &[u8] = b"version";
 pub(super) const CUT: &[u8] = b"cut";
 pub(super) const EARLIER: &[u8] = b"earlier";
+pub(super) const ATLAS: &[u8] = b"atlas";
 pub(super) const KEPT: &[u8] = b"kept/";
 
 /// Changes to write all at once.

@@ -26,6 +26,7 @@ use self::history::History;
 use self::kept::Kept;
 use crate::disk::{DiskError, Result, Store, Volume};
 use crate::lanes::{Frontier, Step};
+use crate::placement::Atlas;
 
 /// The seam's own books come and go all the time. Nobody may watch them, so they leave no tombstones.
 pub(crate) const UNWATCHABLE_PREFIXES: [&str; 3] = [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX];
@@ -84,6 +85,15 @@ impl State {
         changes.push((layout::CUT.into(), Some(codec::encode(&self.history))));
         self.store.write(changes)?;
         Ok(applied)
+    }
+
+    /// The atlas that was last stored. It is no part of any cut.
+    pub fn atlas(&self) -> Result<Option<Atlas>> {
+        layout::load(&*self.store, layout::ATLAS)
+    }
+
+    pub fn store_atlas(&mut self, atlas: &Atlas) -> Result<()> {
+        self.store.write(vec![(layout::ATLAS.into(), Some(codec::encode(atlas)))])
     }
 
     /// The name of this cut. None until the server has applied a batch of its new lane.

@@ -39,6 +39,9 @@ impl Rows for BTreeMap<String, Row> {
 /// A leader's own decisions, for as long as its cut lacks them.
 pub struct Book {
     scope: Scope,
+    writer: WriterId,
+    /// Whether the seam was ever forced, so that its rows may have versions by other writers.
+    was_forced: bool,
     /// The sequence number of the last decision.
     sequence: u64,
     /// For each key that they wrote, the last decision to do so, and its value unless it was a removal.
@@ -65,7 +68,13 @@ impl Book {
     /// Begins after the decision with this sequence number, which the cut must include.
     pub fn new(scope: Scope, sequence: u64) -> Self {
         let (overlay, written, seatings) = Default::default();
-        Self { scope, sequence, overlay, written, seatings }
+        let writer = WriterId::of_seam(scope);
+        Self { scope, writer, was_forced: false, sequence, overlay, written, seatings }
+    }
+
+    /// The same book, kept by the writer that the seam's charter names.
+    pub fn kept_by(self, writer: WriterId) -> Self {
+        Self { writer, was_forced: writer != self.writer, ..self }
     }
 
     /// The sequence number of the last decision.
@@ -117,7 +126,7 @@ impl Draft<'_> {
         }
         book.written.push_back((book.sequence, keys));
         Some(Group {
-            dot: Dot { writer: WriterId::of_seam(book.scope), sequence: book.sequence },
+            dot: Dot { writer: book.writer, sequence: book.sequence },
             home: book.scope,
             edits: edits.into_iter().map(|((scope, key), op)| Edit { scope, key, op }).collect(),
         })
@@ -126,7 +135,11 @@ impl Draft<'_> {
     /// An item as it stands.
     pub fn item(&mut self, name: &str) -> Option<&Item> {
         if !self.items.contains_key(name) {
-            let item = self.read(&Item::key(name))?;
+            let key = Item::key(name);
+            let mut item = self.read(&key)?;
+            if !self.overruled_versions(&key).is_empty() {
+                self.audit(name, &mut item);
+            }
             self.items.insert(name.to_owned(), item);
         }
         self.items.get(name)
@@ -178,7 +191,7 @@ impl Draft<'_> {
         }
         match self.book.overlay.get(key) {
             Some((_, value)) => value.clone(),
-            None => self.cut.row(key).value().cloned(),
+            None => decided_value(&self.cut.row(key)).cloned(),
         }
     }
 
@@ -188,7 +201,7 @@ impl Draft<'_> {
 
     /// Every value under a prefix. Slow where many rows have come and gone.
     pub(super) fn read_all<T: DeserializeOwned>(&self, prefix: &str) -> Vec<T> {
-        let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, row.value().cloned()));
+        let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, decided_value(&row).cloned()));
         let mut values: BTreeMap<String, Option<Bytes>> = in_cut.collect();
         let decided =
             self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, value))| (key, value.clone()));
@@ -204,10 +217,16 @@ impl Draft<'_> {
         self.put(self.book.scope, key, Some(codec::encode(value).into()));
     }
 
-    /// Writes or removes a row that only this seam writes, so there are no other versions to name.
+    /// The versions of one of the seam's own rows that it wrote before it was forced, or its old voters since.
+    fn overruled_versions(&self, key: &str) -> Vec<Dot> {
+        let dots = if self.book.was_forced { self.cut.row(key).dots() } else { Vec::new() };
+        dots.into_iter().filter(|dot| dot.writer != self.book.writer).collect()
+    }
+
+    /// Writes or removes a row that only this seam writes.
     pub(super) fn put(&mut self, scope: Scope, key: String, value: Option<Bytes>) {
         self.bytes += value.as_ref().map_or(0, Bytes::len);
-        let replaces = Vec::new();
+        let replaces = if scope == self.book.scope { self.overruled_versions(&key) } else { Vec::new() };
         let op = match value {
             Some(value) => Op::Write { replaces, value },
             None => Op::Remove { replaces },
@@ -219,6 +238,12 @@ impl Draft<'_> {
         self.bytes += key.len();
         self.edits.insert((scope, key), op);
     }
+}
+
+/// The value of a row that only a seam writes. It has several only if the seam was forced, and then the forced
+/// epoch's counts.
+pub(crate) fn decided_value(row: &Row) -> Option<&Bytes> {
+    row.versions.iter().max_by_key(|version| version.dot.sequence).map(|version| &version.value)
 }
 
 fn owned_key<T>((key, value): (&String, T)) -> (String, T) {

@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Draft;
 
+/// The key of a row, and the value that it must have, or none if it must be absent.
+pub type Guard = (String, Option<Bytes>);
+
 /// A compare-and-set on system rows that only the scope's seam writes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decree {
-    /// The key of the row that it depends on.
-    pub guard: String,
-    /// The value that this row must have, or none if it must be absent.
-    pub expected: Option<Bytes>,
+    /// The rows that it depends on.
+    pub guards: Vec<Guard>,
     /// The rows to write, or with no value, to remove.
     pub writes: Vec<(String, Option<Bytes>)>,
 }
@@ -30,9 +31,9 @@ impl Draft<'_> {
         }
     }
 
-    /// Makes a decree's writes if its guard holds.
+    /// Makes a decree's writes if its guards hold.
     pub fn decree(&mut self, decree: Decree) {
-        if self.value(&decree.guard) == decree.expected {
+        if decree.guards.iter().all(|(key, expected)| self.value(key) == *expected) {
             for (key, value) in decree.writes {
                 self.put(self.scope(), key, value);
             }

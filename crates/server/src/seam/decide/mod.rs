@@ -3,6 +3,7 @@
 //! Nothing here knows of Raft or of servers. A [`Book`] is the rows as the leader sees them, and a [`Draft`]
 //! is the decision being written.
 
+mod audit;
 mod book;
 mod claims;
 mod decrees;
@@ -15,8 +16,9 @@ mod stock;
 mod tests;
 mod verdict;
 
+pub(crate) use book::decided_value;
 pub use book::{Book, Draft, Rows};
 pub use claims::{Claimant, Outcome};
-pub use decrees::Decree;
+pub use decrees::{Decree, Guard};
 pub(crate) use seating::Seatings;
 pub(crate) use verdict::{Shelf, Verdict, check_claim};

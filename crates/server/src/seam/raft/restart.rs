@@ -54,6 +54,11 @@ impl Restart {
         &self.own
     }
 
+    /// Says whether the voter now has a reason to found the seam.
+    pub fn set_founding(&mut self, founding: bool) {
+        self.own.founding = founding;
+    }
+
     /// Takes an answer that was given after this start.
     pub fn hear(&mut self, voter: ServerId, answer: Recollection) {
         if let Some(slot) = self.others.get_mut(&voter) {

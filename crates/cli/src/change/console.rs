@@ -1,0 +1,160 @@
+//! The operator's line to the cluster: to whichever server answers, with the cluster's authority.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures::future::select_ok;
+use seamline_core::{Scope, ServerId, Topology};
+use seamline_link::{Dialer, Proxy, Receiver, Sender};
+use seamline_server::{Order, Overview, Progress, Verdict};
+use tokio::time::{sleep, timeout};
+
+use super::view;
+use crate::cluster::ClusterDirectory;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a command goes on when no server is serving, or none gets its order agreed.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// A refusal may rest on a report that is a moment old, such as that of a server which has only just started.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Console<'a> {
+    switchboard: Switchboard<'a>,
+    overview: Overview,
+    /// What was last printed of the progress.
+    shown: String,
+}
+
+/// Finds a server that is serving, and stays with it for as long as it is.
+struct Switchboard<'a> {
+    directory: &'a ClusterDirectory<'a>,
+    dialer: Dialer,
+    /// The latest one known, which is also what the directory's configuration says.
+    topology: Topology,
+    /// If set, the only server to talk to.
+    chosen: Option<ServerId>,
+    line: Option<Line>,
+}
+
+struct Line {
+    server: ServerId,
+    orders: Sender<Order>,
+    answers: Receiver<(Verdict, Overview)>,
+}
+
+impl<'a> Console<'a> {
+    pub async fn open(directory: &'a ClusterDirectory<'a>, proxy: Option<Proxy>) -> Result<Self> {
+        let dialer = Dialer::new(&directory.authority()?.operator_credentials(), proxy)?;
+        let topology = directory.topology()?;
+        let mut switchboard = Switchboard { directory, dialer, topology, chosen: None, line: None };
+        let (_, overview) = switchboard.ask(&Order::Show).await?;
+        Ok(Self { switchboard, overview, shown: String::new() })
+    }
+
+    pub fn overview(&self) -> &Overview {
+        &self.overview
+    }
+
+    /// Gives all further orders to one server that has a scope.
+    pub fn turn_to_host_of(&mut self, scope: Scope) -> Result<()> {
+        let host = self.overview.present.keys().copied().find(|&server| self.overview.serves(server, scope));
+        let host = host.with_context(|| format!("no server has scope {scope}: start one of its hosts"))?;
+        (self.switchboard.chosen, self.switchboard.line) = (Some(host), None);
+        Ok(())
+    }
+
+    /// Repeats an order until the cluster has agreed it.
+    pub async fn until_agreed(&mut self, order: &Order) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            let verdict;
+            (verdict, self.overview) = self.switchboard.ask(order).await?;
+            match verdict {
+                Ok(Progress::Agreed) => return Ok(()),
+                Err(refusal) if started.elapsed() > REFUSAL_PATIENCE => return Err(refusal.into()),
+                _ if started.elapsed() > PATIENCE => {
+                    let root = view::scope_state(&self.overview, self.overview.placement.topology.root);
+                    bail!("the change has not been agreed, though it still may be. The root's seam: {root}");
+                }
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Waits for an agreed order to be carried out, and says meanwhile what it is waiting for.
+    pub async fn until_done(&mut self, order: &Order) -> Result<()> {
+        while !order.is_done(&self.overview) {
+            let progress = view::progress(&self.overview, order);
+            if progress != self.shown {
+                println!("{progress}");
+                self.shown = progress;
+            }
+            sleep(POLL_INTERVAL).await;
+            (_, self.overview) = self.switchboard.ask(&Order::Show).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Switchboard<'_> {
+    async fn ask(&mut self, order: &Order) -> Result<(Verdict, Overview)> {
+        let started = Instant::now();
+        loop {
+            match self.try_to_ask(order).await {
+                Ok((verdict, overview)) => {
+                    if overview.placement.topology.version > self.topology.version {
+                        self.topology = overview.placement.topology.clone();
+                        self.directory.update(&self.topology)?;
+                    }
+                    return Ok((verdict, overview));
+                }
+                Err(error) if started.elapsed() > PATIENCE => {
+                    return Err(error.context("no server of the cluster is serving"));
+                }
+                Err(_) => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn try_to_ask(&mut self, order: &Order) -> Result<(Verdict, Overview)> {
+        let mut line = match self.line.take() {
+            Some(line) => line,
+            None => {
+                let servers =
+                    self.topology.servers.iter().filter(|(id, _)| self.chosen.is_none_or(|it| it == **id));
+                let calls: Vec<_> =
+                    servers.map(|(&id, info)| Box::pin(self.call(id, &info.address))).collect();
+                if calls.is_empty() {
+                    bail!("the server that was chosen has been removed");
+                }
+                select_ok(calls).await?.0
+            }
+        };
+        let answer = line.ask(order, self.topology.version).await?;
+        self.line = Some(line);
+        Ok(answer)
+    }
+
+    async fn call(&self, server: ServerId, address: &str) -> Result<Line> {
+        let connected = timeout(ANSWER_TIMEOUT, self.dialer.connect(server, address)).await;
+        let (orders, answers) = connected?.with_context(|| format!("server {server} at {address}"))?;
+        let mut line = Line { server, orders, answers };
+        let _overview = line.ask(&Order::Show, self.topology.version).await?;
+        Ok(line)
+    }
+}
+
+impl Line {
+    /// Fails unless the server is a serving member, and knows at least this version of the placement.
+    async fn ask(&mut self, order: &Order, version: u64) -> Result<(Verdict, Overview)> {
+        let exchange = async {
+            self.orders.send(order).await?;
+            self.answers.receive().await
+        };
+        let (verdict, overview) = timeout(ANSWER_TIMEOUT, exchange).await??;
+        let topology = &overview.placement.topology;
+        let is_fit = overview.serves(self.server, topology.root) && topology.version >= version;
+        is_fit.then_some((verdict, overview)).ok_or_else(|| anyhow!("server {} is out of touch", self.server))
+    }
+}

@@ -1,0 +1,172 @@
+//! `seamline cluster`: shows a running cluster, and changes it while it sells.
+//!
+//! Each command gives one or two orders and waits until they are carried out. Once an order is agreed the cluster
+//! needs no more help, so a command may be interrupted, and run again to go on watching.
+
+mod console;
+mod view;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use seamline_core::{Scope, ServerId, ServerInfo};
+use seamline_link::Proxy;
+use seamline_server::Order;
+
+use self::console::Console;
+use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY, check_address};
+
+const FORCE_WARNING: &str = "forcing a seam overrules its voters. If they made decisions that no running server \
+has, or are only cut off and still deciding, the same units may be granted again and SOLD TWICE. First start every \
+server that can be started, and make sure that the missing voters are stopped. Then add --accept-selling-twice";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `seamline init` or `seamline up` made. Its cluster.toml is kept up to date
+    #[arg(long, global = true, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// Return once the change is agreed, and let the cluster carry it out by itself
+    #[arg(long, global = true)]
+    no_wait: bool,
+    /// Connect through socks5://[USER:PASSWORD@]HOST:PORT
+    #[arg(long, global = true, value_name = "URL")]
+    proxy: Option<Proxy>,
+    #[command(subcommand)]
+    change: Change,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Show the servers, the scopes and whatever is moving
+    Show {
+        /// For programs
+        #[arg(long)]
+        json: bool,
+    },
+    /// Let a new server join, and write its server-N.pem
+    AddServer {
+        /// A number that the cluster has never used
+        id: u16,
+        /// Where devices and other servers reach it
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+        /// Servers that name the same region are taken to be near each other
+        #[arg(long, default_value = "")]
+        region: String,
+    },
+    /// Move everything off a server, whether it is alive or dead
+    Drain {
+        id: u16,
+        /// Stop draining, and let it be given scopes again
+        #[arg(long)]
+        cancel: bool,
+    },
+    /// Take a drained server out of the cluster for good
+    RemoveServer { id: u16 },
+    /// Move everything off a server, alive or dead, to another, and then remove it
+    Replace {
+        id: u16,
+        /// The server that takes over. Without it, each scope goes to the nearest and least busy
+        #[arg(long, value_name = "ID")]
+        with: Option<u16>,
+    },
+    /// Make a new, empty scope, such as a site
+    AddScope {
+        scope: Scope,
+        /// Its three hosts
+        #[arg(long, value_name = "ID,ID,ID", value_delimiter = ',', required = true)]
+        hosts: Vec<u16>,
+    },
+    /// Move a scope to other hosts, or the root's seam to other voters
+    Move {
+        scope: Scope,
+        /// The three hosts that it ends up on. Naming its present ones calls off a move
+        #[arg(long, value_name = "ID,ID,ID", value_delimiter = ',', required = true)]
+        to: Vec<u16>,
+    },
+    /// Set how long a host may be silent before its scopes are moved off it. At first, 600 seconds
+    ReplaceAfter {
+        #[arg(required_unless_present = "never", value_parser = clap::value_parser!(u64).range(1..))]
+        seconds: Option<u64>,
+        /// Leave it to a person
+        #[arg(long, conflicts_with = "seconds")]
+        never: bool,
+    },
+    /// Restart a seam that has lost its quorum, on the hosts that are left. Read docs/runbook.md first
+    ForceSeam {
+        scope: Scope,
+        /// Go ahead, although units that the lost voters granted may be granted again
+        #[arg(long)]
+        accept_selling_twice: bool,
+    },
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { cluster, no_wait, proxy, change } = arguments;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let directory = ClusterDirectory(&cluster);
+        let mut console = Console::open(&directory, proxy).await?;
+        let Some(order) = agree(change, &directory, &mut console).await? else { return Ok(()) };
+        if no_wait {
+            println!("Agreed. Follow it with `seamline cluster show`.");
+        } else {
+            console.until_done(&order).await?;
+            println!("Done.");
+        }
+        Ok(())
+    })
+}
+
+/// Has the cluster agree a change, and returns the order that is then left to wait for.
+async fn agree(
+    change: Change,
+    directory: &ClusterDirectory<'_>,
+    console: &mut Console<'_>,
+) -> Result<Option<Order>> {
+    let ids = |numbers: Vec<u16>| numbers.into_iter().map(ServerId).collect();
+    let order = match change {
+        Change::Show { json } => {
+            let overview = console.overview();
+            println!("{}", if json { serde_json::to_string(overview)? } else { view::tables(overview) });
+            return Ok(None);
+        }
+        Change::AddServer { id, address, region } => {
+            check_address(ServerId(id), &address)?;
+            Order::AddServer(ServerId(id), ServerInfo { address, region })
+        }
+        Change::Drain { id, cancel: false } => Order::Drain(ServerId(id), None),
+        Change::Drain { id, cancel: true } => Order::Undrain(ServerId(id)),
+        Change::RemoveServer { id } => Order::RemoveServer(ServerId(id)),
+        Change::Replace { id, with } => {
+            if !console.overview().placement.removed.contains_key(&ServerId(id)) {
+                let drain = Order::Drain(ServerId(id), with.map(ServerId));
+                console.until_agreed(&drain).await?;
+                console.until_done(&drain).await?;
+            }
+            Order::RemoveServer(ServerId(id))
+        }
+        Change::AddScope { scope, hosts } => Order::AddScope(scope, ids(hosts)),
+        Change::Move { scope, to } => Order::Move(scope, ids(to)),
+        Change::ReplaceAfter { seconds, .. } => Order::ReplaceAfter(seconds.map(Duration::from_secs)),
+        Change::ForceSeam { accept_selling_twice: false, .. } => bail!(FORCE_WARNING),
+        Change::ForceSeam { scope, .. } => {
+            let charter = console.overview().charters.get(&scope);
+            let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
+            console.turn_to_host_of(scope)?;
+            Order::ForceSeam(scope, epoch)
+        }
+    };
+    console.until_agreed(&order).await?;
+    if let Order::AddServer(id, _) = order {
+        directory.create_identity(id)?;
+        println!(
+            "Give the new server {} and {}, and start it (never with --found):\n\n  \
+             seamline server --config cluster.toml --identity server-{id}.pem --data DIR\n",
+            directory.config_path().display(),
+            directory.identity_path(id).display(),
+        );
+    }
+    Ok(Some(order))
+}

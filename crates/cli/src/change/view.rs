@@ -1,0 +1,82 @@
+//! An overview of the cluster, in words.
+
+use seamline_core::{Scope, ServerId};
+use seamline_server::{Order, Overview};
+
+/// What `seamline cluster show` prints.
+pub fn tables(overview: &Overview) -> String {
+    let (placement, topology) = (&overview.placement, &overview.placement.topology);
+    let replacement = placement.replace_after.map_or("only by hand".to_owned(), |it| format!("after {it:?}"));
+    let mut lines = vec![
+        format!("Placement {}. A silent host is replaced {replacement}.\n", topology.version),
+        format!("{:<7} {:<24} {:<12} state", "server", "address", "region"),
+    ];
+    for (&id, info) in &topology.servers {
+        lines.push(format!(
+            "{:<7} {:<24} {:<12} {}",
+            id.0,
+            info.address,
+            info.region,
+            server_state(overview, id)
+        ));
+    }
+    lines.push(format!("\n{:<24} {:<12} seam", "scope", "hosts"));
+    for (&scope, hosts) in &topology.scopes {
+        let hosts = if scope == topology.root { "all".to_owned() } else { list(hosts) };
+        lines.push(format!("{scope:<24} {hosts:<12} {}", scope_state(overview, scope)));
+    }
+    lines.join("\n")
+}
+
+/// What an order is waiting for.
+pub fn progress(overview: &Overview, order: &Order) -> String {
+    let scopes = match *order {
+        Order::AddServer(server, _) => return format!("server {server}: {}", server_state(overview, server)),
+        Order::Drain(server, _) => overview.duties(server),
+        Order::AddScope(scope, _) | Order::Move(scope, _) | Order::ForceSeam(scope, _) => vec![scope],
+        _ => Vec::new(),
+    };
+    let lines: Vec<_> =
+        scopes.iter().map(|&scope| format!("{scope}: {}", scope_state(overview, scope))).collect();
+    lines.join("\n")
+}
+
+fn server_state(overview: &Overview, server: ServerId) -> String {
+    let state = match overview.present.get(&server) {
+        Some(standing) if standing.is_serving => "serving".to_owned(),
+        Some(_) => "catching up".to_owned(),
+        None => format!("silent for {} s", overview.absent.get(&server).map_or(0, |it| it.as_secs() / 5 * 5)),
+    };
+    match overview.placement.draining.contains_key(&server) {
+        true if overview.duties(server).is_empty() => format!("{state}; drained"),
+        true => format!("{state}; draining"),
+        false => state,
+    }
+}
+
+/// Who votes in a scope's seam, and anything that is unusual about it or its hosts.
+pub fn scope_state(overview: &Overview, scope: Scope) -> String {
+    let (voters, destination) = (overview.voters(scope), overview.placement.destination(scope));
+    let leader = overview.leader(scope).map_or("NO LEADER".to_owned(), |leader| format!("led by {leader}"));
+    let mut remarks = vec![format!("voters {}, {leader}", list(voters))];
+    if destination.iter().any(|host| !voters.contains(host)) {
+        remarks.push(format!("moving to {}", list(destination)));
+    }
+    let leavers = voters.iter().filter(|voter| !destination.contains(voter));
+    for &server in destination.iter().chain(leavers).filter(|&&server| !overview.serves(server, scope)) {
+        let copying = overview.present.get(&server).map(|it| it.copying.iter().find(|(of, _)| *of == scope));
+        remarks.push(match copying {
+            None => format!("{server} is silent"),
+            Some(Some((_, percent))) => format!("{server} has copied {percent}%"),
+            Some(None) => format!("{server} is not ready"),
+        });
+    }
+    if overview.charters.get(&scope).is_some_and(|charter| !charter.overruled.is_empty()) {
+        remarks.push("was forced".to_owned());
+    }
+    remarks.join("; ")
+}
+
+fn list(servers: &[ServerId]) -> String {
+    servers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(",")
+}

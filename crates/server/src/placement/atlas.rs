@@ -1,0 +1,113 @@
+//! The latest placement and charters that this server has heard of.
+//!
+//! Each was in some server's cut before anyone could hear of it, so it is agreed and on two disks. It is therefore
+//! safe to take the later of two from anywhere, and to forget some in a crash: an old placement can only make a
+//! server keep or offer the wrong scope for a moment, and an old epoch can decide nothing more.
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Scope, ServerId, Topology, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Placement;
+use super::plan::PLACEMENT_KEY;
+use crate::disk::{Result, Volume};
+use crate::seam::Charter;
+use crate::seam::decide::decided_value;
+use crate::state::State;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Atlas {
+    pub placement: Placement,
+    pub charters: BTreeMap<Scope, Charter>,
+}
+
+/// Changes whenever an atlas does, so that servers can tell cheaply whether theirs differ.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Edition(u64, u32);
+
+impl Atlas {
+    /// What the disk remembers, or if the cluster has never changed as far as it knows, what was configured.
+    pub fn open(state: &State, configured: Topology) -> Result<Self> {
+        Ok(state.atlas()?.unwrap_or_else(|| {
+            let placement = Placement::seed(configured);
+            Self { charters: placement.births.clone(), placement }
+        }))
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.placement.topology
+    }
+
+    /// Who votes in a scope's seam. During a move they are not the topology's.
+    pub fn voters(&self, scope: Scope) -> &[ServerId] {
+        self.charters.get(&scope).map_or(&[], |charter| &charter.voters)
+    }
+
+    /// Whether a server is a member, or once was.
+    pub fn knows(&self, server: ServerId) -> bool {
+        self.topology().servers.contains_key(&server) || self.placement.removed.contains_key(&server)
+    }
+
+    pub fn edition(&self) -> Edition {
+        let epochs: Vec<_> = self.charters.values().map(|charter| charter.epoch).collect();
+        Edition(self.topology().version, crc32c::crc32c(&codec::encode(&epochs)))
+    }
+
+    /// The scopes that a server should have on its disk, the root first: those that it hosts or is to host, and those in which it
+    /// still votes, since it may have to lead them until they are handed over.
+    pub fn kept_by(&self, server: ServerId) -> Vec<Scope> {
+        let keeps = |(&scope, charter): (&Scope, &Charter)| {
+            let lists = [self.topology().voters(scope), self.placement.destination(scope), &charter.voters];
+            (scope != self.topology().root && lists.iter().any(|list| list.contains(&server)))
+                .then_some(scope)
+        };
+        [self.topology().root].into_iter().chain(self.charters.iter().filter_map(keeps)).collect()
+    }
+
+    /// Takes in whatever another server knows better. Returns whether there was anything.
+    pub fn merge(&mut self, other: Self) -> bool {
+        let before = self.edition();
+        if other.topology().version > self.topology().version {
+            self.adopt(other.placement);
+        }
+        other.charters.into_iter().for_each(|(scope, charter)| self.adopt_charter(scope, charter));
+        self.edition() != before
+    }
+
+    /// Takes in whatever the latest cut knows better. Returns whether there was anything.
+    pub fn read_cut(&mut self, state: &State) -> Result<bool> {
+        let (before, root) = (self.edition(), self.topology().root);
+        let mut is_corrected = false;
+        if state.hosts(root)
+            && let Some(value) = decided_value(&state.row(root, PLACEMENT_KEY)?)
+        {
+            let placement: Placement = codec::decode(value).map_err(Volume::State.damaged())?;
+            // Two placements share a version only if the root's seam was forced twice at once. The row decides.
+            if placement.topology.version >= self.topology().version && placement != self.placement {
+                self.adopt(placement);
+                is_corrected = true;
+            }
+        }
+        for scope in state.scopes() {
+            Charter::load(state, scope)?.into_iter().for_each(|charter| self.adopt_charter(scope, charter));
+        }
+        Ok(is_corrected || self.edition() != before)
+    }
+
+    fn adopt(&mut self, placement: Placement) {
+        tracing::info!(version = placement.topology.version, "the placement has changed");
+        self.charters.retain(|scope, _| placement.births.contains_key(scope));
+        for (&scope, birth) in &placement.births {
+            self.charters.entry(scope).or_insert_with(|| birth.clone());
+        }
+        self.placement = placement;
+    }
+
+    fn adopt_charter(&mut self, scope: Scope, charter: Charter) {
+        if let Some(known) = self.charters.get_mut(&scope).filter(|known| known.epoch < charter.epoch) {
+            tracing::info!(%scope, voters = ?charter.voters, "a seam has a new epoch");
+            *known = charter;
+        }
+    }
+}

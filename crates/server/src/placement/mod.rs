@@ -1,0 +1,255 @@
+//! Changing the cluster while it sells.
+//!
+//! The root's seam agrees each step of the [`Placement`]. An operator's [`Order`] only says where things should end
+//! up, and the `steward` takes them there, one host of a scope at a time:
+//!
+//! 1. The newcomer keeps the scope, which is to say that it copies it like a server that has lost its disk.
+//! 2. Once it has the scope in a checkpoint, it takes a leaver's place in the topology, and devices follow.
+//! 3. The scope's seam hands itself over to the topology's hosts, with a new [`Charter`].
+//! 4. The leaver, no longer a voter, drops the scope.
+//!
+//! No step needs the leaver, so replacing a dead host is the same as moving off a live one.
+
+mod atlas;
+mod orders;
+mod overview;
+mod plan;
+mod steward;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(crate) use atlas::Atlas;
+pub use orders::{Order, OrderRefusal, Progress};
+pub use overview::{Overview, Standing};
+pub use plan::{FOUNDING_VERSION, Placement};
+use seamline_core::{Moment, Scope, ServerId, codec};
+use serde::{Deserialize, Serialize};
+
+use self::atlas::Edition;
+pub(crate) use self::plan::PLACEMENT_KEY;
+use crate::disk::Result;
+use crate::event::Context;
+use crate::keeping::{Checkpoint, Floor};
+use crate::seam::decide::{Decree, Guard};
+use crate::seam::{CHARTER_KEY, Charter, Epoch, Seams};
+use crate::state::Applied;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A server that has not reported for this long is absent.
+const SILENCE_MAX: Duration = Duration::from_millis(1600);
+/// A seam is forced only once it has been without a leader for longer than any election takes. By then, too, every
+/// decision that a server within reach holds has come here.
+const LEADERLESS_MIN: Duration = Duration::from_secs(5);
+/// Forcing the root's seam raises the placement's version by this, past any that its old voters may yet agree.
+const FORCED_VERSION_LEAP: u64 = 1_000_000;
+
+/// What a server says to an order.
+pub type Verdict = std::result::Result<Progress, OrderRefusal>;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum PlacementMessage {
+    /// How the sender stands, and the edition of its atlas.
+    Report(Standing, Edition),
+    /// Answers a report from a server whose atlas may lack something.
+    Atlas(Box<Atlas>),
+}
+
+/// This server's part in changing the cluster: it reports, listens, takes orders, and may be the steward.
+pub(crate) struct Placing {
+    own: Standing,
+    /// The edition that was last reported, and when the next report is due even if nothing changes.
+    reported: Edition,
+    report_at: Moment,
+    /// Each other server's last report, and when it came. Removed servers that still call are here too.
+    reports: BTreeMap<ServerId, (Standing, Moment)>,
+    /// Since when each member has been listened for in vain, and each seam has been without a leader. Both start
+    /// again while this server is out of touch itself.
+    silent_since: BTreeMap<ServerId, Moment>,
+    leaderless_since: BTreeMap<Scope, Moment>,
+    /// For each seam, the last epoch that this server has forced an end to.
+    forced: BTreeMap<Scope, Epoch>,
+    seed: u64,
+}
+
+impl Placing {
+    pub fn new(seed: u64, now: Moment) -> Self {
+        let (own, reported, reports, silent_since, leaderless_since, forced) = Default::default();
+        Self { own, reported, report_at: now, reports, silent_since, leaderless_since, forced, seed }
+    }
+
+    /// Notes a report, and sends the atlas to a server that may be behind.
+    pub fn on_report(&mut self, from: ServerId, standing: Standing, edition: Edition, context: &mut Context) {
+        self.reports.insert(from, (standing, context.now));
+        if edition != context.atlas.edition() {
+            context.tell_peer(from, PlacementMessage::Atlas(Box::new(context.atlas.clone())).into());
+        }
+    }
+
+    /// The removed servers that are still calling, with their addresses. They are answered, so that they learn of
+    /// their removal, and so that whatever only they hold is pulled.
+    pub fn visitors<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = (ServerId, &'a str)> {
+        let removed = atlas.placement.removed.iter();
+        removed.filter(|(id, _)| self.reports.contains_key(id)).map(|(&id, address)| (id, address.as_str()))
+    }
+
+    /// Reports to the others, hands over the seams that are due, and returns the cluster as it now looks.
+    pub fn tick(&mut self, is_serving: bool, seams: &mut Seams, context: &mut Context) -> Result<Overview> {
+        let now = context.now;
+        self.report(standing(is_serving, seams, context), context);
+        self.reports.retain(|_, (_, heard_at)| now - *heard_at < SILENCE_MAX);
+        self.silent_since.retain(|server, _| is_serving && !self.reports.contains_key(server));
+        for peer in context.peers().into_iter().filter(|peer| !self.reports.contains_key(peer)) {
+            self.silent_since.entry(peer).or_insert(now);
+        }
+        let overview = self.overview(context);
+        self.leaderless_since.retain(|&scope, _| is_serving && overview.leader(scope).is_none());
+        for &scope in overview.charters.keys() {
+            if overview.leader(scope).is_none() {
+                self.leaderless_since.entry(scope).or_insert(now);
+            } else if let Some(voters) = overview.successors(scope) {
+                seams.hand_over(scope, voters, context.topology.version);
+            }
+        }
+        count_overruled_decisions(context)?;
+        Ok(overview)
+    }
+
+    fn report(&mut self, standing: Standing, context: &mut Context) {
+        let edition = context.atlas.edition();
+        if self.report_at <= context.now || (&standing, edition) != (&self.own, self.reported) {
+            for peer in context.peers() {
+                context.tell_peer(peer, PlacementMessage::Report(standing.clone(), edition).into());
+            }
+            (self.own, self.reported, self.report_at) = (standing, edition, context.now + REPORT_INTERVAL);
+        }
+    }
+
+    pub fn overview(&self, context: &Context) -> Overview {
+        let (mut present, mut absent) = (BTreeMap::new(), BTreeMap::new());
+        for &server in context.topology.servers.keys() {
+            let report = self.reports.get(&server).map(|(standing, _)| standing);
+            if let Some(standing) = if server == context.me { Some(&self.own) } else { report } {
+                present.insert(server, standing.clone());
+            } else {
+                let since = self.silent_since.get(&server);
+                absent.insert(server, since.map_or(Duration::ZERO, |&since| context.now - since));
+            }
+        }
+        let Atlas { placement, charters } = context.atlas.clone();
+        Overview { placement, charters, present, absent }
+    }
+
+    /// Takes an order, without waiting for its outcome.
+    pub fn on_order(&mut self, order: &Order, seams: &mut Seams, context: &mut Context) -> Result<Verdict> {
+        let overview = self.overview(context);
+        if !self.own.is_serving || !overview.present.contains_key(&context.me) {
+            // It knows too little to refuse anything, or to say that anything is agreed.
+            return Ok(Ok(Progress::Submitted));
+        }
+        if let &Order::ForceSeam(scope, epoch) = order {
+            return self.force(scope, epoch, &overview, seams, context);
+        }
+        Ok(order.apply(&overview).map(|next| match decree(&overview.placement, next, Vec::new()) {
+            Some(decree) => {
+                seams.decree(context.topology.root, &decree, context);
+                Progress::Submitted
+            }
+            None => Progress::Agreed,
+        }))
+    }
+
+    fn force(
+        &mut self,
+        scope: Scope,
+        epoch: Epoch,
+        overview: &Overview,
+        seams: &mut Seams,
+        context: &Context,
+    ) -> Result<Verdict> {
+        let Some(charter) = overview.charters.get(&scope) else {
+            return Ok(Err(OrderRefusal::UnknownScope(scope)));
+        };
+        if charter.epoch > epoch {
+            return Ok(Ok(Progress::Agreed));
+        } else if let Some(leader) = overview.leader(scope) {
+            return Ok(Err(OrderRefusal::SeamWorks(scope, leader)));
+        } else if !context.state.hosts(scope) {
+            return Ok(Err(OrderRefusal::NotAHost(context.me, scope)));
+        }
+        let is_stuck =
+            self.leaderless_since.get(&scope).is_some_and(|&at| context.now - at >= LEADERLESS_MIN);
+        let is_in_cut = Charter::load(context.state, scope)?.map_or(Epoch::default(), |it| it.epoch) == epoch;
+        if is_stuck && is_in_cut && self.forced.insert(scope, epoch) != Some(epoch) {
+            let hosts = context.topology.voters(scope).iter().copied();
+            let mut voters: Vec<_> = hosts.filter(|&host| overview.serves(host, scope)).collect();
+            if voters.is_empty() {
+                voters.push(context.me);
+            }
+            tracing::warn!(%scope, ?voters, "forcing a new epoch on a seam");
+            let (mut placement, mut writes) = (overview.placement.clone(), Vec::new());
+            if scope == context.topology.root {
+                placement.topology.version += FORCED_VERSION_LEAP;
+                writes.push((PLACEMENT_KEY.to_owned(), codec::encode(&placement).into()));
+            }
+            let terms = (voters, placement.topology.version);
+            seams.emit(charter.force((context.state, scope), terms, self.seed, writes)?);
+        }
+        Ok(Ok(Progress::Submitted))
+    }
+}
+
+/// The steward's next decree, if any. It holds only while the floor is the one that the checkpoints are above.
+pub(crate) fn next_step(
+    overview: &Overview,
+    floor: &Floor,
+    checkpoints: &BTreeMap<ServerId, Checkpoint>,
+) -> Option<Decree> {
+    let is_durable = |server, scope| {
+        checkpoints
+            .get(&server)
+            .is_some_and(|at| at.frontier.covers(&floor.frontier) && at.scopes.contains(&scope))
+    };
+    decree(&overview.placement, steward::next(overview, is_durable), vec![floor.guard()])
+}
+
+/// Whether a cut may have brought a new placement or charter.
+pub(crate) fn has_news(applied: &Applied) -> bool {
+    applied.rows.iter().any(|(_, keyed)| keyed.0 == PLACEMENT_KEY || keyed.0 == CHARTER_KEY)
+}
+
+/// The decree that replaces one placement with another, unless they are the same.
+fn decree(current: &Placement, mut next: Placement, mut guards: Vec<Guard>) -> Option<Decree> {
+    (next != *current).then(|| {
+        next.topology.version += 1;
+        guards.push((PLACEMENT_KEY.to_owned(), current.row_value()));
+        Decree { guards, writes: vec![(PLACEMENT_KEY.to_owned(), next.row_value())] }
+    })
+}
+
+fn standing(is_serving: bool, seams: &Seams, context: &Context) -> Standing {
+    let copying = context.state.kept().filter(|(_, kept)| !kept.is_hosted()).map(|(scope, kept)| {
+        let status = kept.status(scope);
+        (scope, status.copying_bytes.map_or(100, |total| (100 * status.bytes / total.max(1)).min(100) as u8))
+    });
+    Standing {
+        version: context.topology.version,
+        is_serving,
+        hosted: context.state.scopes().collect(),
+        copying: copying.collect(),
+        leading: context.state.scopes().filter(|&scope| seams.leads(scope)).collect(),
+    }
+}
+
+fn count_overruled_decisions(context: &mut Context) -> Result<()> {
+    let hosted = context.atlas.charters.iter().filter(|(scope, _)| context.state.hosts(**scope));
+    let late = hosted.map(|(&scope, charter)| charter.overruled_decisions(context.state, scope));
+    let decisions = late.sum::<Result<u64>>()?;
+    if decisions > context.output.counters.overruled_decisions {
+        tracing::error!(decisions, "alarm: a forced seam's old voters decided more; units may be sold twice");
+        context.output.counters.overruled_decisions = decisions;
+    }
+    Ok(())
+}

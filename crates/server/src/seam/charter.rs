@@ -1,0 +1,92 @@
+//! Who votes in a seam, and how that changes.
+//!
+//! A Raft group here never changes its members. Instead its leader makes a final decision, which writes the next
+//! [`Charter`], and the voters named there found a new group. Whoever leads the old group later first waits for
+//! its cut to include that decision, and then finds that its epoch is over. So each sequence number belongs to one
+//! epoch, whatever the two sets of voters have in common.
+//!
+//! A seam with no quorum cannot make that decision, so an operator may *force* a charter. The old voters may have
+//! made decisions that nobody has seen, and may still be making them. The forced epoch therefore has a writer of
+//! its own, so that no dot names two groups and replicas converge whenever those turn up. And its sequence numbers
+//! leap far ahead, so that wherever both wrote a row, the seam goes by the forced epoch's version.
+
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Scope, ServerId, WriterId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::Epoch;
+use super::decide::decided_value;
+use crate::FOUNDING_VERSION;
+use crate::disk::{Result, Volume};
+use crate::state::State;
+
+/// The row of each scope that holds its seam's charter. It is absent during the first epoch.
+pub(crate) const CHARTER_KEY: &str = "$seam";
+
+/// More decisions than a seam makes in ten years.
+const FORCED_LEAP: u64 = 1 << 36;
+
+/// The terms of one epoch of a seam.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The sequence number of the decision that wrote it. The epoch's own decisions follow on from there.
+    pub epoch: Epoch,
+    /// Who votes.
+    pub voters: Vec<ServerId>,
+    /// The topology that they were chosen under. No older one is a reason to change them.
+    pub topology_version: u64,
+    /// The writer of its decisions.
+    pub writer: WriterId,
+    /// For each time that the seam was forced, the last decision that was known then.
+    pub overruled: Vec<Dot>,
+}
+
+impl Charter {
+    /// The charter that a scope is born with.
+    pub(crate) fn first(scope: Scope, voters: Vec<ServerId>, topology_version: u64) -> Self {
+        let writer = WriterId::of_seam(scope);
+        Self { epoch: Epoch::default(), voters, topology_version, writer, overruled: Vec::new() }
+    }
+
+    /// Whether it comes from the configuration file, which is no reason to found a seam.
+    pub(crate) fn is_configured(&self) -> bool {
+        self.epoch == Epoch::default() && self.topology_version == FOUNDING_VERSION
+    }
+
+    /// The charter in the latest cut, if the scope is hosted and is past its first epoch.
+    pub(crate) fn load(state: &State, scope: Scope) -> Result<Option<Self>> {
+        if !state.hosts(scope) {
+            return Ok(None);
+        }
+        let row = state.row(scope, CHARTER_KEY)?;
+        decided_value(&row).map(|value| codec::decode(value).map_err(Volume::State.damaged())).transpose()
+    }
+
+    /// How many decisions have turned up that were unknown when the seam was forced. Each is an alarm.
+    pub(crate) fn overruled_decisions(&self, state: &State, scope: Scope) -> Result<u64> {
+        let late = |last: &Dot| Ok(state.mark(scope, last.writer)?.saturating_sub(last.sequence));
+        self.overruled.iter().map(late).sum()
+    }
+
+    /// The group that ends this epoch without its voters' consent, and also makes `writes`.
+    ///
+    /// `nonce` must be random, so that two servers which force at once found different epochs, of which one wins.
+    pub(crate) fn force(
+        &self,
+        (state, scope): (&State, Scope),
+        (voters, topology_version): (Vec<ServerId>, u64),
+        nonce: u64,
+        mut writes: Vec<(String, Bytes)>,
+    ) -> Result<Group> {
+        let last = Dot { writer: self.writer, sequence: state.mark(scope, self.writer)? };
+        let sequence = last.sequence + FORCED_LEAP + nonce % FORCED_LEAP;
+        let writer = WriterId::of_forced_seam(scope, sequence);
+        let overruled = self.overruled.iter().copied().chain([last]).collect();
+        let charter = Self { epoch: Epoch(sequence), voters, topology_version, writer, overruled };
+        writes.push((CHARTER_KEY.to_owned(), codec::encode(&charter).into()));
+        let edit = |(key, value): (String, Bytes)| {
+            Ok(Edit { op: Op::Write { replaces: state.row(scope, &key)?.dots(), value }, scope, key })
+        };
+        let edits = writes.into_iter().map(edit).collect::<Result<_>>()?;
+        Ok(Group { dot: Dot { writer, sequence }, home: scope, edits })
+    }
+}
