@@ -13,7 +13,7 @@ use seamline_server::Tuning;
 use crate::dice::Dice;
 use crate::oracle::Stock;
 use crate::workload::Action;
-use crate::world::Fault;
+use crate::world::{Change, Fault};
 
 const SITES: [&str; 3] = ["north", "south", "west"];
 /// A busy run is cut short after about this many actions.
@@ -21,6 +21,7 @@ const ACTIONS_MAX: u32 = 500;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Plan {
+    /// The first, and then the latest that the operator has seen.
     pub topology: Topology,
     pub tuning: Tuning,
     /// The home of each device.
@@ -34,6 +35,9 @@ pub(crate) struct Plan {
     /// The mean times between two actions in the whole fleet, and between two faults.
     pub action_gap: Duration,
     pub fault_gap: Duration,
+    /// What the operator does meanwhile, if anything, and the mean time between two orders.
+    pub changes: Vec<Change>,
+    pub change_gap: Duration,
     pub turmoil_time: Duration,
     pub has_standoff: bool,
     /// One way: within a region, between regions, and between a device and a server.
@@ -67,6 +71,8 @@ impl Plan {
             far_delay: dice.millis(5..=100),
             device_delay: dice.millis(1..=60),
             sync_time: dice.millis(1..=64) / 4,
+            changes: if servers >= 3 && dice.percent(40) { some_of(&Change::ALL, dice) } else { Vec::new() },
+            change_gap: dice.millis(100..=2000),
             topology,
             homes,
             stock,
@@ -100,6 +106,8 @@ impl Plan {
             faults: Vec::new(),
             action_gap: Duration::ZERO,
             fault_gap: Duration::ZERO,
+            changes: Vec::new(),
+            change_gap: Duration::ZERO,
             turmoil_time: Duration::ZERO,
             has_standoff: false,
             near_delay: Duration::from_micros(500),

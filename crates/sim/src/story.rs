@@ -1,7 +1,7 @@
 //! The phases of one run. Safety is checked all the time; each phase adds what must have been achieved by its end.
 //!
 //! 1. **Founding.** The cluster starts, and the items are created.
-//! 2. **Turmoil.** Traffic and faults.
+//! 2. **Turmoil.** Traffic and faults, and in some runs changes to the cluster, which must then come to an end.
 //! 3. **Standoff**, in some runs. All but two or so servers fail and stay down, and work must go on.
 //! 4. **Healing.** Faults and traffic end. Everything must arrive everywhere by itself, and then all must go quiet.
 //! 5. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
@@ -65,6 +65,9 @@ fn tell(world: &mut World) -> Verdict {
     world.begin_turmoil();
     world.run_for(world.plan.turmoil_time)?;
     world.has_faults = false;
+    if !world.plan.changes.is_empty() {
+        finish_changes(world)?;
+    }
     if world.plan.has_standoff {
         standoff(world)?;
     }
@@ -82,6 +85,26 @@ pub(crate) fn found(world: &mut World) -> Verdict {
         world.with_app(0, |app| app.create_item(item))?;
     }
     wait(world, SPREAD_TIME_MAX, unrest)
+}
+
+/// Every move that was agreed must finish, and a server that was lost must be replaced.
+fn finish_changes(world: &mut World) -> Verdict {
+    tracing::warn!("finishing the changes");
+    world.has_traffic = false;
+    world.mend_servers();
+    world.clear_weather();
+    let (started, mut tidy_since) = (world.now, world.now);
+    while world.now - tidy_since < QUIET_TIME {
+        world.run_for(CHECK_INTERVAL)?;
+        if let Some(obstacle) = world.tidy_cluster(world.now - started > SPREAD_TIME_MAX) {
+            tidy_since = world.now;
+            Rule::Progress.require(world.now - started < RECOVERY_TIME_MAX, || obstacle)?;
+        }
+    }
+    world.scrap_removed_servers();
+    world.note_charters();
+    world.begin_traffic();
+    Ok(())
 }
 
 /// The failure comes in mid-traffic, so those who fail leave batches half spread and decisions half made.
@@ -236,7 +259,7 @@ fn wait(world: &mut World, limit: Duration, obstacle: impl Fn(&World) -> Option<
 }
 
 fn unfit_server(world: &World) -> Option<String> {
-    let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_fit(world.now))?;
+    let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_gone && !host.is_fit(world.now))?;
     let state = host.status(world.now).map(|status| (status.condition, status.repaired, status.seams));
     Some(format!("server {server} never recovers: {state:?}"))
 }

@@ -328,7 +328,7 @@ impl World {
     }
 
     /// Whether this server may lose data now. If so, no other may until it is whole again.
-    fn claim_casualty(&mut self, server: ServerId) -> bool {
+    pub(super) fn claim_casualty(&mut self, server: ServerId) -> bool {
         let is_free = self.casualty.is_none_or(|last| last == server || self.hosts[&last].is_whole(self.now));
         let may = is_free && self.hosts.len() > 1;
         self.casualty = if may { Some(server) } else { self.casualty };

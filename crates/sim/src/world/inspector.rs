@@ -34,7 +34,7 @@ impl World {
             shapes: Vec::new(),
             runs: Vec::new(),
             life: LifeId(0),
-            topology_version: u64::MAX,
+            topology_version: self.plan.topology.version,
         };
         let events = [
             Event::Connected(SESSION, identity),

@@ -8,6 +8,7 @@ mod devices;
 mod faults;
 mod inspector;
 mod links;
+mod operator;
 mod servers;
 mod wires;
 
@@ -16,6 +17,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 pub(crate) use faults::Fault;
+pub(crate) use operator::Change;
 use seamline_core::ServerId;
 use seamline_device::Witness;
 use seamline_server::PeerMessage;
@@ -72,6 +74,7 @@ enum Happening {
     /// Someone uses a device, or something goes wrong. Each schedules the next.
     Action,
     Fault,
+    Change,
 }
 
 pub(crate) struct World {
@@ -117,7 +120,10 @@ impl World {
         };
         world.oracle.sales.stock.clone_from(&world.plan.stock);
         for server in world.plan.topology.servers.keys().copied().collect::<Vec<_>>() {
-            world.hosts.insert(server, Host::new(Machine::new(world.now, &mut world.dice)));
+            world.hosts.insert(
+                server,
+                Host::new(Machine::new(world.now, &mut world.dice), world.plan.topology.clone()),
+            );
             world.agenda.schedule(world.now, Happening::Start(Node::Server(server)));
         }
         for home in world.plan.homes.clone() {
@@ -128,9 +134,17 @@ impl World {
 
     /// Starts the apps' traffic and the faults. Each goes on until its flag is cleared.
     pub fn begin_turmoil(&mut self) {
-        (self.has_traffic, self.has_faults) = (true, true);
-        self.agenda.schedule(self.now, Happening::Action);
+        self.begin_traffic();
+        self.has_faults = true;
         self.agenda.schedule(self.now + self.dice.up_to(self.plan.fault_gap), Happening::Fault);
+        if !self.plan.changes.is_empty() {
+            self.agenda.schedule(self.now, Happening::Change);
+        }
+    }
+
+    pub fn begin_traffic(&mut self) {
+        self.has_traffic = true;
+        self.agenda.schedule(self.now, Happening::Action);
     }
 
     pub fn run_for(&mut self, time: Duration) -> Verdict {
@@ -149,8 +163,9 @@ impl World {
         self.trace.finish()
     }
 
+    /// The servers that still exist.
     pub fn servers(&self) -> Vec<ServerId> {
-        self.hosts.keys().copied().collect()
+        self.hosts.iter().filter(|(_, host)| !host.is_gone).map(|(&id, _)| id).collect()
     }
 
     fn happen(&mut self, happening: Happening) -> Verdict {
@@ -179,7 +194,13 @@ impl World {
                     self.inflict(fault);
                 }
             }
-            Happening::Action | Happening::Fault => {}
+            Happening::Change if self.has_faults => {
+                self.agenda.schedule(self.now + self.dice.up_to(self.plan.change_gap * 2), Happening::Change);
+                if let Some(change) = self.dice.pick(&self.plan.changes) {
+                    self.change_cluster(change);
+                }
+            }
+            Happening::Action | Happening::Fault | Happening::Change => {}
         }
         Ok(())
     }

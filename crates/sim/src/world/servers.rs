@@ -5,9 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::protocol::{Goodbye, ToDevice};
-use seamline_core::{ServerId, codec};
+use seamline_core::{ServerId, Topology, codec};
 use seamline_server::disk::{Disk, DiskError, Volume};
-use seamline_server::{Action, Condition, Event, SeamCondition, Server, SessionId, Settings, Status};
+use seamline_server::{
+    Action, Condition, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
+};
 
 use super::wires::{End, Packet, WireId};
 use super::{Happening, Node, World};
@@ -23,6 +25,9 @@ pub(crate) struct Host {
     pub machine: Machine,
     pub server: Option<Server>,
     pub volumes: Volumes,
+    /// Its configuration file, which nobody ever brings up to date.
+    pub(super) configured: Topology,
+    pub is_gone: bool,
     /// An old copy of the disk.
     pub(super) backup: Option<Volumes>,
     /// Whether the running process may yet find that its log is damaged.
@@ -41,10 +46,22 @@ pub(crate) struct Volumes {
 }
 
 impl Host {
-    pub fn new(machine: Machine) -> Self {
+    pub fn new(machine: Machine, configured: Topology) -> Self {
         let (server, volumes, backup, has_hidden_damage, start_at, was_founded, inbox, idle_turns) =
             Default::default();
-        Self { machine, server, volumes, backup, has_hidden_damage, start_at, was_founded, inbox, idle_turns }
+        Self {
+            machine,
+            configured,
+            is_gone: false,
+            server,
+            volumes,
+            backup,
+            has_hidden_damage,
+            start_at,
+            was_founded,
+            inbox,
+            idle_turns,
+        }
     }
 
     pub fn status(&self, now: Duration) -> Option<Status> {
@@ -67,6 +84,10 @@ impl Host {
             status.condition == Condition::Serving && status.seams.iter().all(|seam| is_led(seam.condition))
         };
         self.is_whole(now) && self.status(now).is_some_and(works)
+    }
+
+    fn has_link_to(&self, peer: ServerId) -> bool {
+        self.server.as_ref().is_some_and(|server| server.peers().any(|(linked, _)| linked == peer))
     }
 
     fn set_fullness(&mut self, now: Duration, dice: &mut Dice) {
@@ -121,15 +142,16 @@ impl Volumes {
 impl World {
     pub(super) fn start_server(&mut self, id: ServerId) -> Verdict {
         let host = self.hosts.get_mut(&id).expect("the server exists");
-        if host.server.is_some() || self.now < host.start_at {
+        if host.server.is_some() || host.is_gone || self.now < host.start_at {
             return Ok(());
         }
         let _span = tracing::info_span!("server", %id).entered();
         tracing::info!("starting");
         let settings = Settings {
             id,
-            topology: self.plan.topology.clone(),
-            found: !std::mem::replace(&mut host.was_founded, true),
+            topology: host.configured.clone(),
+            found: !std::mem::replace(&mut host.was_founded, true)
+                && host.configured.version == FOUNDING_VERSION,
             seed: self.dice.number(),
             tuning: self.plan.tuning.clone(),
         };
@@ -163,6 +185,7 @@ impl World {
         self.coverage.add("server: seam decisions", status.counters.seam_entries);
         self.coverage.add("server: copied a scope", status.counters.scopes_copied);
         self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
+        self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
     }
@@ -232,6 +255,7 @@ impl World {
                 self.send_packet(wire_of(session), End::Device, Packet::Frame(codec::encode(&message)));
             }
             Action::Close(session) => self.send_packet(wire_of(session), End::Device, Packet::Close),
+            Action::Peer(to, _) if !self.hosts[&id].has_link_to(to) => {}
             Action::Peer(to, message) => self.send_to_peer(id, to, &message)?,
             Action::Sync(volume) => {
                 let Host { machine, volumes, .. } = &self.hosts[&id];

@@ -1,0 +1,217 @@
+//! An operator who changes the cluster: at random while faults go on, and with a purpose once they are over.
+
+use std::time::Duration;
+
+use seamline_core::{Scope, ServerId, ServerInfo};
+use seamline_server::{Order, Overview};
+
+use super::{Happening, Host, Node, World};
+use crate::machine::Machine;
+use crate::plan::scope;
+
+const SERVERS_MAX: usize = 8;
+const NEW_SITES: [&str; 2] = ["east", "isle"];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    AddServer,
+    Drain,
+    Undrain,
+    RemoveServer,
+    AddScope,
+    Move,
+    /// Makes the cluster so quick to replace a silent host that any fault may set it off.
+    ReplaceSoon,
+    /// A server is destroyed, and never comes back.
+    LoseServer,
+    /// Forces a seam whose voters may only be cut off. That may sell units twice, so it spares seams with stock.
+    ForceRashly,
+}
+
+impl Change {
+    pub const ALL: [Self; 11] = {
+        use Change::*;
+        [
+            AddServer,
+            AddServer,
+            Drain,
+            Undrain,
+            RemoveServer,
+            AddScope,
+            Move,
+            Move,
+            ReplaceSoon,
+            LoseServer,
+            ForceRashly,
+        ]
+    };
+}
+
+impl World {
+    /// Gives one order to any server, however stale its view is. It may be refused or lost.
+    pub(super) fn change_cluster(&mut self, change: Change) {
+        let server = self.dice.pick(&self.servers()).expect("there is a server");
+        let Some(overview) = self.give_order(server, &Order::Show) else { return };
+        if let Some(order) = self.draw_order(change, &overview) {
+            tracing::warn!(%server, ?order, "order");
+            self.give_order(server, &order);
+        }
+    }
+
+    fn draw_order(&mut self, change: Change, overview: &Overview) -> Option<Order> {
+        let topology = &overview.placement.topology;
+        let members = self.dice.shuffled(topology.servers.keys().copied());
+        let scopes: Vec<_> = topology.scopes.keys().copied().collect();
+        let (some_scope, some_hosts) = (self.dice.pick(&scopes)?, members.get(..3)?.to_vec());
+        // A device that knows of no server that is left would need a person, so the first always stays.
+        let leaver = members.iter().copied().find(|&server| server != ServerId(1))?;
+        match change {
+            Change::AddServer => self
+                .newcomer(overview)
+                .or_else(|| (self.hosts.len() < SERVERS_MAX).then(|| self.install_server(overview))),
+            Change::Drain => Some(Order::Drain(leaver, self.dice.one_of([None, Some(members[2])]))),
+            Change::Undrain => Some(Order::Undrain(*overview.placement.draining.keys().next()?)),
+            Change::RemoveServer => {
+                let is_idle =
+                    |&server: &ServerId| server != ServerId(1) && overview.duties(server).is_empty();
+                Some(Order::RemoveServer(members.into_iter().find(is_idle).unwrap_or(leaver)))
+            }
+            Change::AddScope => Some(Order::AddScope(scope(self.dice.one_of(NEW_SITES)), some_hosts)),
+            Change::Move => Some(Order::Move(some_scope, some_hosts)),
+            Change::ReplaceSoon => Some(Order::ReplaceAfter(Some(self.dice.millis(100..=3000)))),
+            Change::LoseServer => {
+                self.lose_server(leaver);
+                None
+            }
+            Change::ForceRashly => {
+                let is_spared = |scope: Scope| {
+                    scope == topology.root || self.plan.stock.iter().any(|stock| stock.scope == scope)
+                };
+                let scope = scopes.into_iter().find(|&it| !is_spared(it) && overview.leader(it).is_none())?;
+                Some(Order::ForceSeam(scope, overview.charters.get(&scope)?.epoch))
+            }
+        }
+    }
+
+    /// Takes the runbook's next step towards a cluster with no dead server and nothing moving, and says what is
+    /// left. All servers that still exist must be up and in touch, which makes even forcing a seam safe.
+    pub fn tidy_cluster(&mut self, may_force: bool) -> Option<String> {
+        let Some(overview) = self.give_order(ServerId(1), &Order::Show) else {
+            return Some("no server 1".into());
+        };
+        let scopes = || overview.charters.keys().copied();
+        for scope in scopes().filter(|&scope| may_force && overview.leader(scope).is_none()) {
+            // Only a dead voter excuses a seam.
+            let has_dead_voter = overview.voters(scope).iter().any(|voter| self.hosts[voter].is_gone);
+            let host = self.servers().into_iter().find(|&server| overview.serves(server, scope));
+            if let Some(host) = host.filter(|_| has_dead_voter) {
+                self.give_order(host, &Order::ForceSeam(scope, overview.charters[&scope].epoch));
+            }
+        }
+        if let Some(order) = self.next_chore(&overview) {
+            self.give_order(ServerId(1), &order);
+            return Some(format!("{order:?} is never done: {overview:?}"));
+        }
+        let version = overview.placement.topology.version;
+        let is_known =
+            overview.absent.is_empty() && overview.present.values().all(|it| it.version == version);
+        let is_settled = is_known && scopes().all(|scope| overview.is_settled(scope));
+        (!is_settled).then(|| format!("the placement never settles: {overview:?}"))
+    }
+
+    fn next_chore(&mut self, overview: &Overview) -> Option<Order> {
+        let placement = &overview.placement;
+        let members = || placement.topology.servers.keys().copied();
+        if placement.replace_after.is_some() {
+            return Some(Order::ReplaceAfter(None));
+        }
+        if let Some(&server) = placement.draining.keys().find(|server| !self.hosts[server].is_gone) {
+            return Some(Order::Undrain(server));
+        }
+        self.newcomer(overview).or_else(|| {
+            let dead = members().find(|server| self.hosts[server].is_gone)?;
+            Some(if members().count() == 3 {
+                self.install_server(overview)
+            } else if overview.duties(dead).is_empty() {
+                Order::RemoveServer(dead)
+            } else {
+                Order::Drain(dead, None)
+            })
+        })
+    }
+
+    /// Switches off the servers that were removed. Until now they have gone on running, and must have done no harm.
+    pub fn scrap_removed_servers(&mut self) {
+        for server in self.servers() {
+            if !self.plan.topology.servers.contains_key(&server) {
+                self.coverage.note("change: server removed alive");
+                self.cut_server_power(server, Duration::ZERO);
+                self.host(server).is_gone = true;
+            }
+        }
+    }
+
+    fn lose_server(&mut self, server: ServerId) {
+        if !self.hosts[&server].is_gone && self.claim_casualty(server) {
+            tracing::warn!(%server, "lost for good");
+            self.coverage.note("change: server lost for good");
+            self.cut_server_power(server, Duration::ZERO);
+            self.host(server).is_gone = true;
+        }
+    }
+
+    /// Starts a new server, which knows of the cluster before the cluster knows of it.
+    fn install_server(&mut self, overview: &Overview) -> Order {
+        let id = ServerId(self.hosts.len() as u16 + 1);
+        let info = ServerInfo { address: format!("server-{id}"), region: format!("region-{}", id.0 % 2) };
+        let mut configured = overview.placement.topology.clone();
+        configured.version += 2;
+        configured.servers.insert(id, info.clone());
+        self.coverage.note("change: server added");
+        self.hosts.insert(id, Host::new(Machine::new(self.now, &mut self.dice), configured));
+        self.agenda.schedule(self.now, Happening::Start(Node::Server(id)));
+        Order::AddServer(id, info)
+    }
+
+    /// The order for a server that was installed and has not joined.
+    fn newcomer(&self, overview: &Overview) -> Option<Order> {
+        let placement = &overview.placement;
+        let is_new = |id: &ServerId| {
+            !placement.topology.servers.contains_key(id) && !placement.removed.contains_key(id)
+        };
+        let id = self.servers().into_iter().find(is_new)?;
+        Some(Order::AddServer(id, self.hosts[&id].configured.servers[&id].clone()))
+    }
+
+    /// Returns the server's overview, if it is running. New devices get the latest topology that was seen so.
+    fn give_order(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let answer = self.host(id).server.as_mut()?.order(order, now);
+        let (_, overview) = answer.expect("an order only reads the state, which no fault harms");
+        self.wake(Node::Server(id), self.now);
+        let topology = &overview.placement.topology;
+        if topology.version > self.plan.topology.version {
+            let before = std::mem::replace(&mut self.plan.topology, topology.clone());
+            for (&scope, hosts) in &topology.scopes {
+                match before.scopes.get(&scope) {
+                    Some(earlier) => self.coverage.add("change: scope moved", u64::from(earlier != hosts)),
+                    None => {
+                        self.coverage.note("change: scope added");
+                        self.add_device(scope);
+                    }
+                }
+            }
+        }
+        Some(overview)
+    }
+
+    /// Adds how the seams ended up to the coverage.
+    pub fn note_charters(&mut self) {
+        for charter in
+            self.give_order(ServerId(1), &Order::Show).into_iter().flat_map(|it| it.charters.into_values())
+        {
+            self.coverage.add("change: seam handed over or forced", u64::from(charter.epoch.0 > 0));
+            self.coverage.add("change: seam forced", charter.overruled.len() as u64);
+        }
+    }
+}
