@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Parser};
 use seamline_lab::host::{Share, make_record_folder};
-use seamline_lab::machine::find_seamline;
+use seamline_lab::machine::{Nursery, find_seamline};
 use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
 use seamline_lab::report;
 use seamline_lab::workload::{Workload, draw_faults};
@@ -177,15 +178,17 @@ impl Machine {
         make_record_folder(record)?;
         // The runtime is dropped before the scratch directory, and its tasks own the processes.
         let runtime = tokio::runtime::Runtime::new()?;
-        runtime.block_on(async {
+        let nursery = Arc::new(Nursery::new()?);
+        let outcome = runtime.block_on(async {
             let (mut interrupt, mut terminate) =
                 (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             tokio::select! {
-                outcome = share.run() => outcome,
-                _ = interrupt.recv() => bail!("interrupted"),
-                _ = terminate.recv() => bail!("terminated"),
-            }
-        })
+            outcome = share.run(Arc::clone(&nursery)) => outcome,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"), }
+        });
+        nursery.kill_all();
+        outcome
     }
 }
 

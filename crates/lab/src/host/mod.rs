@@ -79,8 +79,8 @@ struct Host {
 }
 
 impl Share {
-    /// Runs this host's share, and writes its part of the record. Dropping the future ends every process.
-    pub async fn run(&self) -> Result<()> {
+    /// Runs this host's share, and writes its part of the record. Its processes go in the nursery.
+    pub async fn run(&self, nursery: Arc<Nursery>) -> Result<()> {
         let plan = Plan::read(&self.prepared)?;
         ensure!(self.host < plan.hosts.len(), "the plan has only {} hosts, counted from 0", plan.hosts.len());
         let world = World::new(plan.workload.clone(), plan.hosts.len())?;
@@ -111,7 +111,7 @@ impl Share {
             recorder: recording.recorder(),
             noticeable: Noticeable::default(),
             progress: Progress::new(),
-            nursery: Arc::new(Nursery::new()?),
+            nursery,
             scratch: self.scratch.clone(),
             world,
             clock,

@@ -8,6 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process_group};
 
 /// The kernel hangs up on a group with paused members when it is orphaned, and the leader must outlast that.
 const LEADER_SCRIPT: &str = "trap '' HUP; read -r _; kill -s KILL 0";
@@ -23,6 +24,12 @@ impl Nursery {
         let mut command = Command::new("sh");
         command.args(["-c", LEADER_SCRIPT]).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
         Ok(Self { leader: command.spawn().context("cannot start sh")? })
+    }
+
+    /// Kills them all at once, which is far quicker than waiting for thousands to die in turn.
+    pub fn kill_all(&self) {
+        // The group exists for as long as its leader has not been waited for.
+        let _ = kill_process_group(Pid::from_child(&self.leader), Signal::KILL);
     }
 
     /// Starts a process in the group.

@@ -14,10 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getpriority_process, kill_process, prlimit, setpriority_process,
+};
 use tokio::task::spawn_blocking;
 
 use super::{Nursery, copy_tree, usage};
+
+/// In steps of `nice`. Ten make a thread weigh about a tenth of an ordinary one.
+const LOWER_PRIORITY_STEPS: i32 = 10;
 
 /// What a process must be started with, so that faults can reach it later. Most need neither.
 #[derive(Debug, Clone, Default)]
@@ -119,6 +124,15 @@ impl Process {
         self.signal(Signal::KILL);
         while self.child.is_some() && self.exited().is_none() {
             tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// Has this run, and the threads that it goes on to start, give way to others when the CPU is short.
+    pub fn lower_priority(&self) {
+        if let Some(child) = &self.child {
+            let own = getpriority_process(None).unwrap_or(0);
+            // It fails only for a process that has already died.
+            let _ = setpriority_process(Some(Pid::from_child(child)), own + LOWER_PRIORITY_STEPS);
         }
     }
 

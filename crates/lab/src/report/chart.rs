@@ -55,7 +55,7 @@ impl Timeline {
             let lane = lane_ends.iter().position(|&end| end <= label_x).unwrap_or(lane_ends.len());
             lane_ends.resize(lane_ends.len().max(lane + 1), 0.0);
             lane_ends[lane] = to.max(label_x + label_width);
-            let (y, width) = (lane as f64 * LANE_HEIGHT, (to - from).max(2.0));
+            let (y, width) = (lane as f64 * LANE_HEIGHT, (to - from - 2.0).max(2.0));
             write!(
                 shapes,
                 r#"<rect class="{class} bar" x="{from:.1}" y="{:.0}" width="{width:.1}" height="4"/>"#,

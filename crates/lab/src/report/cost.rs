@@ -78,11 +78,14 @@ fn add_cpu(run: &Run, report: &mut Report) {
             run.devices.iter().filter(|timings| run.world.fleet[timings.device].is_gate() == are_gates);
         Some(chosen.map(|timings| timings.cpu_s).sum())
     };
-    note_cores("cores_servers", servers_s);
-    note_cores("cores_gates", devices_s(true));
-    note_cores("cores_tills", devices_s(false));
-    note_cores("cores_lab", hosts_cpu_s(run, |sample| sample.lab_cpu_s, &traffic));
-    note_cores("cores_machine", hosts_cpu_s(run, |sample| sample.machine_cpu_s, &traffic));
+    let machine_s = hosts_cpu_s(run, |sample| sample.machine_cpu_s, &traffic);
+    let lab_s = hosts_cpu_s(run, |sample| sample.lab_cpu_s, &traffic);
+    let parts =
+        [("servers", servers_s), ("gates", devices_s(true)), ("tills", devices_s(false)), ("lab", lab_s)];
+    parts.iter().for_each(|(name, cpu_s)| note_cores(&format!("cores_{name}"), *cpu_s));
+    let own_s: Option<f64> = parts.iter().map(|(_, cpu_s)| *cpu_s).sum();
+    note_cores("cores_other", machine_s.zip(own_s).map(|(machine_s, own_s)| (machine_s - own_s).max(0.0)));
+    note_cores("cores_machine", machine_s);
     for server in &run.servers {
         note_cores(&format!("cores_server_{}", server.server.id()), server_cpu_s(server, &traffic));
     }

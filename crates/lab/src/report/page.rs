@@ -27,7 +27,7 @@ pub(super) fn render(
     let fleet = &workload.fleet;
     writeln!(
         page,
-        "<p>{} devices at {} sites, {} servers, {} actions a second for {} s. Seed {}, on {} host(s).</p>",
+        "<p>{} devices at {} sites, {} servers, {} actions a second for {} s. Seed {}. Machines: {}.</p>",
         fleet.devices,
         fleet.sites,
         fleet.servers,

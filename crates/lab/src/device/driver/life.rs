@@ -28,6 +28,8 @@ impl Driver {
         arguments.extend(["--data".into(), process.path("data").into()]);
         arguments.extend(["--witness".into(), process.path("witness").into()]);
         let terminal = Terminal::new(self.supervisor.process.start(&arguments)?)?;
+        // Real handhelds take no CPU from the servers or from the network, which here is the lab.
+        self.supervisor.process.lower_priority();
         self.run = Some(Run { terminal, is_ready: false, is_connected: false, open: HashMap::new() });
         self.token = Some(token);
         Ok(())
