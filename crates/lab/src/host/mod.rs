@@ -157,6 +157,11 @@ impl Host {
 
         let left_over = self.board.measure_offset(&self.stage.clock).await?;
         self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;
+        if self.stage.proxy.failed_accepts() > 0 {
+            self.timings
+                .reductions
+                .push("the lab ran out of open files, and kept connections waiting".into());
+        }
         self.board.close().await?;
         self.timings.devices = try_join_all(self.devices.into_values().map(DeviceHandle::finish)).await?;
         self.timings.servers = try_join_all(self.servers.into_iter().map(ServerHandle::finish)).await?;

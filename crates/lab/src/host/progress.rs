@@ -75,10 +75,14 @@ impl Stage {
         let mut earlier = None;
         loop {
             ticks.tick().await;
+            let (Some(lab), Some(machine)) = (usage::cpu_time(std::process::id()), usage::machine_cpu_time())
+            else {
+                continue;
+            };
             let sample = HostSample {
                 at_s: self.clock.now_s(),
-                lab_cpu_s: usage::cpu_time(std::process::id()).unwrap_or_default().as_secs_f64(),
-                machine_cpu_s: usage::machine_cpu_time().unwrap_or_default().as_secs_f64(),
+                lab_cpu_s: lab.as_secs_f64(),
+                machine_cpu_s: machine.as_secs_f64(),
             };
             if samples.len().is_multiple_of(SAMPLES_PER_LINE) {
                 let now = (self.progress.counts(), sample);

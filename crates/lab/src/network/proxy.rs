@@ -5,10 +5,12 @@
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,10 +28,12 @@ const SUCCEEDED: u8 = 0;
 const CONNECTION_REFUSED: u8 = 5;
 /// A whole site may reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// A running proxy. It takes no more connections once dropped.
 pub struct Proxy {
     pub(super) address: SocketAddr,
+    failed_accepts: Arc<AtomicU64>,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -48,19 +52,32 @@ impl Proxy {
         let address = listener.local_addr()?;
         let nodes = network.fleet.nodes().map(|node| (network.fleet.name_of(node), node)).collect();
         let directory = Arc::new(Directory { network, nodes, servers });
-        let accepting = tokio::spawn(async move {
-            loop {
-                // A failed connection is routine here: processes are killed in mid-handshake on purpose.
-                let Ok((client, _)) = listener.accept().await else { continue };
-                tokio::spawn(carry(client, Arc::clone(&directory)));
-            }
-        });
-        Ok(Self { address, _accepting: AbortOnDropHandle::new(accepting) })
+        let failed_accepts = Arc::new(AtomicU64::new(0));
+        let accepting = tokio::spawn(accept(listener, directory, Arc::clone(&failed_accepts)));
+        Ok(Self { address, failed_accepts, _accepting: AbortOnDropHandle::new(accepting) })
+    }
+
+    /// How often it could not take a connection, for want of descriptors. No workload asks for that fault.
+    pub fn failed_accepts(&self) -> u64 {
+        self.failed_accepts.load(Ordering::Relaxed)
     }
 
     /// What to pass as `--proxy` to the process with this name.
     pub fn url_for(&self, name: &str) -> String {
         format!("socks5://{name}:x@{}", self.address)
+    }
+}
+
+async fn accept(listener: TcpListener, directory: Arc<Directory>, failures: Arc<AtomicU64>) {
+    loop {
+        match listener.accept().await {
+            // A connection that fails later is routine: processes are killed in mid-handshake on purpose.
+            Ok((client, _)) => drop(tokio::spawn(carry(client, Arc::clone(&directory)))),
+            Err(_) => {
+                failures.fetch_add(1, Ordering::Relaxed);
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
     }
 }
 
@@ -89,9 +106,12 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
 
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
-    let (up, down) =
-        tokio::join!(relay(from_client, to_server, path.clone()), relay(from_server, to_client, path));
-    Ok(up.and(down)?)
+    // Nothing in the store half-closes, so one end's close ends the connection. Waiting for an overloaded
+    // server to close its end too would pile up descriptors just when its devices are all redialling.
+    tokio::select! {
+        () = relay(from_client, to_server, path.clone()) => Ok(()),
+        () = relay(from_server, to_client, path) => Ok(()),
+    }
 }
 
 /// Returns the user name. Any password will do.

@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use tokio::io::{AsyncWriteExt, Interest};
@@ -32,8 +32,8 @@ struct Chunk {
     bytes: Vec<u8>,
 }
 
-/// Relays until the sender's end of stream has been delivered, or the receiver is gone.
-pub(super) async fn relay(from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: Path) -> io::Result<()> {
+/// Relays until the sender's end of stream is due.
+pub(super) async fn relay(from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: Path) {
     let mut in_flight = VecDeque::<Chunk>::new();
     let mut in_flight_bytes = 0;
     let mut has_ended = false;
@@ -43,10 +43,11 @@ pub(super) async fn relay(from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: P
             () = arrival(in_flight.front().map(|chunk| chunk.due), &mut path) => {
                 let bytes = take_due(&mut in_flight);
                 if bytes.is_empty() {
-                    return to.shutdown().await;
+                    return;
                 }
                 in_flight_bytes -= bytes.len();
-                to.write_all(&bytes).await?;
+                // If the receiver is gone, the other direction finds that out, and delivers its last words.
+                let _ = to.write_all(&bytes).await;
             }
             bytes = read(&from), if !has_ended && in_flight_bytes < WINDOW_BYTES => {
                 has_ended = bytes.is_empty();
