@@ -37,5 +37,7 @@ claims at 50,000 a second for 3,000 seats gave:
 - We remembered only the stock requests that succeeded, on the view that a refusal needs no entry. The simulator (3 seeds of 400) refused a
   withdrawal, told the operator so, and then let a late copy of the request succeed. Failures are remembered too now. A refused *claim* can still
   be granted to a late copy, which is harmless: the device hands the right back.
+- A desk went on refusing after a refund, until the leader's decision had come back in a cut. In one small lab run, a seat given up 0.2 s before
+  the end of a rush stayed unsold, which made 1.9% of the refusals false. A desk that sees a return now lets one claim at a time through.
 - The `raft` crate panics if it is told that a snapshot is applied before it is synced. With logs this short, snapshots are routine.
 - The rows for finished stock requests, and closed loans, are never removed. A closed loan must outlive any refund of it.

@@ -190,7 +190,7 @@ impl Server {
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
         self.keeping.on_cut(&applied, self.atlas.topology().root)?;
-        self.seams.on_cut(&applied);
+        self.seams.on_cut(&applied, now);
         self.sessions.on_cut(&applied, context!(self, now))?;
         if placement::has_news(&applied) {
             self.learn(None, now)?;

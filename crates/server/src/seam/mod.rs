@@ -27,7 +27,9 @@ pub use charter::Charter;
 pub use message::Epoch;
 pub(crate) use message::SeamMessage;
 use seamline_core::protocol::{RequestId, ToDevice};
-use seamline_core::rights::{Claim, ClaimId, Enrolment, RETURN_PREFIX, Refusal, StockError, StockRequest};
+use seamline_core::rights::{
+    Claim, ClaimId, Enrolment, RETURN_PREFIX, Refusal, Return, StockError, StockRequest,
+};
 use seamline_core::{Group, Identity, Moment, Role, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
 
@@ -209,14 +211,17 @@ impl Seams {
         Ok(())
     }
 
-    pub fn on_cut(&mut self, applied: &Applied) {
-        for (scope, keyed) in &applied.rows {
+    pub fn on_cut(&mut self, applied: &Applied, now: Moment) {
+        for (scope, keyed) in applied.rows.iter().filter(|(_, keyed)| keyed.0.starts_with(RETURN_PREFIX)) {
             let (key, row) = &**keyed;
-            if key.starts_with(RETURN_PREFIX)
-                && !row.is_empty()
-                && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
-            {
+            let Some(value) = row.value() else { continue };
+            if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
                 leader.take_return(key);
+            }
+            if let Some(desk) = self.desks.get_mut(scope)
+                && let Ok(notice) = codec::decode::<Return>(value)
+            {
+                desk.see_return(now, &notice);
             }
         }
     }

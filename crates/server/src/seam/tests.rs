@@ -167,8 +167,9 @@ impl Fleet {
     fn hand_back(&mut self) {
         let (_, row) = self.rows.iter().find(|(key, _)| key.starts_with(RIGHT_PREFIX)).unwrap();
         let (right, units) = Right::from_row(row).unwrap();
-        assert!(right.recalled);
-        let edit = Return { grant: right.grant, units, closes: true }.edit();
+        let notice = Return { grant: right.grant, units, closes: true };
+        let (edit, now) = (notice.edit(), self.now());
+        self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, &notice));
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
         self.leader.take_return(&edit.key);
         self.rows.entry(edit.key).or_default().merge(dot, &edit.op);
@@ -226,6 +227,17 @@ fn a_customer_waits_for_a_recalled_seat_and_gets_it_when_it_comes_back() {
     fleet.claim(seat(1), false);
     fleet.run(1000);
     fleet.hand_back();
+    fleet.run(500);
+    assert_eq!(fleet.granted(), 2);
+}
+
+#[test]
+fn a_returned_seat_can_be_claimed_before_any_cut_shows_it_free() {
+    let mut fleet = Fleet::with_seats(1, DESKS);
+    fleet.claim(seat(0), false);
+    fleet.run(500);
+    fleet.hand_back();
+    fleet.claim(seat(0), false);
     fleet.run(500);
     assert_eq!(fleet.granted(), 2);
 }

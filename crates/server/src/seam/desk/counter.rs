@@ -16,6 +16,9 @@ const HINT_CHECK_AGE: Duration = Duration::from_millis(100);
 /// A hint this old is not believed.
 const HINT_AGE_MAX: Duration = Duration::from_millis(600);
 
+/// For this long after a return, one claim at a time is let through, whatever the cut says.
+const RETURN_LAG: Duration = Duration::from_millis(500);
+
 /// A scope that this server hosts, as of its latest cut.
 #[derive(Clone, Copy)]
 pub struct Hosted<'a> {
@@ -44,6 +47,7 @@ pub struct Counter {
     forwarded_seats: BTreeSet<String>,
     pub parked: VecDeque<Ticket>,
     pub used_at: Moment,
+    pub returned_at: Option<Moment>,
 }
 
 /// What the leader last said of the item. It is ahead of any cut, by the time that a commit takes.
@@ -61,6 +65,9 @@ impl Counter {
         hosted: Option<Hosted<'_>>,
         seatings: &mut Seatings,
     ) -> Triage {
+        if self.forwarded_claims == 0 && self.returned_at.is_some_and(|at| now - at < RETURN_LAG) {
+            return Triage::Forward;
+        }
         let is_news =
             |hint: &Hint| hosted.is_none_or(|cut| cut.mark < hint.sequence || hint.shelf.awaited > 0);
         self.hint.take_if(|hint| now - hint.heard_at >= HINT_AGE_MAX || !is_news(hint));

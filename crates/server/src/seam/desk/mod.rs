@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::limits::CLAIMS_MAX;
-use seamline_core::rights::{Claim, ClaimId, Loan, Refusal};
+use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Return};
 use seamline_core::{HolderId, Moment, ServerId, codec};
 
 pub(super) use self::counter::Hosted;
@@ -170,6 +170,14 @@ impl<Client> Desk<Client> {
             }
         }
         self.reviewed_mark = None;
+    }
+
+    /// Notes a return that has come into the cut. The leader will have freed its units before any cut says so.
+    pub fn see_return(&mut self, now: Moment, notice: &Return) {
+        if !notice.units.is_empty() {
+            let counter = self.counter(&notice.grant.item);
+            (counter.returned_at, counter.used_at) = (Some(now), now);
+        }
     }
 
     /// Does what the time and the cut call for.
