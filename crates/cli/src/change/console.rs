@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::select_ok;
 use seamline_core::{Scope, ServerId, Topology};
-use seamline_link::{Dialer, Proxy, Receiver, Sender};
+use seamline_link::{Dialer, LinkError, Proxy, Receiver, Sender};
 use seamline_server::{Order, Overview, Progress, Verdict};
 use tokio::time::{sleep, timeout};
 
@@ -108,6 +108,9 @@ impl Switchboard<'_> {
                         self.directory.update(&self.topology)?;
                     }
                     return Ok((verdict, overview));
+                }
+                Err(error) if matches!(error.downcast_ref(), Some(LinkError::Untrusted(_))) => {
+                    return Err(error.context("authority.pem is not this cluster's"));
                 }
                 Err(error) if started.elapsed() > PATIENCE => {
                     return Err(error.context("no server of the cluster is serving"));

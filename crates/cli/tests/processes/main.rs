@@ -7,6 +7,7 @@ mod commands;
 mod faults;
 mod harness;
 mod identity;
+mod placement;
 mod races;
 mod replication;
 mod selling;

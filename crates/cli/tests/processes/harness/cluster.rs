@@ -20,6 +20,9 @@ use tokio::process::{Child, Command};
 use super::network::Network;
 use super::{eventually, in_time, output_of, seamline};
 
+/// How many more servers have addresses, in case a test adds them.
+const SPARE_SERVERS: u16 = 3;
+
 /// Servers 1 to N. `north` is on the first three, `south` on the last three, and the root is `tour`.
 pub struct Cluster {
     running: BTreeMap<u16, Child>,
@@ -42,9 +45,10 @@ impl Cluster {
 
     /// A cluster that has its files, and has never run.
     pub async fn configure(server_count: u16) -> Self {
-        let addresses: BTreeMap<_, _> = (1..=server_count).map(|server| (server, free_addresses())).collect();
+        let addresses: BTreeMap<_, _> =
+            (1..=server_count + SPARE_SERVERS).map(|server| (server, free_addresses())).collect();
         let mut config = "root = \"tour\"\n".to_owned();
-        for (server, [address, _]) in &addresses {
+        for (server, [address, _]) in addresses.range(..=server_count) {
             config += &format!("[[server]]\nid = {server}\naddress = \"{address}\"\n");
         }
         let servers: Vec<_> = (1..=server_count).collect();
@@ -68,6 +72,14 @@ impl Cluster {
 
     pub fn address(&self, server: u16) -> SocketAddr {
         self.addresses[&server][0]
+    }
+
+    pub fn admin_address(&self, server: u16) -> SocketAddr {
+        self.addresses[&server][1]
+    }
+
+    pub fn proxy_for(&self, name: &str) -> String {
+        self.network.url_for(name)
     }
 
     /// A command that runs in the cluster's directory.
@@ -146,8 +158,19 @@ impl Cluster {
 
     /// A new device that holds all of its home and the root.
     pub async fn device(&self, name: &str, home: Scope) -> Device {
+        self.open_device(name, self.token(name, home).await).await
+    }
+
+    /// The same, and it may change stock.
+    pub async fn operator(&self, name: &str, home: Scope) -> Device {
+        let arguments = format!("--cluster . --home {home} --name {name} --role operator");
+        self.open_device(name, output_of(&mut self.command("token", &arguments)).await.parse().unwrap()).await
+    }
+
+    async fn open_device(&self, name: &str, token: Token) -> Device {
+        let home = token.identity().home;
         let proxy = Some(self.network.url_for(name).parse().unwrap());
-        let options = Options { proxy, ..Options::new(self.path(name)).token(self.token(name, home).await) };
+        let options = Options { proxy, ..Options::new(self.path(name)).token(token) };
         let device = Device::open(options).await.unwrap();
         for scope in [home, device.root()] {
             device.watch(scope, "").unwrap();

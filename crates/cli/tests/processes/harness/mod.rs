@@ -6,6 +6,7 @@ mod handheld;
 mod network;
 mod raw;
 mod staff;
+mod tills;
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tokio::time::{sleep, timeout};
 pub use self::cluster::Cluster;
 pub use self::raw::{RawDevice, add};
 pub use self::staff::{Staff, assert_has, line, sale};
+pub use self::tills::{Tills, sell_shirt, stock_up};
 
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
 /// Long enough for a machine that is busy with much else. No test measures speed.
