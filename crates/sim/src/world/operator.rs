@@ -25,6 +25,7 @@ pub(crate) enum Change {
     /// A server is destroyed, and never comes back.
     LoseServer,
     /// Forces a seam whose voters may only be cut off. That may sell units twice, so it spares seams with stock.
+    /// It may also undo the root's latest changes, so it spares the root if scopes are being added.
     ForceRashly,
 }
 
@@ -85,7 +86,8 @@ impl World {
             }
             Change::ForceRashly => {
                 let is_spared = |scope: Scope| {
-                    scope == topology.root || self.plan.stock.iter().any(|stock| stock.scope == scope)
+                    (scope == topology.root && self.plan.changes.contains(&Change::AddScope))
+                        || self.plan.stock.iter().any(|stock| stock.scope == scope)
                 };
                 let scope = scopes.into_iter().find(|&it| !is_spared(it) && overview.leader(it).is_none())?;
                 Some(Order::ForceSeam(scope, overview.charters.get(&scope)?.epoch))

@@ -20,6 +20,8 @@ pub const TICK: Duration = Duration::from_millis(50);
 const HEARTBEAT_TICKS: usize = 2;
 /// A leader that hears from no majority for this long steps down, and until then nobody votes for another.
 const LEASE_TICKS: usize = 10;
+/// Elections that keep failing are given up to this many times as long.
+const ELECTION_STRETCH_MAX: u64 = 16;
 const APPEND_BYTES_MAX: u64 = 1 << 20;
 const APPENDS_IN_FLIGHT_MAX: usize = 128;
 
@@ -32,6 +34,9 @@ pub struct Node {
     /// The highest sequence number that some voter's cut is known to include.
     covered_sequence: u64,
     may_lead: bool,
+    /// The last term that is known to have had a leader, or the one that it started in.
+    led_term: u64,
+    ticks: u64,
 }
 
 /// What waits for the disk.
@@ -69,12 +74,12 @@ impl Node {
         };
         let voters =
             ConfState { voters: voters.iter().copied().map(library_id).collect(), ..Default::default() };
-        let covered_sequence = memory.log.base.sequence;
+        let (covered_sequence, led_term) = (memory.log.base.sequence, memory.term);
         let store = Store { me: config.id, voters, memory };
         let raw = RawNode::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!()))
             .expect("the configuration is constant and valid");
         let unsynced = [Unsynced { write, ready: 0, messages: Vec::new() }].into();
-        Self { raw, start, unsynced, covered_sequence, may_lead: false }
+        Self { raw, start, unsynced, covered_sequence, may_lead: false, led_term, ticks: 0 }
     }
 
     /// All that this voter has promised, or could have been promised for.
@@ -117,7 +122,16 @@ impl Node {
     }
 
     /// Lets one [`TICK`] pass.
+    ///
+    /// An election takes two syncs in a row. On disks so slow that those outlast the timeout, each election would
+    /// be cut short by the next. So time passes more slowly with every term that ends without a leader.
     pub fn tick(&mut self) {
+        let term = self.raw.raft.term;
+        self.led_term = if self.has_leader() { term } else { self.led_term };
+        self.ticks += 1;
+        if !self.ticks.is_multiple_of((term - self.led_term).clamp(1, ELECTION_STRETCH_MAX)) {
+            return;
+        }
         if self.raw.store().voters.voters.len() > 1 {
             self.raw.tick();
         } else if self.may_lead && self.unsynced.is_empty() && !self.has_leader() {

@@ -164,6 +164,23 @@ fn a_voter_that_may_not_lead_leaves_it_to_another() {
 }
 
 #[test]
+fn a_leader_is_elected_on_disks_that_are_slower_than_the_election_timeout() {
+    const SYNC_TICKS: usize = 40;
+    let mut cluster = Cluster::new(1);
+    for tick in 0..100 * SYNC_TICKS {
+        for (me, &voter) in VOTERS.iter().enumerate() {
+            cluster.machines[me].node.tick();
+            let outbox = cluster.machines[me].run(tick % SYNC_TICKS == 0);
+            cluster.network.extend(outbox.into_iter().map(|(to, message)| (voter, to, message)));
+        }
+        while !cluster.network.is_empty() {
+            cluster.deliver(false);
+        }
+    }
+    assert!(cluster.machines.iter().all(|machine| machine.node.committed_index() > 0));
+}
+
+#[test]
 fn empty_disks_found_a_seam_only_when_told_to() {
     let outcome = |own: Recollection, one: Recollection, other: Recollection| {
         let mut restart = Restart::new(own, [VOTERS[1], VOTERS[2]]);
