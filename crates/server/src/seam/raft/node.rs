@@ -76,8 +76,12 @@ impl Node {
             ConfState { voters: voters.iter().copied().map(library_id).collect(), ..Default::default() };
         let (covered_sequence, led_term) = (memory.log.base.sequence, memory.term);
         let store = Store { me: config.id, voters, memory };
-        let raw = RawNode::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!()))
+        let mut raw = RawNode::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!()))
             .expect("the configuration is constant and valid");
+        if led_term == 0 {
+            // A group that is being founded has no leader whose lease could be running.
+            raw.raft.election_elapsed = LEASE_TICKS;
+        }
         let unsynced = [Unsynced { write, ready: 0, messages: Vec::new() }].into();
         Self { raw, start, unsynced, covered_sequence, may_lead: false, led_term, ticks: 0 }
     }
