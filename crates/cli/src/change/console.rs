@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_ok;
-use seamline_core::{Scope, ServerId, Topology};
+use seamline_core::{Scope, ServerId, ServerInfo, Topology};
 use seamline_link::{Dialer, LinkError, Proxy, Receiver, Sender};
 use seamline_server::{Order, Overview, Progress, Verdict};
 use tokio::time::{sleep, timeout};
@@ -32,8 +32,8 @@ struct Switchboard<'a> {
     dialer: Dialer,
     /// The latest one known, which is also what the directory's configuration says.
     topology: Topology,
-    /// If set, the only server to talk to.
-    chosen: Option<ServerId>,
+    /// What the server must have.
+    scope: Scope,
     line: Option<Line>,
 }
 
@@ -47,7 +47,7 @@ impl<'a> Console<'a> {
     pub async fn open(directory: &'a ClusterDirectory<'a>, proxy: Option<Proxy>) -> Result<Self> {
         let dialer = Dialer::new(&directory.authority()?.operator_credentials(), proxy)?;
         let topology = directory.topology()?;
-        let mut switchboard = Switchboard { directory, dialer, topology, chosen: None, line: None };
+        let mut switchboard = Switchboard { directory, dialer, scope: topology.root, topology, line: None };
         let (_, overview) = switchboard.ask(&Order::Show).await?;
         Ok(Self { switchboard, overview, shown: String::new() })
     }
@@ -56,12 +56,9 @@ impl<'a> Console<'a> {
         &self.overview
     }
 
-    /// Gives all further orders to one server that has a scope.
-    pub fn turn_to_host_of(&mut self, scope: Scope) -> Result<()> {
-        let host = self.overview.present.keys().copied().find(|&server| self.overview.serves(server, scope));
-        let host = host.with_context(|| format!("no server has scope {scope}: start one of its hosts"))?;
-        (self.switchboard.chosen, self.switchboard.line) = (Some(host), None);
-        Ok(())
+    /// Gives all further orders to a server that has a scope.
+    pub fn turn_to_host_of(&mut self, scope: Scope) {
+        (self.switchboard.scope, self.switchboard.line) = (scope, None);
     }
 
     /// Repeats an order until the cluster has agreed it.
@@ -113,7 +110,7 @@ impl Switchboard<'_> {
                     return Err(error.context("authority.pem is not this cluster's"));
                 }
                 Err(error) if started.elapsed() > PATIENCE => {
-                    return Err(error.context("no server of the cluster is serving"));
+                    return Err(error.context(format!("no server that has scope {} is serving", self.scope)));
                 }
                 Err(_) => sleep(POLL_INTERVAL).await,
             }
@@ -121,43 +118,37 @@ impl Switchboard<'_> {
     }
 
     async fn try_to_ask(&mut self, order: &Order) -> Result<(Verdict, Overview)> {
-        let mut line = match self.line.take() {
+        let line = self.line.take();
+        let call = |(&id, info): (&ServerId, &ServerInfo)| Box::pin(self.call(id, info.address.clone()));
+        let mut line = match line {
             Some(line) => line,
-            None => {
-                let servers =
-                    self.topology.servers.iter().filter(|(id, _)| self.chosen.is_none_or(|it| it == **id));
-                let calls: Vec<_> =
-                    servers.map(|(&id, info)| Box::pin(self.call(id, &info.address))).collect();
-                if calls.is_empty() {
-                    bail!("the server that was chosen has been removed");
-                }
-                select_ok(calls).await?.0
-            }
+            None => select_ok(self.topology.servers.iter().map(call)).await?.0,
         };
-        let answer = line.ask(order, self.topology.version).await?;
+        let answer = self.exchange(&mut line, order).await?;
         self.line = Some(line);
         Ok(answer)
     }
 
-    async fn call(&self, server: ServerId, address: &str) -> Result<Line> {
-        let connected = timeout(ANSWER_TIMEOUT, self.dialer.connect(server, address)).await;
+    async fn call(&self, server: ServerId, address: String) -> Result<Line> {
+        let connected = timeout(ANSWER_TIMEOUT, self.dialer.connect(server, &address)).await;
         let (orders, answers) = connected?.with_context(|| format!("server {server} at {address}"))?;
         let mut line = Line { server, orders, answers };
-        let _overview = line.ask(&Order::Show, self.topology.version).await?;
-        Ok(line)
+        self.exchange(&mut line, &Order::Show).await.map(|_| line)
     }
-}
 
-impl Line {
-    /// Fails unless the server is a serving member, and knows at least this version of the placement.
-    async fn ask(&mut self, order: &Order, version: u64) -> Result<(Verdict, Overview)> {
+    /// Fails unless the server is a member that serves the scope, and knows all that the directory does.
+    async fn exchange(&self, line: &mut Line, order: &Order) -> Result<(Verdict, Overview)> {
         let exchange = async {
-            self.orders.send(order).await?;
-            self.answers.receive().await
+            line.orders.send(order).await?;
+            line.answers.receive().await
         };
         let (verdict, overview) = timeout(ANSWER_TIMEOUT, exchange).await??;
-        let topology = &overview.placement.topology;
-        let is_fit = overview.serves(self.server, topology.root) && topology.version >= version;
-        is_fit.then_some((verdict, overview)).ok_or_else(|| anyhow!("server {} is out of touch", self.server))
+        let is_current = overview.placement.topology.version >= self.topology.version;
+        ensure!(
+            is_current && overview.serves(line.server, self.scope),
+            "server {} is not ready",
+            line.server
+        );
+        Ok((verdict, overview))
     }
 }

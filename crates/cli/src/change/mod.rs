@@ -154,7 +154,7 @@ async fn agree(
         Change::ForceSeam { scope, .. } => {
             let charter = console.overview().charters.get(&scope);
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
-            console.turn_to_host_of(scope)?;
+            console.turn_to_host_of(scope);
             Order::ForceSeam(scope, epoch)
         }
     };
