@@ -9,7 +9,7 @@ use seamline_sim::{Coverage, Outcome};
 use tracing::Level;
 
 /// How many failing seeds are printed.
-const FAILURES_SHOWN_MAX: usize = 20;
+const FAILURES_SHOWN_MAX: usize = 50;
 
 /// Runs Seamline's servers and devices under a seeded network, disk and clock, and checks every promise.
 #[derive(Parser)]

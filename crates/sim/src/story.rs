@@ -260,8 +260,11 @@ fn wait(world: &mut World, limit: Duration, obstacle: impl Fn(&World) -> Option<
 
 fn unfit_server(world: &World) -> Option<String> {
     let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_gone && !host.is_fit(world.now))?;
-    let state = host.status(world.now).map(|status| (status.condition, status.repaired, status.seams));
-    Some(format!("server {server} never recovers: {state:?}"))
+    let Some(status) = host.status(world.now) else { return Some(format!("server {server} never starts")) };
+    let missing: Vec<_> = status.scopes.iter().filter(|scope| !scope.hosted).map(|scope| scope.scope).collect();
+    let seams: Vec<_> = status.seams.iter().map(|seam| (seam.scope, seam.condition)).collect();
+    let (condition, repaired) = (status.condition, status.repaired);
+    Some(format!("server {server} stays {condition:?}, repaired {repaired}, replaying {missing:?}, seams {seams:?}"))
 }
 
 /// Someone who still has something to do.
