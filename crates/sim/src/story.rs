@@ -147,8 +147,7 @@ fn require_spreading(world: &mut World, survivors: &[ServerId]) -> Verdict {
     let mut devices = world.running_devices();
     devices.retain(|&device| {
         let handheld = &world.handhelds[device];
-        handheld.offline_until <= world.now
-            && handheld.status(world.now).is_some_and(|status| is_served(status.server))
+        world.is_wired(device) && handheld.status(world.now).is_some_and(|status| is_served(status.server))
     });
     for &survivor in &survivors[..2] {
         let homes: Vec<_> =
@@ -261,20 +260,26 @@ fn wait(world: &mut World, limit: Duration, obstacle: impl Fn(&World) -> Option<
 fn unfit_server(world: &World) -> Option<String> {
     let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_gone && !host.is_fit(world.now))?;
     let Some(status) = host.status(world.now) else { return Some(format!("server {server} never starts")) };
-    let missing: Vec<_> = status.scopes.iter().filter(|scope| !scope.hosted).map(|scope| scope.scope).collect();
+    let missing: Vec<_> =
+        status.scopes.iter().filter(|scope| !scope.hosted).map(|scope| scope.scope).collect();
     let seams: Vec<_> = status.seams.iter().map(|seam| (seam.scope, seam.condition)).collect();
     let (condition, repaired) = (status.condition, status.repaired);
-    Some(format!("server {server} stays {condition:?}, repaired {repaired}, replaying {missing:?}, seams {seams:?}"))
+    Some(format!(
+        "server {server} stays {condition:?}, repaired {repaired}, replaying {missing:?}, seams {seams:?}"
+    ))
 }
 
 /// Someone who still has something to do.
 fn unrest(world: &World) -> Option<String> {
     unfit_server(world).or_else(|| {
-        world.handhelds.iter().filter(|handheld| !handheld.is_gone).find_map(|handheld| {
-            let status = handheld.status(world.now);
-            let is_done = status.as_ref().is_some_and(|status| status.is_synced() && status.pending == 0)
-                && handheld.run.as_ref().is_some_and(|run| !run.is_waiting());
-            (!is_done).then(|| format!("{} never finishes: {status:?}", handheld.identity.name))
-        })
+        world.handhelds.iter().enumerate().filter(|(_, handheld)| !handheld.is_gone).find_map(
+            |(device, handheld)| {
+                let status = handheld.status(world.now);
+                let is_done = world.is_wired(device)
+                    && status.as_ref().is_some_and(|status| status.is_synced() && status.pending == 0)
+                    && handheld.run.as_ref().is_some_and(|run| !run.is_waiting());
+                (!is_done).then(|| format!("{} never finishes: {status:?}", handheld.identity.name))
+            },
+        )
     })
 }

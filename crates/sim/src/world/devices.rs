@@ -27,7 +27,7 @@ pub(crate) struct Handheld {
     pub offline_until: Duration,
     pub is_gone: bool,
     pub(super) start_at: Duration,
-    wires: BTreeMap<ConnectionId, WireId>,
+    pub(super) wires: BTreeMap<ConnectionId, WireId>,
     inbox: Vec<Input>,
     idle_turns: u32,
 }

@@ -148,6 +148,13 @@ impl World {
         }
     }
 
+    /// Whether a device has a wire that works both ways. It can take half a minute to find out that it has not.
+    pub fn is_wired(&self, device: usize) -> bool {
+        let carries =
+            |flow: &Flow| !flow.is_dead && flow.last_arrival <= self.now + 2 * self.plan.device_delay;
+        self.handhelds[device].wires.values().any(|wire| self.wires[wire.0].flows.iter().all(carries))
+    }
+
     fn sever(&mut self, wire: WireId, to: End) {
         if self.dice.percent(50) {
             self.deliver_packet(wire, to, Packet::Close).expect("only a frame can be malformed");
