@@ -27,6 +27,10 @@ impl<T> Agenda<T> {
         self.queue.push(Reverse((at, self.scheduled, slot)));
     }
 
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
     /// The next happening, if it is due by `limit`.
     pub fn take_by(&mut self, limit: Duration) -> Option<(Duration, T)> {
         let Reverse((at, _, slot)) = self.queue.peek().copied().filter(|next| next.0.0 <= limit)?;

@@ -33,7 +33,10 @@ use crate::dice::Dice;
 use crate::machine::Machine;
 use crate::oracle::Oracle;
 use crate::plan::Plan;
-use crate::violation::Verdict;
+use crate::violation::{Rule, Verdict};
+
+/// Far more happenings than even the worst weather keeps on the agenda.
+const UNDER_WAY_PER_DEVICE_MAX: usize = 10_000;
 
 /// A server, or a device by its index.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -154,6 +157,8 @@ impl World {
             at.hash(&mut self.trace);
             let _span = tracing::info_span!("at", time = ?at).entered();
             self.happen(happening)?;
+            let is_storm = self.agenda.len() > UNDER_WAY_PER_DEVICE_MAX * self.handhelds.len();
+            Rule::Quiet.require(!is_storm, || "messages multiply without bound".into())?;
         }
         self.now = end;
         Ok(())
