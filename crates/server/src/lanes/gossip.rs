@@ -12,6 +12,8 @@ use crate::state::{Digest, State};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Gossip {
+    /// The nonce of the sender's lane, which changes when it restarts.
+    pub(super) start: u64,
     /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
     pub(super) held: Frontier,
     /// Sent only now and then, being larger and less urgent.

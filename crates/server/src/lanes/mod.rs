@@ -352,7 +352,8 @@ impl Lanes {
     pub fn tick(&mut self, checkpoint: &Checkpoint, floor: &Floor, context: &mut Context) -> Result<()> {
         self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
-        let mut gossip = Gossip { held: self.log.durable().beyond(&floor.frontier).collect(), report: None };
+        let held = self.log.durable().beyond(&floor.frontier).collect();
+        let mut gossip = Gossip { start: self.own.id.nonce, held, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
             gossip.report = Some(Report::new(context.state, checkpoint, floor));

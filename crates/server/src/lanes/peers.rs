@@ -23,6 +23,7 @@ pub(super) struct Peers(BTreeMap<ServerId, Peer>);
 #[derive(Default)]
 struct Peer {
     heard_at: Option<Moment>,
+    start: u64,
     /// What it last said that it holds.
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
@@ -38,6 +39,10 @@ impl Peers {
     /// Notes a peer's gossip, and pulls from it if it has had something for a while that is missing here.
     pub fn on_gossip(&mut self, from: ServerId, gossip: Gossip, held: &Frontier, context: &mut Context) {
         let peer = self.0.entry(from).or_default();
+        if std::mem::replace(&mut peer.start, gossip.start) != gossip.start {
+            // It may have come back with less, and then nobody can supply the rest.
+            peer.goal.take_if(|goal| !held.covers(goal));
+        }
         // What is only in its newest gossip is most likely on its way.
         let overdue = if peer.goal.is_some() { &peer.held } else { &gossip.held };
         let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
