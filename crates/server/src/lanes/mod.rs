@@ -27,7 +27,7 @@ use self::early::Early;
 use self::gossip::{Gossip, Report};
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
-use self::peers::Peers;
+use self::peers::{Peers, PullId};
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
@@ -56,11 +56,11 @@ pub(crate) enum LaneMessage {
     /// Sent to every peer at every tick.
     Gossip(Gossip),
     /// Asks for whatever is beyond this.
-    Pull(Frontier),
+    Pull(PullId, Frontier),
     /// Answers a pull, in causal order.
-    Supply { batches: Vec<Arc<Batch>>, more: bool },
+    Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
     /// Answers a pull from further back than the sender's log, which starts here, at or below the floor.
-    Pruned(Frontier),
+    Pruned(PullId, Frontier),
 }
 
 /// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
@@ -146,17 +146,17 @@ impl Lanes {
                 self.own.on_acknowledged(gossip.held.number(self.own.id));
                 self.peers.on_gossip(from, gossip, self.log.held(), context);
             }
-            LaneMessage::Pull(have) => self.supply(from, &have, context)?,
-            LaneMessage::Supply { batches, more } => {
+            LaneMessage::Pull(pull, have) => self.supply(from, pull, &have, context)?,
+            LaneMessage::Supply { pull, batches, more } => {
                 for batch in batches {
                     self.receive(from, batch, context)?;
                 }
-                self.peers.on_supplied(from, more, self.log.held(), context);
+                self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
-            LaneMessage::Pruned(base) => {
+            LaneMessage::Pruned(pull, base) => {
                 self.skip_to(&base)?;
                 self.append_early(context)?;
-                self.peers.on_supplied(from, true, self.log.held(), context);
+                self.peers.on_supplied(from, pull, true, self.log.held(), context);
             }
         }
         Ok(())
@@ -202,9 +202,9 @@ impl Lanes {
         Ok(())
     }
 
-    fn supply(&mut self, to: ServerId, have: &Frontier, context: &mut Context) -> Result<()> {
+    fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
         let Some(mut missing) = self.log.after(have) else {
-            context.tell_peer(to, LaneMessage::Pruned(self.log.base()).into());
+            context.tell_peer(to, LaneMessage::Pruned(pull, self.log.base()).into());
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);
@@ -215,7 +215,7 @@ impl Lanes {
             bytes += codec::encoded_len(&batch);
             batches.push(batch);
         }
-        context.tell_peer(to, LaneMessage::Supply { batches, more: missing.next().is_some() }.into());
+        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: missing.next().is_some() }.into());
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::{Moment, Scope, ServerId};
+use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
 use super::{Frontier, LaneMessage};
@@ -16,6 +17,10 @@ use crate::event::Context;
 /// A peer that has not gossiped for this long is taken to be away.
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
 const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
+
+/// Counts the pulls from one peer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PullId(u64);
 
 #[derive(Default)]
 pub(super) struct Peers(BTreeMap<ServerId, Peer>);
@@ -28,7 +33,8 @@ struct Peer {
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
     goal: Option<Frontier>,
-    /// While a pull is under way, when to give up on it.
+    /// The latest pull, and while it is under way, when to give up on it.
+    pull: PullId,
     pull_ends_at: Option<Moment>,
     /// Whether that pull continues an earlier one.
     in_bulk: bool,
@@ -66,14 +72,25 @@ impl Peers {
         }
         let peer = self.0.entry(from).or_default();
         peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
+        peer.pull.0 += 1;
         peer.in_bulk = false;
         context.output.counters.pulls += 1;
-        context.tell_peer(from, LaneMessage::Pull(held.clone()).into());
+        context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()).into());
     }
 
     /// Ends a pull. The first peer to answer that it has more, usually the nearest, supplies the rest alone.
-    pub fn on_supplied(&mut self, from: ServerId, more: bool, held: &Frontier, context: &mut Context) {
-        self.0.entry(from).or_default().pull_ends_at = None;
+    ///
+    /// A late or repeated answer ends nothing. If each led to another pull, they would multiply.
+    pub fn on_supplied(
+        &mut self,
+        from: ServerId,
+        pull: PullId,
+        more: bool,
+        held: &Frontier,
+        context: &mut Context,
+    ) {
+        let Some(peer) = self.0.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
+        peer.pull_ends_at = None;
         if more {
             self.pull(from, held, context);
             self.0.entry(from).or_default().in_bulk = true;
