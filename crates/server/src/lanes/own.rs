@@ -190,9 +190,12 @@ impl OwnLane {
         self.sealed.pop_front()
     }
 
-    /// Whether the next batch could name all that the log holds.
+    /// Whether the next batch could name all the groups that the log holds.
+    ///
+    /// Empty batches don't count, or servers that catch up together could keep each other behind for ever.
     pub fn is_current(&self, tuning: &Tuning) -> bool {
-        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= tuning.causes_bytes
+        let with_groups = self.unnamed.iter().filter(|cause| cause.has_groups);
+        with_groups.map(|cause| cause.bytes).sum::<usize>() <= tuning.causes_bytes
     }
 
     /// For how long sealed batches have waited without any becoming safe.
