@@ -12,6 +12,7 @@ mod gossip;
 mod log;
 mod own;
 mod peers;
+mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::gossip::{Gossip, Report};
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
 use self::peers::{Peers, PullId};
+use self::repair::Repair;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
@@ -61,6 +63,10 @@ pub(crate) enum LaneMessage {
     Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
     /// Answers a pull from further back than the sender's log, which starts here, at or below the floor.
     Pruned(PullId, Frontier),
+    /// The server that has opened this lane asks what the receiver holds, synced or not.
+    Ask(LaneId),
+    /// The answer, from the server that writes `lane`.
+    Tell { asker: LaneId, lane: LaneId, held: Frontier },
 }
 
 /// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
@@ -77,6 +83,7 @@ pub(crate) struct Lanes {
     own: OwnLane,
     early: Early,
     peers: Peers,
+    repair: Repair,
     packer: Packer,
     /// Lanes whose servers wait for an acknowledgement.
     acks_owed: BTreeSet<LaneId>,
@@ -119,6 +126,7 @@ impl Lanes {
             own,
             early: Early::default(),
             peers: Peers::default(),
+            repair: Repair::default(),
             packer: Packer::default(),
             acks_owed: BTreeSet::new(),
             needs_sync: true,
@@ -158,6 +166,16 @@ impl Lanes {
                 self.append_early(context)?;
                 self.peers.on_supplied(from, pull, true, self.log.held(), context);
             }
+            LaneMessage::Ask(asker) => {
+                context.tell_peer(
+                    from,
+                    LaneMessage::Tell { asker, lane: self.own.id, held: self.log.held().clone() }.into(),
+                );
+            }
+            LaneMessage::Tell { asker, lane, held } if asker == self.own.id => {
+                self.repair.on_answer(from, lane, held, self.log.durable());
+            }
+            LaneMessage::Tell { .. } => {}
         }
         Ok(())
     }
@@ -360,6 +378,9 @@ impl Lanes {
         }
         for peer in context.peers() {
             context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()).into());
+            if !self.has_caught_up_with(peer) {
+                context.tell_peer(peer, LaneMessage::Ask(self.own.id).into());
+            }
         }
         let condition = self.judge(context);
         if condition == Condition::Isolated {
@@ -405,8 +426,9 @@ impl Lanes {
         self.peers.is_present(peer, now)
     }
 
+    /// Whether this server's disk has all that a peer held at some moment since this server started.
     pub fn has_caught_up_with(&self, peer: ServerId) -> bool {
-        self.peers.has_caught_up_with(peer, self.log.durable())
+        self.repair.is_done_with(peer, self.log.durable())
     }
 
     pub fn peer_status(&self, peer: ServerId, now: Moment) -> PeerStatus {
