@@ -70,6 +70,11 @@ impl LaneLog {
         &self.durable
     }
 
+    /// Whether [`Self::durable`] has come to include what was recovered.
+    pub fn has_synced(&self) -> bool {
+        self.records.durable() > 0
+    }
+
     pub fn bytes(&self) -> u64 {
         self.records.bytes_from(0)
     }

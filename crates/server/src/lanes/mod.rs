@@ -377,7 +377,10 @@ impl Lanes {
             gossip.report = Some(Report::new(context.state, checkpoint, floor));
         }
         for peer in context.peers() {
-            context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()).into());
+            // Before its first sync it would claim to hold nothing, and a starting peer would think itself caught up.
+            if self.log.has_synced() {
+                context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()).into());
+            }
             if !self.has_caught_up_with(peer) {
                 context.tell_peer(peer, LaneMessage::Ask(self.own.id).into());
             }
