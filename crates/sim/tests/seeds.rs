@@ -1,11 +1,61 @@
-//! The simulator, as a test.
+//! A few hundred seeds, and every seed that ever failed. `seamline-sim --seed N` replays one.
 
-use seamline_sim::run;
+use std::process::Command;
+
+use rayon::prelude::*;
+use seamline_sim::{Coverage, run};
+
+/// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
+const RARE_PATHS: [&str; 14] = [
+    "device: found itself restored",
+    "device: lost unsynced writes",
+    "device: resumed a catch-up",
+    "fault: server and device destroyed at a receipt",
+    "fault: server rolled back",
+    "sale: made offline",
+    "sale: of a refunded unit",
+    "sale: pending, then sold",
+    "sale: refunded again",
+    "server: copied a scope",
+    "server: kept a device waiting for its causes",
+    "server: lane log files deleted",
+    "server: lost or tore unsynced log records",
+    "standoffs",
+];
+
+fn assert_clean(seeds: Vec<u64>) -> Coverage {
+    let mut coverage = Coverage::default();
+    for outcome in seeds.into_par_iter().map(run).collect::<Vec<_>>() {
+        assert_eq!(outcome.violation, None, "in seed {}", outcome.seed);
+        coverage.merge(&outcome.coverage);
+    }
+    coverage
+}
+
+#[test]
+fn the_first_seeds_are_clean_and_reach_the_rare_paths() {
+    let coverage = assert_clean((0..300).collect());
+    for path in RARE_PATHS {
+        assert!(coverage.times(path) > 0, "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn the_seeds_that_once_failed_are_clean() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    assert_clean(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
+}
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..10 {
-        assert_eq!(run(seed), run(seed));
-        assert_ne!(run(seed).trace_hash, run(seed + 1).trace_hash);
-    }
+    let first: Vec<_> = (0..12).into_par_iter().map(run).collect();
+    assert_eq!(first, (0..12).into_par_iter().map(run).collect::<Vec<_>>());
+    assert!(first.windows(2).all(|pair| pair[0].trace_hash != pair[1].trace_hash));
+}
+
+#[test]
+fn every_mutant_still_matches_the_code() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/mutants");
+    let output = Command::new(script).arg("--check").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
