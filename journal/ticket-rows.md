@@ -31,3 +31,5 @@ Events for gates and tills are worked out from the changed rows alone, without a
 - One `seamline device --json`, fed 20,000 sales without waiting and watching its orders and gate list, confirmed them in 3.6 s. It had 1.7 MB of private memory
   before, and 47 MB after having 4,096 requests under way.
 - `seamline import` of 2 million items in three scopes (a tenth of them seats) took 26 s, check included. The importer peaked at 338 MB, and each server at about 110 MB.
+- A second import gave up when the machine stalled for longer than a request waits, so an import now repeats unanswered requests. With all three servers
+  paused for 40 s part of the way through, it took 67 s.

@@ -8,14 +8,19 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use seamline_core::Scope;
-use seamline_device::{Device, SeatMap, StockChange, StockError, Supply};
+use seamline_device::{Device, Error as DeviceError, SeatMap, StockChange, StockError, Supply};
+use tokio::time::sleep;
 
 use crate::Error;
 
 const COLUMNS: [&str; 4] = ["scope", "item", "stock", "seats"];
+/// How long a seam may give no answer before the import is left for the operator to run again.
+const SILENCE_MAX: Duration = Duration::from_secs(120);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The items in a well-formed file.
 #[derive(Debug, Default)]
@@ -77,26 +82,14 @@ impl Catalog {
 
     /// Works on all the seams at once.
     async fn send(&self, device: &Device, dry_run: bool, progress: impl Fn(usize)) -> Result<(), Error> {
-        let done_in_all = Cell::new(0);
-        let send = async |(&scope, items): (&Scope, &BTreeMap<String, Listing>)| {
-            let changes = items
-                .iter()
-                .map(|(item, listing)| (item.clone(), StockChange::Create(listing.supply.clone())));
-            let mut done_before = 0;
-            let report = |done| {
-                done_in_all.set(done_in_all.get() + done - done_before);
-                done_before = done;
-                progress(done_in_all.get());
-            };
-            device.change_stock_in_bulk(scope, changes, dry_run, report).await.map_err(|error| match error {
-                seamline_device::Error::Stock(StockError::Change { index, reason }) => Error::Catalog {
-                    line: items.values().nth(index).map_or(0, |listing| listing.line),
-                    reason,
-                },
-                other => other.into(),
-            })
+        let done = Cell::new(0);
+        let advance = |count| {
+            done.set(done.get() + count);
+            progress(done.get());
         };
-        try_join_all(self.0.iter().map(send)).await.map(drop)
+        let scopes =
+            self.0.iter().map(|(&scope, items)| send_to_seam(device, scope, items, dry_run, advance));
+        try_join_all(scopes).await.map(drop)
     }
 
     fn add(&mut self, line: u64, record: &csv::StringRecord) -> Result<(), String> {
@@ -129,6 +122,38 @@ impl Checked<'_> {
     /// Creates the items. Those that already exist with the same supply are left alone.
     pub async fn create(self, progress: impl Fn(usize)) -> Result<(), Error> {
         self.0.send(self.1, false, progress).await
+    }
+}
+
+/// A request that gets no answer is sent again, since creating an item twice does nothing more.
+async fn send_to_seam(
+    device: &Device,
+    scope: Scope,
+    items: &BTreeMap<String, Listing>,
+    dry_run: bool,
+    advance: impl Fn(usize),
+) -> Result<(), Error> {
+    let (mut done, mut answered_at) = (0, Instant::now());
+    loop {
+        let first = done;
+        let create = |(item, listing): (&String, &Listing)| {
+            (item.clone(), StockChange::Create(listing.supply.clone()))
+        };
+        let report = |count| {
+            advance(first + count - done);
+            (done, answered_at) = (first + count, Instant::now());
+        };
+        match device.change_stock_in_bulk(scope, items.iter().skip(first).map(create), dry_run, report).await
+        {
+            Err(DeviceError::Offline | DeviceError::TimedOut) if answered_at.elapsed() < SILENCE_MAX => {
+                sleep(RETRY_INTERVAL).await;
+            }
+            Err(DeviceError::Stock(StockError::Change { index, reason })) => {
+                let line = items.values().nth(first + index).map_or(0, |listing| listing.line);
+                return Err(Error::Catalog { line, reason });
+            }
+            outcome => return Ok(outcome?),
+        }
     }
 }
 
