@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seamline_core::{Scope, ServerId, ServerInfo, Topology};
 use seamline_link::Authority;
-use seamline_server::FOUNDING_VERSION;
+use seamline_server::{FOUNDING_VERSION, Tuning};
 use serde::{Deserialize, Serialize};
 
 /// Where `seamline up` keeps its cluster unless told otherwise.
@@ -31,6 +31,9 @@ pub struct Config {
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "scope")]
     pub scopes: Vec<ScopeEntry>,
+    /// The values of [`Tuning`] that differ from the defaults.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub tuning: toml::Table,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,9 +58,16 @@ impl Config {
         let parse = || {
             let config: Self = toml::from_str(&fs::read_to_string(path)?)?;
             config.topology()?;
+            config.tuning()?;
             anyhow::Ok(config)
         };
         parse().with_context(|| format!("cannot use the configuration {}", path.display()))
+    }
+
+    pub fn tuning(&self) -> Result<Tuning> {
+        let tuning: Tuning = self.tuning.clone().try_into()?;
+        tuning.check()?;
+        Ok(tuning)
     }
 
     pub fn topology(&self) -> Result<Topology> {
@@ -83,7 +93,8 @@ impl From<&Topology> for Config {
         let Topology { version, root, servers, scopes } = topology.clone();
         let server = |(id, ServerInfo { address, region })| ServerEntry { id, address, region };
         let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();
-        Self { version: Some(version), root, servers: servers.into_iter().map(server).collect(), scopes }
+        let servers = servers.into_iter().map(server).collect();
+        Self { version: Some(version), root, servers, scopes, tuning: toml::Table::new() }
     }
 }
 
@@ -134,12 +145,9 @@ impl ClusterDirectory<'_> {
 
     /// Rewrites the configuration, for the sake of new servers, new tokens and the next command.
     pub fn update(&self, topology: &Topology) -> Result<()> {
+        let config = Config { tuning: Config::read(&self.config_path())?.tuning, ..Config::from(topology) };
         let draft = self.0.join(format!("cluster.toml.{}", std::process::id()));
-        write(
-            &draft,
-            &(UPDATE_NOTE.to_owned() + &toml::to_string(&Config::from(topology))?),
-            READABLE_BY_ALL,
-        )?;
+        write(&draft, &(UPDATE_NOTE.to_owned() + &toml::to_string(&config)?), READABLE_BY_ALL)?;
         Ok(fs::rename(draft, self.config_path())?)
     }
 

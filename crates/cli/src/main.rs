@@ -42,6 +42,7 @@ enum Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     log_to_standard_error();
+    signals::survive_the_file_size_limit();
     let outcome = match command {
         Command::Up(arguments) => up::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),

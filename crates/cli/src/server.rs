@@ -45,7 +45,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { config, identity, data, found, listen, admin, proxy, supervised } = arguments;
-    let (topology, identity) = (Config::read(&config)?.topology()?, read_identity(&identity)?);
+    let (config, identity) = (Config::read(&config)?, read_identity(&identity)?);
+    let (topology, tuning) = (config.topology()?, config.tuning()?);
     let id = identity.id();
     ensure!(
         !found || topology.version == FOUNDING_VERSION,
@@ -57,7 +58,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // Whoever started the server may have stopped reading, which is no reason to stop serving.
         writeln!(io::stdout(), "server {id} is serving at {listen}{status}").ok();
     };
-    let options = Options { identity, topology, data, found, listen, admin, proxy };
+    let options = Options { identity, topology, tuning, data, found, listen, admin, proxy };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }
 

@@ -127,7 +127,13 @@ pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
     let servers = ids.zip(free_addresses(server_count.into())?);
     let servers =
         servers.map(|(id, address)| ServerEntry { id, address: address.to_string(), region: String::new() });
-    Ok(Config { version: None, root, servers: servers.collect(), scopes: scopes.collect() })
+    Ok(Config {
+        version: None,
+        tuning: toml::Table::new(),
+        root,
+        servers: servers.collect(),
+        scopes: scopes.collect(),
+    })
 }
 
 fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use seamline_core::codec::Malformed;
 
-/// A reason to stop the server. Its memory may no longer match its disk, so it must be started afresh.
+/// A reason to drop the server. Its memory may no longer match its disk, so it must be started afresh.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
 pub enum DiskError {

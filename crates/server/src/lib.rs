@@ -44,6 +44,6 @@ pub use placement::{
 };
 pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};
 pub use server::Server;
-pub use settings::{Settings, Tuning};
+pub use settings::{InvalidTuning, Settings, Tuning};
 pub use status::{Condition, Counters, PeerStatus, ScopeStatus, Status};
 pub use wire::{PeerDecoder, PeerEncoder, Traffic};

@@ -9,6 +9,7 @@
 //! at a record's end is noticed too.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::Action;
 use crate::disk::{DiskError, Files, Result, Volume};
@@ -24,6 +25,9 @@ pub(crate) struct Place {
     length: u32,
 }
 
+/// A stretch of the log that is still to be checked. Its ends are each a file and an offset.
+pub(crate) struct Unchecked(Range<(u64, u64)>);
+
 pub(crate) struct Records {
     volume: Volume,
     files: Box<dyn Files>,
@@ -37,7 +41,9 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    /// Replays every intact record, and starts a new file. Nothing counts as durable until the first sync.
+    /// Replays every intact record. Nothing counts as durable until the first sync.
+    ///
+    /// It goes on in the last file, so that a server which keeps failing to start leaves no trail of files.
     pub fn open(
         volume: Volume,
         mut files: Box<dyn Files>,
@@ -65,7 +71,9 @@ impl Records {
             files.truncate(file, length)?;
         }
         let mut records = Self { volume, files, lengths, appended: 0, durable: 0, syncing: None };
-        records.start_file()?;
+        if records.lengths.is_empty() {
+            records.start_file()?;
+        }
         Ok(records)
     }
 
@@ -98,6 +106,30 @@ impl Records {
         }
         bytes.drain(..FRAME_BYTES);
         Ok(bytes)
+    }
+
+    pub fn unchecked(&self) -> Unchecked {
+        Unchecked((0, 0)..self.current_file())
+    }
+
+    /// Verifies about `bytes_max` of a stretch, and shortens it. Returns whether nothing was left of it.
+    pub fn check(&self, Unchecked(rest): &mut Unchecked, bytes_max: usize) -> Result<bool> {
+        let next = self.lengths.iter().find(|&&end| end > rest.start);
+        let next = next.map(|&(file, _)| rest.start.max((file, 0))).filter(|next| rest.contains(next));
+        let Some((file, offset)) = next else { return Ok(true) };
+        let frame = self.files.read(file, offset, FRAME_BYTES)?;
+        let first_bytes = frame.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
+        let bytes = self.files.read(file, offset, bytes_max.max(FRAME_BYTES + first_bytes))?;
+        // A later record may merely have been cut short by the read. It is judged when it comes first.
+        let mut intact = 0;
+        while let Some(body) = unframe(&bytes[intact..]) {
+            intact += FRAME_BYTES + body.len();
+        }
+        if intact == 0 {
+            return Err(DiskError::Damaged(self.volume, format!("bad checksum in file {file} at {offset}")));
+        }
+        rest.start = (file, offset + intact as u64);
+        Ok(false)
     }
 
     /// Deletes the files before `file`, oldest first, so that what is left is always unbroken.
@@ -226,6 +258,26 @@ mod tests {
             assert_eq!(open(directory.path())?.1, expected);
         }
         Ok(())
+    }
+
+    #[test]
+    fn a_check_finds_any_byte_that_is_flipped_or_cut_off_while_the_log_is_open() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let first = write_two_files(directory.path())?;
+        let (records, intact) = (open(directory.path())?.0, fs::read(&first).unwrap());
+        let check = |bytes: &[u8]| {
+            fs::write(&first, bytes).unwrap();
+            let mut unchecked = records.unchecked();
+            while !records.check(&mut unchecked, 30)? {}
+            Ok::<_, DiskError>(())
+        };
+        for at in 0..intact.len() {
+            let mut flipped = intact.clone();
+            flipped[at] ^= 0x10;
+            assert!(matches!(check(&flipped), Err(DiskError::Damaged(..))));
+            assert!(matches!(check(&intact[..at]), Err(DiskError::Damaged(..))));
+        }
+        check(&intact)
     }
 
     #[test]

@@ -235,6 +235,7 @@ impl Server {
             Condition::Serving => None,
             Condition::CatchingUp => Some(Goodbye::CatchingUp),
             Condition::Isolated => Some(Goodbye::Isolated),
+            Condition::Disk => Some(Goodbye::Disk),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::{ServerId, Topology};
+use serde::{Deserialize, Deserializer};
 
 /// Who a server is and where.
 #[derive(Debug, Clone)]
@@ -20,15 +21,20 @@ pub struct Settings {
 }
 
 /// Trades between latency, space and work. No value here can break a promise.
-#[derive(Debug, Clone)]
+///
+/// In a configuration file, each duration is a number of milliseconds, and its name ends in `_ms`.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     /// The least time between two batches of a lane.
+    #[serde(rename = "seal_interval_ms", deserialize_with = "milliseconds")]
     pub seal_interval: Duration,
     /// A batch takes no more groups once it is this large.
     pub batch_bytes: usize,
     /// A batch names no more new causes than this, so that a healed backlog doesn't hold up fresh groups.
     pub causes_bytes: usize,
     /// The least time between two cuts to one device, unless the second brings a right.
+    #[serde(rename = "cut_interval_ms", deserialize_with = "milliseconds")]
     pub cut_interval: Duration,
     /// How much goes into one message of a catch-up, between servers or to a device.
     pub page_bytes: usize,
@@ -39,6 +45,7 @@ pub struct Tuning {
     /// The size at which a log goes on in a new file.
     pub segment_bytes: u64,
     /// How often the state is made durable. A restart replays the log from there.
+    #[serde(rename = "checkpoint_interval_ms", deserialize_with = "milliseconds")]
     pub checkpoint_interval: Duration,
     /// How much log is kept even below the floor, so that a disk that is only a little old needs no copying.
     pub log_bytes_min: u64,
@@ -46,6 +53,39 @@ pub struct Tuning {
     pub log_bytes_max: u64,
     /// How fast a server copies a scope from another.
     pub copy_bytes_per_s: u64,
+    /// How fast a server reads through its disk, looking for damage.
+    pub scrub_bytes_per_s: u64,
+    /// How long it waits before each such pass.
+    #[serde(rename = "scrub_pause_ms", deserialize_with = "milliseconds")]
+    pub scrub_pause: Duration,
+}
+
+/// A value of [`Tuning`] that a server cannot work with.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("tuning: {0} must be from 1 to {1}")]
+pub struct InvalidTuning(&'static str, u64);
+
+impl Tuning {
+    /// Checks that messages will fit their frames, records their files, and pauses the others' patience.
+    pub fn check(&self) -> Result<(), InvalidTuning> {
+        let bounds = [
+            ("seal_interval_ms", self.seal_interval.as_millis() as u64, 250),
+            ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
+            ("batch_bytes", self.batch_bytes as u64, 1 << 20),
+            ("causes_bytes", self.causes_bytes as u64, 64 << 20),
+            ("page_bytes", self.page_bytes as u64, 1 << 20),
+            ("tombstones", self.tombstones, 1 << 32),
+            ("segment_bytes", self.segment_bytes, 1 << 30),
+            ("copy_bytes_per_s", self.copy_bytes_per_s, 1 << 40),
+            ("scrub_bytes_per_s", self.scrub_bytes_per_s, 1 << 30),
+        ];
+        let broken = bounds.into_iter().find(|(_, value, most)| !(1..=*most).contains(value));
+        broken.map_or(Ok(()), |(name, _, most)| Err(InvalidTuning(name, most)))
+    }
+}
+
+fn milliseconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    u32::deserialize(deserializer).map(|count| Duration::from_millis(count.into()))
 }
 
 impl Default for Tuning {
@@ -63,6 +103,8 @@ impl Default for Tuning {
             log_bytes_min: 64 << 20,
             log_bytes_max: 2 << 30,
             copy_bytes_per_s: 64 << 20,
+            scrub_bytes_per_s: 2 << 20,
+            scrub_pause: Duration::from_secs(10 * 60),
         }
     }
 }

@@ -35,6 +35,26 @@ pub struct Status {
     pub counters: Counters,
 }
 
+impl Status {
+    /// All that can be said of a server between a disk error and its next start.
+    pub fn without_a_disk(id: ServerId) -> Self {
+        Self {
+            id,
+            condition: Condition::Disk,
+            repaired: false,
+            cut: None,
+            scopes: Vec::new(),
+            placement: 0,
+            floor: 0,
+            sessions: 0,
+            log_bytes: 0,
+            peers: Vec::new(),
+            seams: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+}
+
 /// Whether a server takes devices.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,6 +65,8 @@ pub enum Condition {
     Serving,
     /// No peer acknowledges its batches.
     Isolated,
+    /// Its disk is full, failing or damaged. It starts afresh once that is mended.
+    Disk,
 }
 
 /// One scope on one server.
@@ -110,4 +132,6 @@ pub struct Counters {
     pub digests_differed: u64,
     /// Scopes copied from another host.
     pub scopes_copied: u64,
+    /// Times that the whole log and state were read through, and found intact.
+    pub scrubs: u64,
 }

@@ -161,5 +161,8 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     tuning.seal_interval = dice.millis(1..=30);
     tuning.cut_interval = dice.millis(1..=200);
     tuning.checkpoint_interval = dice.millis(100..=15_000);
+    // Derived and not drawn, so that every seed goes on naming the same run.
+    tuning.scrub_pause = tuning.checkpoint_interval;
+    tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning
 }

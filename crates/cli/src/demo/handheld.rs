@@ -13,7 +13,7 @@ pub struct Handheld {
     requests: ChildStdin,
     lines: Lines<BufReader<ChildStdout>>,
     last_id: u64,
-    process: Child,
+    pub process: Child,
 }
 
 impl Handheld {
@@ -36,11 +36,16 @@ impl Handheld {
         Ok(answer["ok"].take())
     }
 
-    /// Makes a request, and returns its whole answer.
-    pub async fn answer(&mut self, mut request: Value) -> Result<Value> {
+    /// Makes a request, without waiting for its answer.
+    pub async fn send(&mut self, mut request: Value) -> Result<()> {
         self.last_id += 1;
         request["id"] = json!(self.last_id);
-        self.requests.write_all(format!("{request}\n").as_bytes()).await?;
+        Ok(self.requests.write_all(format!("{request}\n").as_bytes()).await?)
+    }
+
+    /// Makes a request, and returns its whole answer.
+    pub async fn answer(&mut self, request: Value) -> Result<Value> {
+        self.send(request).await?;
         loop {
             if let Some(answer) = self.next().await?.filter(|answer| answer["id"] == self.last_id) {
                 return Ok(answer);

@@ -1,4 +1,4 @@
-//! Servers that are killed, paused, cut off or out of disk cost time, and nothing else.
+//! Servers that are killed, paused or cut off cost time, and nothing else.
 
 use std::fs;
 
@@ -6,12 +6,11 @@ use nix::sys::signal::Signal;
 use seamline_core::ServerId;
 use seamline_core::protocol::Goodbye;
 use seamline_device::{Commit, Device};
-use tokio::process::Command;
 
 use crate::harness::*;
 
 /// Commits groups without waiting. Each adds one to a counter in two scopes, and writes a row of its own.
-fn sell(device: &Device, sales: usize) -> Vec<Commit> {
+pub fn sell(device: &Device, sales: usize) -> Vec<Commit> {
     let sale = |_| {
         device.commit(|tx| {
             let dot = tx.dot();
@@ -24,7 +23,7 @@ fn sell(device: &Device, sales: usize) -> Vec<Commit> {
 }
 
 /// How many sales a device shows, having checked that each is whole.
-fn whole_sales(device: &Device) -> usize {
+pub fn whole_sales(device: &Device) -> usize {
     device
         .read(|view| {
             let orders = view.scan(north(), "order/")?.len();
@@ -34,7 +33,7 @@ fn whole_sales(device: &Device) -> usize {
         .unwrap()
 }
 
-async fn until_sales(device: &Device, sales: usize) {
+pub async fn until_sales(device: &Device, sales: usize) {
     eventually(&format!("{device:?} to show {sales} sales"), async || whole_sales(device) >= sales).await;
 }
 
@@ -115,35 +114,4 @@ async fn a_paused_server_holds_up_nobody_and_catches_up() {
 
     until_sales(&reader, 20_000).await;
     assert_eq!(whole_sales(&reader), 20_000);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_server_whose_disk_fails_stops_and_says_why() {
-    let mut cluster = Cluster::start(3).await;
-    let author = cluster.device("author", north()).await;
-    cluster.signal(1, Signal::SIGTERM);
-    assert!(cluster.until_stopped(1).await.success());
-
-    // Writes past a megabyte into any file fail, as they would on a full disk.
-    let server = cluster.server_command(1);
-    let mut limited = Command::new("bash");
-    limited.current_dir(cluster.path(".")).args([
-        "-c",
-        r#"trap '' XFSZ; ulimit -f 1024; exec "$0" "$@""#,
-        SEAMLINE,
-    ]);
-    cluster.spawn(1, limited.args(server.as_std().get_args()));
-    cluster.move_to(&author, 1).await;
-    cluster.let_reach(&author, &[1, 2, 3]);
-
-    let sales = sell(&author, 4000);
-    assert_eq!(cluster.until_stopped(1).await.code(), Some(1));
-    assert!(cluster.log(1).contains("the disk is full or failing"));
-    receipt(&sales[3999]).await;
-
-    cluster.restart(1);
-    let reader = cluster.device_at("reader", north(), 1).await;
-    in_time("a cut from the restarted server", reader.sync()).await.unwrap();
-    until_sales(&reader, 4000).await;
-    assert_eq!(whole_sales(&reader), 4000);
 }

@@ -14,6 +14,7 @@
 
 mod copy;
 mod floor;
+mod scrub;
 mod source;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub(crate) use floor::{Checkpoint, Floor};
 use seamline_core::{Moment, Scope, ServerId};
 
 use self::copy::{Ask, Copier};
+use self::scrub::Scrub;
 use self::source::Source;
 use crate::disk::{Result, Volume};
 use crate::event::{Context, Output};
@@ -47,6 +49,7 @@ pub(crate) struct Keeping {
     missing: Vec<Scope>,
     copier: Copier,
     source: Source,
+    scrub: Scrub,
     tuning: Tuning,
 }
 
@@ -71,6 +74,7 @@ impl Keeping {
             missing: Vec::new(),
             copier: Copier::new(tuning.copy_bytes_per_s),
             source: Source::default(),
+            scrub: Scrub::Resting { until: now + tuning.scrub_pause },
             tuning,
         })
     }
@@ -197,6 +201,7 @@ impl Keeping {
     ) -> Result<()> {
         self.source.tick(now);
         self.copier.tick(state, now)?;
+        output.counters.scrubs += u64::from(self.scrub.tick(lanes, state, &self.tuning, now)?);
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;

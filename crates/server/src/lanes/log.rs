@@ -75,6 +75,10 @@ impl LaneLog {
         self.records.durable() > 0
     }
 
+    pub fn records(&self) -> &Records {
+        &self.records
+    }
+
     pub fn bytes(&self) -> u64 {
         self.records.bytes_from(0)
     }

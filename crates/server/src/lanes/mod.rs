@@ -33,6 +33,7 @@ use self::repair::Repair;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
+use crate::records::Unchecked;
 use crate::state::State;
 use crate::{Condition, PeerStatus, Tuning};
 
@@ -328,6 +329,16 @@ impl Lanes {
     /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
     pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
         self.log.prune(bound, self.tuning.log_bytes_min)
+    }
+
+    /// The whole log as it is now, for [`Self::check`].
+    pub fn unchecked(&self) -> Unchecked {
+        self.log.records().unchecked()
+    }
+
+    /// See [`crate::records::Records::check`].
+    pub fn check(&self, unchecked: &mut Unchecked, bytes_max: usize) -> Result<bool> {
+        self.log.records().check(unchecked, bytes_max)
     }
 
     /// Must be called when a scope becomes hosted, before the next step is taken.

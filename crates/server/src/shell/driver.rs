@@ -1,7 +1,6 @@
 //! The one thread that owns the [`Server`]: it feeds it inputs, polls it, and passes its actions on.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::sync::mpsc;
 use std::time::Instant;
 
@@ -11,6 +10,7 @@ use seamline_core::protocol::ToDevice;
 use seamline_link::EnrolRefusal;
 
 use super::inbox::{Input, Inputs};
+use super::recovery::{self, Recovery};
 use crate::admin::Report;
 use crate::disk::{Result, Volume};
 use crate::net::{PeerLinks, Reply};
@@ -31,18 +31,23 @@ impl Clock {
     }
 }
 
-pub(super) struct Driver {
+pub(super) struct Driver<'a> {
     pub server: Server,
     pub clock: Clock,
-    pub peers: PeerLinks,
+    pub recovery: &'a mut Recovery,
+    pub peers: &'a mut PeerLinks,
     pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
     pub replies: HashMap<SessionId, Reply>,
 }
 
-impl Driver {
+impl Driver<'_> {
     /// Runs until it is told to stop, or the disk fails.
-    pub fn run(mut self, inputs: &Inputs, on_serving: impl FnOnce()) -> Result<()> {
-        let mut on_serving = Some(on_serving);
+    pub fn run(mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
+        self.take_turns(inputs, on_serving)
+            .inspect_err(|_| self.replies.values().for_each(recovery::send_away))
+    }
+
+    fn take_turns(&mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
         loop {
             let (actions, wake_at) = self.server.poll(self.clock.now())?;
             self.peers.follow(&self.server);
@@ -52,17 +57,20 @@ impl Driver {
             if let Some(announce) = on_serving.take_if(|_| self.report().serving) {
                 announce();
             }
-            let turn = inputs.take(wake_at - self.clock.now());
-            let now = self.clock.now();
-            for input in turn {
-                if self.take_in(input, now)?.is_break() {
-                    return Ok(());
-                }
+            if self.recovery.report().has_state_set_aside && self.report().status.repaired {
+                self.recovery.on_repaired()?;
             }
+            let turn = inputs.take(wake_at - self.clock.now());
+            // An error drops the rest of the turn, and this must not be lost with it.
+            if turn.iter().any(|input| matches!(input, Input::Stop(Ok(())))) {
+                return Ok(());
+            }
+            let now = self.clock.now();
+            turn.into_iter().try_for_each(|input| self.take_in(input, now))?;
         }
     }
 
-    fn take_in(&mut self, input: Input, now: Moment) -> Result<ControlFlow<()>> {
+    fn take_in(&mut self, input: Input, now: Moment) -> Result<()> {
         match input {
             Input::Event(event) => self.server.handle(event, now)?,
             Input::Opened(session, reply, event) => {
@@ -75,9 +83,9 @@ impl Driver {
             }
             Input::Report(reply) => drop(reply.send(self.report())),
             Input::Order(order, reply) => drop(reply.send(self.server.order(&order, now)?)),
-            Input::Stop(outcome) => return outcome.map(ControlFlow::Break),
+            Input::Stop(outcome) => outcome?,
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(())
     }
 
     fn carry_out(&mut self, action: Action) {
@@ -113,6 +121,7 @@ impl Driver {
 
     fn report(&self) -> Report {
         let status = self.server.status(self.clock.now());
-        Report { serving: status.condition == Condition::Serving, status, traffic: self.peers.traffic() }
+        let (disk, traffic) = (self.recovery.report().clone(), self.peers.traffic());
+        Report { serving: status.condition == Condition::Serving, status, disk, traffic }
     }
 }

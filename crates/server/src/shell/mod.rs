@@ -6,10 +6,12 @@
 //! a thread per volume ─┘                               └──▶ a thread per volume, which syncs it
 //! ```
 //!
-//! Nothing here knows the protocol, and the driver never waits for a sync or a socket.
+//! Nothing here knows the protocol, and the driver never waits for a sync or a socket. When the disk fails,
+//! `recovery` takes the driver's place until a new server can be started.
 
 mod driver;
 mod inbox;
+mod recovery;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -23,13 +25,15 @@ use tokio::net::TcpSocket;
 use tokio::runtime::{self, Runtime};
 
 use self::driver::{Clock, Driver};
+use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
-pub use crate::admin::Report;
+use self::recovery::{Recovery, Run};
+pub use crate::admin::{DiskReport, Report};
 use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
 pub use crate::storage::DirectoryError;
 use crate::storage::{DataDirectory, Syncer};
-use crate::{Event, Server, Settings, Tuning, admin};
+use crate::{Event, Settings, Tuning, admin};
 
 /// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.
 const NETWORK_THREADS: usize = 2;
@@ -40,6 +44,8 @@ pub struct Options {
     pub identity: ServerIdentity,
     /// The cluster, as configured.
     pub topology: Topology,
+    /// Pacing and sizes.
+    pub tuning: Tuning,
     /// Where it keeps its data.
     pub data: PathBuf,
     /// See [`Settings::found`].
@@ -79,7 +85,7 @@ pub enum Error {
     System(#[from] io::Error),
 }
 
-/// Runs a server on this thread, until `stop` ends or its disk fails. Calls `on_serving` when it first serves.
+/// Runs a server on this thread, until `stop` ends. Calls `on_serving` when it first serves.
 ///
 /// Stopping is only a courtesy: killing the process loses nothing that was promised.
 pub fn run(
@@ -87,7 +93,7 @@ pub fn run(
     stop: impl Future<Output = ()> + Send + 'static,
     on_serving: impl FnOnce(Addresses),
 ) -> Result<(), Error> {
-    let Options { identity, topology, data, found, listen, admin, proxy } = options;
+    let Options { identity, topology, tuning, data, found, listen, admin, proxy } = options;
     let id = identity.id();
     let listen = listen_address(id, &topology, listen)?;
     let (acceptor, dialer) = (Acceptor::new(&identity)?, Dialer::new(identity.credentials(), proxy)?);
@@ -100,11 +106,9 @@ pub fn run(
     };
 
     // All that can be wrong with the options has been ruled out. Only now is anything written.
-    let (disk, syncers) = directory.open()?;
     let clock = Clock::start();
-    #[allow(clippy::disallowed_methods, reason = "this is where the state machine's randomness comes from")]
-    let settings = Settings { id, topology, found, seed: rand::random(), tuning: Tuning::default() };
-    let server = Server::start(settings, disk, clock.now())?;
+    let mut recovery = Recovery::new(directory, Settings { id, topology, found, seed: 0, tuning }, clock);
+    let first = recovery.start();
 
     let (inbox, inputs) = inbox::open();
     let (handshakes, network) = (start_runtime("handshakes", 1)?, start_runtime("network", NETWORK_THREADS)?);
@@ -118,13 +122,37 @@ pub fn run(
     network.spawn(post_when_stopped(stop, inbox.clone()));
     tracing::info!(%id, address = %addresses.listen, "started");
 
-    thread::scope(|scope| {
-        let start = |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, &inbox)?));
-        let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
-        let peers = PeerLinks::new(dialer, network.handle().clone());
-        let driver = Driver { server, clock, peers, syncs, replies: Default::default() };
-        Ok(driver.run(&inputs, || on_serving(addresses))?)
-    })
+    let peers = PeerLinks::new(dialer, network.handle().clone());
+    keep_running(first, recovery, clock, peers, (&inbox, &inputs), || on_serving(addresses))
+}
+
+/// Drives one run after another, each until its disk fails.
+fn keep_running(
+    mut run: Result<Run, DiskError>,
+    mut recovery: Recovery,
+    clock: Clock,
+    mut peers: PeerLinks,
+    (inbox, inputs): (&Inbox, &Inputs),
+    on_serving: impl FnOnce(),
+) -> Result<(), Error> {
+    let mut on_serving = Some(on_serving);
+    loop {
+        let outcome = match run {
+            Ok((server, syncers)) => thread::scope(|scope| {
+                let start = |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, inbox)?));
+                let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
+                let (recovery, peers, replies) = (&mut recovery, &mut peers, Default::default());
+                let driver = Driver { server, clock, recovery, peers, syncs, replies };
+                io::Result::Ok(driver.run(inputs, &mut on_serving))
+            })?,
+            Err(failure) => Err(failure),
+        };
+        let Err(failure) = outcome else { return Ok(()) };
+        if recovery.wait_out(failure, inputs)?.is_break() {
+            return Ok(());
+        }
+        run = recovery.start();
+    }
 }
 
 /// A server that is known by a name listens on every interface, since the name may mean another one here.

@@ -13,7 +13,7 @@ use super::graveyard::Graveyard;
 use super::layout::{self, Changes};
 use super::{Stamp, State, StoredRow};
 use crate::ScopeStatus;
-use crate::disk::{Result, Snapshot};
+use crate::disk::{DiskError, Result, Snapshot, Volume};
 use crate::lanes::Frontier;
 
 /// What is known about one scope on this disk.
@@ -44,6 +44,13 @@ pub(crate) struct ScopeSnapshot {
     pub at: Position,
     pub frontier: Frontier,
     pub digest: Digest,
+}
+
+/// Works out a snapshot's digest afresh, a page at a time.
+pub(crate) struct Recount {
+    snapshot: ScopeSnapshot,
+    through: Bytes,
+    digest: Digest,
 }
 
 impl Kept {
@@ -78,6 +85,33 @@ impl ScopeSnapshot {
             }
         })?;
         outcome.map(|()| (entries, through))
+    }
+}
+
+impl Recount {
+    pub fn of(snapshot: ScopeSnapshot) -> Self {
+        Self { snapshot, through: Bytes::new(), digest: Digest::default() }
+    }
+
+    /// Returns whether that was the last page. It is an error if the pages do not add up to the snapshot's digest.
+    pub fn step(&mut self, bytes_max: usize) -> Result<bool> {
+        let (scope, (entries, through)) =
+            (self.snapshot.scope, self.snapshot.page(&self.through, bytes_max)?);
+        for (key, value) in entries {
+            let Digest { rows, marks } = &mut self.digest;
+            if layout::is_row(scope, &key) { rows } else { marks }.add(&key, &value);
+        }
+        match through {
+            Some(through) => self.through = through,
+            None if self.digest == self.snapshot.digest => return Ok(true),
+            None => {
+                return Err(DiskError::Damaged(
+                    Volume::State,
+                    format!("{scope} does not add up to its digest"),
+                ));
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -15,7 +15,7 @@ use std::ops::ControlFlow;
 pub(crate) use digest::Digest;
 use foldhash::HashMap;
 pub(crate) use history::Stamp;
-pub(crate) use kept::{Entries, ScopeSnapshot, Stage};
+pub(crate) use kept::{Entries, Recount, ScopeSnapshot, Stage};
 pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, OPEN_PREFIX, RETURN_PREFIX};

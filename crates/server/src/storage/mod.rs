@@ -5,6 +5,7 @@
 //! lanes/    the lane log
 //! seams/    the seams' Raft logs
 //! state/    RocksDB
+//! damaged/  a damaged state, until it has been rebuilt
 //! ```
 
 mod files;
@@ -14,11 +15,19 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use nix::sys::statvfs::fstatvfs;
+
 pub(crate) use self::files::Folder;
 use self::store::Database;
 use crate::disk::{self, Disk, DiskError, Volume};
 
 const STAMP_FILE: &str = "stamp";
+const STATE_FOLDER: &str = "state";
+const DAMAGED_FOLDER: &str = "damaged";
+const PROBE_FILE: &str = "probe";
+const PROBE_BYTES: usize = 4 << 20;
+/// Enough for a checkpoint and some log. With less, a server would fail again at once.
+const ROOM_BYTES_MIN: u64 = 64 << 20;
 /// The stamp's first line. The logs and the state each carry a version of their own as well.
 const FORMAT: &str = "seamline server data, format 1";
 
@@ -71,19 +80,55 @@ impl DataDirectory {
     }
 
     /// Opens the three volumes, making whichever is missing.
-    pub fn open(&self) -> disk::Result<(Disk, [(Volume, Syncer); 3])> {
+    pub fn open(&mut self) -> disk::Result<(Disk, [(Volume, Syncer); 3])> {
         if let Some(stamp) = &self.new_stamp {
             self.write_stamp(stamp).map_err(failed_at(&self.path))?;
         }
+        self.new_stamp = None;
         let lanes = Folder::open(self.path.join("lanes"))?;
         let seams = Folder::open(self.path.join("seams"))?;
-        let state = Database::open(&self.path.join("state"))?;
+        let state = Database::open(&self.path.join(STATE_FOLDER))?;
         let syncers = [
             (Volume::Lanes, lanes.syncer()),
             (Volume::Seams, seams.syncer()),
             (Volume::State, state.syncer()),
         ];
         Ok((Disk { lanes: Box::new(lanes), seams: Box::new(seams), state: Box::new(state) }, syncers))
+    }
+
+    /// Fails unless there is room, and a write can be synced. It leaves nothing behind.
+    pub fn probe(&self) -> disk::Result<()> {
+        let space = fstatvfs(&self.lock).map_err(|error| failed_at(&self.path)(error.into()))?;
+        let room_bytes = u128::from(space.blocks_available()) * u128::from(space.fragment_size());
+        if room_bytes < ROOM_BYTES_MIN.into() {
+            return Err(DiskError::Io(format!(
+                "{room_bytes} bytes are free, and {ROOM_BYTES_MIN} are needed"
+            )));
+        }
+        let path = self.path.join(PROBE_FILE);
+        let mut file = File::create(&path).map_err(failed_at(&path))?;
+        let written = fs::remove_file(&path).and_then(|()| file.write_all(&vec![0xa5; PROBE_BYTES]));
+        written.and_then(|()| file.sync_all()).map_err(failed_at(&path))
+    }
+
+    /// Moves the state out of the way. If one is set aside already, this one was never whole, and is deleted.
+    pub fn set_state_aside(&self) -> disk::Result<()> {
+        let (state, aside) = (self.path.join(STATE_FOLDER), self.path.join(DAMAGED_FOLDER));
+        let outcome = match (state.exists(), aside.exists()) {
+            (false, _) => Ok(()),
+            (true, false) => fs::rename(&state, aside),
+            (true, true) => fs::remove_dir_all(&state),
+        };
+        outcome.and_then(|()| self.lock.sync_all()).map_err(failed_at(&state))
+    }
+
+    pub fn has_state_set_aside(&self) -> bool {
+        self.path.join(DAMAGED_FOLDER).exists()
+    }
+
+    pub fn delete_state_set_aside(&self) -> disk::Result<()> {
+        let path = self.path.join(DAMAGED_FOLDER);
+        if path.exists() { fs::remove_dir_all(&path).map_err(failed_at(&path)) } else { Ok(()) }
     }
 
     fn write_stamp(&self, stamp: &str) -> io::Result<()> {

@@ -121,6 +121,8 @@ impl Snapshot for Frozen {
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
         let mut options = ReadOptions::default();
         options.set_snapshot(self.borrow_dependent());
+        // Snapshots are read from end to end, once, which would push the hot rows out.
+        options.fill_cache(false);
         scan(self.borrow_owner(), options, from, to, visit)
     }
 }
@@ -137,10 +139,15 @@ fn scan(database: &DB, mut options: ReadOptions, from: &[u8], to: &[u8], visit: 
     cursor.status().map_err(failed)
 }
 
+/// Only what is certain to last counts as damage: a bad checksum, or a file that is gone. RocksDB also reports
+/// as corruption a file that it merely failed to read while opening, and then quotes that error.
 fn failed(error: rocksdb::Error) -> DiskError {
-    match error.kind() {
-        ErrorKind::Corruption => DiskError::Damaged(Volume::State, error.into_string()),
-        _ => DiskError::Io(error.into_string()),
+    let is_corrupt = error.kind() == ErrorKind::Corruption;
+    let message = error.into_string();
+    if message.contains("No such file or directory") || (is_corrupt && !message.contains("IO error")) {
+        DiskError::Damaged(Volume::State, message)
+    } else {
+        DiskError::Io(message)
     }
 }
 

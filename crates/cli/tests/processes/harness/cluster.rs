@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
 use super::network::Network;
-use super::{eventually, in_time, output_of, seamline};
+use super::{eventually, hold_everything, in_time, output_of, seamline};
 
 /// How many more servers have addresses, in case a test adds them.
 const SPARE_SERVERS: u16 = 3;
@@ -35,7 +35,14 @@ pub struct Cluster {
 impl Cluster {
     /// A cluster whose servers all serve.
     pub async fn start(server_count: u16) -> Self {
+        Self::start_tuned(server_count, "").await
+    }
+
+    /// The same, with these lines in its `[tuning]` table.
+    pub async fn start_tuned(server_count: u16, tuning: &str) -> Self {
         let mut cluster = Self::configure(server_count).await;
+        let config = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+        fs::write(cluster.path("cluster.toml"), format!("{config}\n[tuning]\n{tuning}\n")).unwrap();
         for server in 1..=server_count {
             cluster.spawn(server, cluster.server_command(server).arg("--found"));
         }
@@ -107,8 +114,18 @@ impl Cluster {
         assert!(self.running.insert(server, command.kill_on_drop(true).spawn().unwrap()).is_none());
     }
 
+    pub fn process_id(&self, server: u16) -> u32 {
+        self.running[&server].id().unwrap()
+    }
+
     pub fn signal(&self, server: u16, signal: Signal) {
-        kill(Pid::from_raw(self.running[&server].id().unwrap().cast_signed()), signal).unwrap();
+        kill(Pid::from_raw(self.process_id(server).cast_signed()), signal).unwrap();
+    }
+
+    /// Asks a server to stop, which leaves all of its state in files.
+    pub async fn stop(&mut self, server: u16) {
+        self.signal(server, Signal::SIGTERM);
+        assert!(self.until_stopped(server).await.success());
     }
 
     pub async fn kill(&mut self, server: u16) {
@@ -167,15 +184,15 @@ impl Cluster {
         self.open_device(name, output_of(&mut self.command("token", &arguments)).await.parse().unwrap()).await
     }
 
-    async fn open_device(&self, name: &str, token: Token) -> Device {
-        let home = token.identity().home;
+    /// A new device that watches nothing yet.
+    pub async fn bare_device(&self, name: &str, token: Token) -> Device {
         let proxy = Some(self.network.url_for(name).parse().unwrap());
-        let options = Options { proxy, ..Options::new(self.path(name)).token(token) };
-        let device = Device::open(options).await.unwrap();
-        for scope in [home, device.root()] {
-            device.watch(scope, "").unwrap();
-            in_time("a first sync", device.held(scope, "")).await.unwrap();
-        }
+        Device::open(Options { proxy, ..Options::new(self.path(name)).token(token) }).await.unwrap()
+    }
+
+    async fn open_device(&self, name: &str, token: Token) -> Device {
+        let device = self.bare_device(name, token).await;
+        hold_everything(&device).await;
         device
     }
 

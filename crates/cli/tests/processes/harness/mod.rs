@@ -73,6 +73,21 @@ pub async fn assert_fails(command: &mut Command, expected: &str) {
     assert!(message.contains(expected), "expected {expected:?} in: {message}");
 }
 
+/// Makes a process's writes fail beyond this many bytes into any file, as they would on a full disk.
+pub async fn limit_file_size(process_id: u32, bytes: Option<u64>) {
+    let limit = bytes.map_or("unlimited".to_owned(), |bytes| bytes.to_string());
+    output_of(Command::new("prlimit").args([format!("--pid={process_id}"), format!("--fsize={limit}:")]))
+        .await;
+}
+
+/// Watches all of a device's home and the root, and waits until it has them.
+pub async fn hold_everything(device: &Device) {
+    for scope in [device.home(), device.root()] {
+        device.watch(scope, "").unwrap();
+        in_time("a first sync", device.held(scope, "")).await.unwrap();
+    }
+}
+
 /// Adds one to a counter, and returns once that is saved.
 pub async fn bump(device: &Device, scope: Scope, key: &str) -> Commit {
     device.transact(|tx| tx.add(scope, key, 1)).await.unwrap()

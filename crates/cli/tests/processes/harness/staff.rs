@@ -84,6 +84,15 @@ impl Staff {
         Self { name, handheld }
     }
 
+    pub fn process_id(&self) -> u32 {
+        self.handheld.process.id().unwrap()
+    }
+
+    /// Makes a request whose answer will never be read.
+    pub async fn send(&mut self, request: Value) {
+        self.handheld.send(request).await.unwrap();
+    }
+
     pub async fn ask(&mut self, request: Value) -> Value {
         in_time(&request.to_string(), self.handheld.ask(request)).await.unwrap()
     }

@@ -1,0 +1,142 @@
+//! Getting over a full, failing or damaged disk.
+//!
+//! After any disk error, the state machine's memory may no longer match its disk. So nothing is ever retried: the
+//! server is dropped, and a new one is started from what is durable, exactly as after a crash. In between, the
+//! process keeps its ports, to send devices elsewhere and to tell operators why.
+//!
+//! | error | before the next start |
+//! | --- | --- |
+//! | An I/O error: the disk is full, or failing. | Nothing is changed, since it may pass. Wait until a test write succeeds. |
+//! | Damage in a log. | Nothing. Every start cuts a log back to its first bad record, and peers refill it. |
+//! | Damage in the state. | It is set aside, so the server starts with none and rebuilds it. |
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use seamline_core::Moment;
+use seamline_core::protocol::{Goodbye, ToDevice};
+
+use super::driver::Clock;
+use super::inbox::{Input, Inputs};
+use crate::admin::{DiskReport, Report};
+use crate::disk::{DiskError, Result, Volume};
+use crate::net::Reply;
+use crate::storage::{DataDirectory, Syncer};
+use crate::{Server, Settings, Status, Traffic};
+
+/// The pause before a start doubles while runs keep failing, since each opens a lane that all servers must track.
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+/// A run that lasts this long wipes out the failures before it.
+const HEALTHY_TIME: Duration = Duration::from_secs(60);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A server that has just started, and the means to sync its volumes.
+pub(super) type Run = (Server, [(Volume, Syncer); 3]);
+
+/// Starts a server, as often as it takes.
+pub(super) struct Recovery {
+    directory: DataDirectory,
+    settings: Settings,
+    clock: Clock,
+    report: DiskReport,
+    started_at: Moment,
+    pause: Duration,
+}
+
+impl Recovery {
+    /// Each start draws its own [`Settings::seed`].
+    pub fn new(directory: DataDirectory, settings: Settings, clock: Clock) -> Self {
+        let report =
+            DiskReport { has_state_set_aside: directory.has_state_set_aside(), ..Default::default() };
+        Self { directory, settings, clock, report, started_at: clock.now(), pause: PAUSE_MIN }
+    }
+
+    pub fn start(&mut self) -> Result<Run> {
+        self.started_at = self.clock.now();
+        let (disk, syncers) = self.directory.open()?;
+        #[allow(
+            clippy::disallowed_methods,
+            reason = "this is where the state machine's randomness comes from"
+        )]
+        let settings = Settings { seed: rand::random(), ..self.settings.clone() };
+        let server = Server::start(settings, disk, self.clock.now())?;
+        self.settings.found = false;
+        self.report.trouble = None;
+        Ok((server, syncers))
+    }
+
+    pub fn report(&self) -> &DiskReport {
+        &self.report
+    }
+
+    /// Deletes a state that was set aside. Until the server is whole again, it might have been the last copy.
+    pub fn on_repaired(&mut self) -> Result<()> {
+        tracing::info!("rebuilt; deleting the state that was set aside");
+        self.report.has_state_set_aside = false;
+        self.directory.delete_state_set_aside()
+    }
+
+    /// Stands in for the server until it is worth starting another, or the process is told to stop.
+    ///
+    /// The failed run's threads must have ended. What they left in the inbox is then dropped here, so that the
+    /// next run cannot take an old sync for its own.
+    pub fn wait_out(&mut self, failure: DiskError, inputs: &Inputs) -> Result<ControlFlow<()>> {
+        if let DiskError::UnknownVersion(..) = failure {
+            return Err(failure);
+        }
+        tracing::error!(%failure, "not serving until the disk is mended");
+        self.report.failures += 1;
+        (self.report.trouble, self.report.last_failure) =
+            (Some(failure.to_string()), Some(failure.to_string()));
+        if self.clock.now() - self.started_at > HEALTHY_TIME {
+            self.pause = PAUSE_MIN;
+        }
+        let mut try_at = self.clock.now() + self.pause;
+        self.pause = PAUSE_MAX.min(2 * self.pause);
+        loop {
+            for input in inputs.take(try_at - self.clock.now()) {
+                if self.stand_in(input).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            if try_at <= self.clock.now() {
+                match self.mend(&failure) {
+                    Ok(()) => return Ok(ControlFlow::Continue(())),
+                    Err(trouble) => self.report.trouble = Some(trouble.to_string()),
+                }
+                try_at = self.clock.now() + PROBE_INTERVAL;
+            }
+        }
+    }
+
+    fn mend(&mut self, failure: &DiskError) -> Result<()> {
+        self.directory.probe()?;
+        if let DiskError::Damaged(Volume::State, _) = failure {
+            self.directory.set_state_aside()?;
+            self.report.has_state_set_aside = true;
+        }
+        Ok(())
+    }
+
+    /// Whatever is not answered here is dropped, which its sender takes for a server that is down.
+    fn stand_in(&self, input: Input) -> ControlFlow<()> {
+        match input {
+            Input::Opened(_, reply, _) => send_away(&reply),
+            Input::Report(reply) => {
+                let (status, disk) = (Status::without_a_disk(self.settings.id), self.report.clone());
+                reply.send(Report { serving: false, status, disk, traffic: Traffic::default() }).ok();
+            }
+            Input::Stop(Ok(())) => return ControlFlow::Break(()),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Tells a device why its session ends. A newcomer needs no telling: it tries another host.
+pub(super) fn send_away(reply: &Reply) {
+    if let Reply::Device(channel) = reply {
+        channel.try_send(ToDevice::Goodbye(Goodbye::Disk)).ok();
+    }
+}
