@@ -44,14 +44,12 @@ impl Till {
 
     /// Sells a basket: spends the rights, and writes all four books. With the rights in hand it needs no network.
     pub async fn sell(&self, sale: Sale) -> Result<Answer, Error> {
-        let Sale { name, lines, gate, customer, wait, may_pend } = sale;
-        let basket = basket(&lines, wait)?;
-        if codec::encoded_len(&customer) > CUSTOMER_BYTES_MAX {
+        let (basket, may_pend) = (basket(&sale.lines, sale.wait)?, sale.may_pend);
+        if codec::encoded_len(&sale.customer) > CUSTOMER_BYTES_MAX {
             return Err(Error::CustomerTooLarge);
         }
-        let _under_way = self.begin(&name, &gate)?;
-        let intent =
-            Intent { sale: name, gate, customer, prices: lines.iter().map(|line| line.price).collect() };
+        let _under_way = self.begin(&sale.name, &sale.gate)?;
+        let intent = sale.into_intent();
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| {
             remember(transaction, &intent.sale);
             match spends {
@@ -177,6 +175,19 @@ impl Till {
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
         self.0.under_way().remove(&self.1);
+    }
+}
+
+impl Sale {
+    /// Writes just what [`Till::sell`] would, for a runtime that drives a [`seamline_device::Replica`] itself.
+    /// `spends` are the units for its lines, in order. Nothing is checked, not even that its name is new.
+    pub fn write(self, transaction: &mut Transaction<'_>, spends: Spends) -> Result<Receipt, Error> {
+        confirm(transaction, &self.into_intent(), spends)
+    }
+
+    fn into_intent(self) -> Intent {
+        let prices = self.lines.iter().map(|line| line.price).collect();
+        Intent { sale: self.name, gate: self.gate, customer: self.customer, prices }
     }
 }
 
