@@ -5,6 +5,7 @@
 //! for `seamline-check` and its own timings, from which comes the [`report`].
 //!
 //! The store is reached only as its users reach it: through the `seamline` command and JSON lines.
+//! The exception is [`saturate`], which measures the servers alone.
 
 pub mod clock;
 pub mod cluster;
@@ -15,6 +16,7 @@ pub mod network;
 pub mod plan;
 mod recorder;
 pub mod report;
+pub mod saturate;
 mod timings;
 pub mod workload;
 pub mod world;

@@ -11,7 +11,9 @@ use seamline_lab::host::{Share, make_record_folder};
 use seamline_lab::machine::{Nursery, find_seamline};
 use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
 use seamline_lab::report;
+use seamline_lab::saturate::{self, Bench};
 use seamline_lab::workload::{Workload, draw_faults};
+use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs workloads on real Seamline processes, under faults, and judges them
@@ -31,6 +33,16 @@ enum Command {
     Check {
         /// The record's folder
         record: PathBuf,
+    },
+    /// Find the most sales a second that servers on some cores can take, and their CPU per sale
+    Saturate {
+        #[command(flatten)]
+        options: saturate::Options,
+        /// Where to write the figures as JSON too
+        #[arg(long, value_name = "OUT.json")]
+        report: Option<PathBuf>,
+        #[command(flatten)]
+        machine: Machine,
     },
     /// For a run on many hosts: make the directory that each of them needs a copy of
     Prepare {
@@ -135,6 +147,15 @@ fn execute(command: Command) -> Result<bool> {
             println!("{verdict}");
             Ok(verdict.passed())
         }
+        Command::Saturate { options, report, machine } => {
+            let findings = machine.saturate(options)?;
+            println!("{findings}");
+            if let Some(path) = report {
+                fs::write(&path, serde_json::to_string_pretty(&findings)? + "\n")
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            Ok(true)
+        }
         Command::Prepare { workload, hosts, into, first_port, real_network, seamline } => {
             let plan = Plan { hosts, first_port, is_network_real: real_network, workload: workload.read()? };
             plan.prepare(&into, &find_seamline(seamline.as_deref())?)?;
@@ -165,8 +186,7 @@ impl WorkloadChoice {
 impl Machine {
     /// Runs one host's share. However that ends, its processes and their disks are gone afterwards.
     fn run(&self, prepared: &Path, host: usize, start_unix_s: Option<f64>, record: &Path) -> Result<()> {
-        let scratch = tempfile::Builder::new().prefix("seamline-lab-").tempdir_in(&self.scratch);
-        let scratch = scratch.with_context(|| format!("cannot use {}", self.scratch.display()))?;
+        let scratch = self.make_scratch()?;
         let share = Share {
             prepared: prepared.to_owned(),
             host,
@@ -176,20 +196,39 @@ impl Machine {
             record: record.to_owned(),
         };
         make_record_folder(record)?;
-        // The runtime is dropped before the scratch directory, and its tasks own the processes.
-        let runtime = tokio::runtime::Runtime::new()?;
-        let nursery = Arc::new(Nursery::new()?);
-        let outcome = runtime.block_on(async {
-            let (mut interrupt, mut terminate) =
-                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-            tokio::select! {
-            outcome = share.run(Arc::clone(&nursery)) => outcome,
-            _ = interrupt.recv() => bail!("interrupted"),
-            _ = terminate.recv() => bail!("terminated"), }
-        });
-        nursery.kill_all();
-        outcome
+        supervise(async |nursery| share.run(nursery).await)
     }
+
+    fn saturate(&self, options: saturate::Options) -> Result<saturate::Report> {
+        let (seamline, scratch) = (find_seamline(self.seamline.as_deref())?, self.make_scratch()?);
+        let cores = saturate::reserve_cores(&options)?;
+        supervise(async |nursery| {
+            Bench::new(options, cores, seamline, scratch.path().canonicalize()?, nursery)?.run().await
+        })
+    }
+
+    fn make_scratch(&self) -> Result<TempDir> {
+        let scratch = tempfile::Builder::new().prefix("seamline-lab-").tempdir_in(&self.scratch);
+        scratch.with_context(|| format!("cannot use {}", self.scratch.display()))
+    }
+}
+
+/// Does some work until it ends or is interrupted. All the processes that it started are gone on return, so their
+/// disks can then be removed.
+fn supervise<T>(work: impl AsyncFnOnce(Arc<Nursery>) -> Result<T>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let nursery = Arc::new(Nursery::new()?);
+    let outcome = runtime.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            outcome = work(Arc::clone(&nursery)) => outcome,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+    nursery.kill_all();
+    outcome
 }
 
 impl Output {

@@ -31,8 +31,12 @@ pub struct Plan {
 impl Plan {
     /// A plan for this machine alone, on a loopback address of its own so that runs can share the machine.
     pub fn on_loopback(workload: Workload) -> Self {
-        let address = format!("127.{}.{}.1", rand::random_range(1..255), rand::random_range(0..255));
-        Self { hosts: vec![address], first_port: DEFAULT_FIRST_PORT, is_network_real: false, workload }
+        Self {
+            hosts: vec![private_loopback()],
+            first_port: DEFAULT_FIRST_PORT,
+            is_network_real: false,
+            workload,
+        }
     }
 
     /// Writes the plan into a directory, with a new cluster's identities.
@@ -93,4 +97,9 @@ impl Plan {
     fn port_of(&self, server: ServerIndex) -> usize {
         usize::from(self.first_port) + 1 + 2 * server.0
     }
+}
+
+/// A loopback address that nothing else is likely to be listening on.
+pub(crate) fn private_loopback() -> String {
+    format!("127.{}.{}.1", rand::random_range(1..255), rand::random_range(0..255))
 }

@@ -44,6 +44,14 @@ impl Cluster {
         Ok(self.output(&[&words[..], &[self.directory.as_ref()]].concat())?.trim().to_owned())
     }
 
+    /// Creates the items of a catalog, given as the text of its CSV file.
+    pub fn import(&self, catalog: &str) -> Result<()> {
+        let mut file = tempfile::NamedTempFile::new()?;
+        std::io::Write::write_all(&mut file, catalog.as_bytes())?;
+        self.output(&["import".as_ref(), file.path().as_ref(), "--cluster".as_ref(), self.directory.as_ref()])
+            .map(drop)
+    }
+
     fn file(&self, name: &str) -> PathBuf {
         self.directory.join(name)
     }

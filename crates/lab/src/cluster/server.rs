@@ -152,6 +152,17 @@ impl ServerHandle {
         self.timings.borrow().samples.last().cloned()
     }
 
+    /// Its CPU time as of its next sample. Fails if it has ever exited by itself.
+    pub async fn unbroken_cpu_time(&self) -> Result<Duration> {
+        let mut timings = self.timings.clone();
+        let taken = timings.borrow().samples.len();
+        let seen = timings.wait_for(|seen| seen.samples.len() > taken).await?;
+        match seen.exits.first() {
+            Some(exit) => bail!("server {} exited: {}", self.index.id(), exit.how),
+            None => Ok(Duration::from_secs_f64(seen.samples[taken].cpu_s)),
+        }
+    }
+
     /// Kills it, and returns what was measured.
     pub async fn finish(self) -> Result<ServerTimings> {
         drop(self.blows);

@@ -1,5 +1,6 @@
 //! Real processes on this machine: starting them, harming them from outside, and measuring what they use.
 
+mod cores;
 mod nursery;
 mod process;
 mod supervisor;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub use cores::Cores;
 pub use nursery::Nursery;
 pub use process::{Exposure, Process};
 pub use supervisor::{Blow, Supervisor};

@@ -19,7 +19,7 @@ use rustix::process::{
 };
 use tokio::task::spawn_blocking;
 
-use super::{Nursery, copy_tree, usage};
+use super::{Cores, Nursery, copy_tree, usage};
 
 /// In steps of `nice`. Ten make a thread weigh about a tenth of an ordinary one.
 const LOWER_PRIORITY_STEPS: i32 = 10;
@@ -39,6 +39,8 @@ pub struct Process {
     program: PathBuf,
     directory: PathBuf,
     exposure: Exposure,
+    /// The only cores that it may run on, if it is pinned.
+    cores: Option<Cores>,
     child: Option<Child>,
     is_disk_full: bool,
     /// The CPU time of its runs that have ended.
@@ -55,12 +57,25 @@ impl Process {
     ) -> Result<Self> {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let (program, earlier_cpu) = (program.to_owned(), Duration::ZERO);
-        let process =
-            Self { nursery, program, directory, exposure, child: None, is_disk_full: false, earlier_cpu };
+        let process = Self {
+            nursery,
+            program,
+            directory,
+            exposure,
+            cores: None,
+            child: None,
+            is_disk_full: false,
+            earlier_cpu,
+        };
         if process.exposure.libfaketime.is_some() {
             process.skew_clock(0.0)?;
         }
         Ok(process)
+    }
+
+    /// Keeps its later runs to some cores.
+    pub fn pin(&mut self, cores: Cores) {
+        self.cores = Some(cores);
     }
 
     /// A path in its directory.
@@ -82,7 +97,11 @@ impl Process {
         command.args(arguments).stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
         // A process that can write to no file could not say why it stopped, so the lab writes its log.
         command.stderr(if self.exposure.to_full_disk { Stdio::piped() } else { log.try_clone()?.into() });
-        let mut child = self.nursery.spawn(&mut command)?;
+        let mut spawn = || self.nursery.spawn(&mut command);
+        let mut child = match &self.cores {
+            Some(cores) => cores.pinning(spawn)?,
+            None => spawn()?,
+        };
         if let Some(mut pipe) = child.stderr.take() {
             std::thread::spawn(move || io::copy(&mut pipe, &mut log));
         }

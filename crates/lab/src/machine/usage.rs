@@ -3,13 +3,22 @@
 use std::path::Path;
 use std::time::Duration;
 
-use procfs::process::Process;
+use procfs::process::{Process, Stat, all_processes};
 use procfs::{CurrentSI, KernelStats};
 
 /// The CPU time that a process has used, in user and kernel mode, over all its threads.
 pub fn cpu_time(id: u32) -> Option<Duration> {
     let stat = Process::new(id as i32).ok()?.stat().ok()?;
     Some(from_ticks(stat.utime + stat.stime))
+}
+
+/// The same for a process and its children, both those that run and those that it has waited for.
+pub fn family_cpu_time(id: u32) -> Option<Duration> {
+    let ticks = |stat: &Stat| stat.utime + stat.stime + (stat.cutime + stat.cstime).unsigned_abs();
+    let parent = Process::new(id as i32).ok()?.stat().ok().filter(|stat| stat.state != 'Z')?;
+    let all = all_processes().ok()?.flatten().flat_map(|process| process.stat());
+    let children: u64 = all.filter(|stat| stat.ppid == parent.pid).map(|stat| ticks(&stat)).sum();
+    Some(from_ticks(ticks(&parent) + children))
 }
 
 /// The CPU time that all the machine's cores have spent on anything.

@@ -63,7 +63,7 @@ pub(crate) fn seeded(seed: u64, stream: Stream, index: usize) -> ChaCha8Rng {
 }
 
 /// The weight of a rank, counted from 0, under Zipf's law.
-fn zipf_weight(rank: usize, exponent: f64) -> f64 {
+pub(crate) fn zipf_weight(rank: usize, exponent: f64) -> f64 {
     (rank as f64 + 1.0).powf(-exponent).max(f64::MIN_POSITIVE)
 }
 
