@@ -21,12 +21,17 @@ fn saturate(directory: &Path, report: &str, arguments: &str) -> Command {
 /// The report of a run that must have succeeded.
 fn report(output: &Output, path: &Path) -> Value {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert!(String::from_utf8_lossy(&output.stdout).lines().last().unwrap().starts_with("sustained="));
-    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+    assert!(
+        String::from_utf8_lossy(&output.stdout)
+            .lines()
+            .last()
+            .is_some_and(|line| line.starts_with("sustained="))
+    );
+    serde_json::from_slice(&fs::read(path).expect("it wrote a report")).expect("the report is JSON")
 }
 
 fn has_sold(step: &Value) -> bool {
-    step["sales"].as_u64().unwrap() > 0
+    step["sales"].as_u64() > Some(0)
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub struct Step {
     pub server_cores_used: Option<f64>,
     /// The same for the lab itself.
     pub generator_cores_used: f64,
-    /// Requests for rights. None on PostgreSQL.
+    /// Requests for rights, counting those sent again for want of an answer. None on PostgreSQL.
     pub claims_per_sale: Option<f64>,
     /// How often a client lost its server or gave up on it.
     pub reconnections: u64,
