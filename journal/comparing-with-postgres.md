@@ -23,6 +23,10 @@ keys, and its stock rows locked last. Its client count is swept, and its best ra
 - Half a minute does not reach the deeper compactions of a large store. `--preload-sales` gets nearer, for both.
 - Only one of a scope's hosts must have *applied* a sale when a step ends. The others are a batch or so behind.
 
+**The first run showed that lock.** With 10 s steps on four cores of a busy, shared machine, PostgreSQL 15 peaked at 3,300 sales/s with 32 clients,
+on only 1.4 cores, and more clients just queued. Seamline held 7,700/s. That is 2.3 times the rate, but only 1.16 times the sales per CPU-second
+(370 against 429 µs). The output now says so when PostgreSQL leaves cores idle.
+
 **The clients are the real replica.** A lean client would cost the generator less, but would need its own idea of when to claim and
 to close a grant, and those are much of a server's work. Tills hold more as they learn what sells, so claims per sale fall during a run.
 They are printed for each step. To compare two builds, use the same `--rate`, `--seed` and `--step-s`.

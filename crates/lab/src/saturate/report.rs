@@ -5,6 +5,10 @@ use std::fmt;
 use serde::Serialize;
 
 use super::{Options, postgres, seamline};
+use crate::machine::Cores;
+
+/// A store that uses less of its cores than this is held back by something other than CPU.
+const BUSY_SHARE_MIN: f64 = 0.75;
 
 /// All the figures. One that was not measured is `null`.
 #[derive(Debug, Serialize)]
@@ -68,6 +72,13 @@ impl fmt::Display for Report {
         }
         if let Some(postgres::Findings { version, fastest, cheapest, .. }) = &self.postgres {
             writeln!(f, "PostgreSQL {version}\n  at its fastest: {fastest}\n  at its cheapest: {cheapest}")?;
+            let cores = self.options.cores.as_ref().map_or(0, Cores::count) as f64;
+            if fastest.server_cores_used.is_some_and(|used| used < cores * BUSY_SHARE_MIN) {
+                writeln!(
+                    f,
+                    "  It left cores idle, waiting for locks or the disk, so rate_ratio flatters Seamline."
+                )?;
+            }
         }
         let summary = &self.summary;
         let figures = [
