@@ -17,6 +17,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// An offline-first replicated store that never oversells.
 #[derive(Parser)]
 #[command(name = "seamline", version)]

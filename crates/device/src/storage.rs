@@ -53,6 +53,11 @@ impl From<Malformed> for StorageError {
 }
 
 impl Batch {
+    /// The size of its keys and values.
+    pub fn bytes(&self) -> usize {
+        self.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
+    }
+
     pub(crate) fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
         self.changes.push((key, Some(codec::encode(value))));
     }

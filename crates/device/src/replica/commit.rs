@@ -53,9 +53,7 @@ impl Durability {
     }
 
     pub fn note_write(&mut self, batch: &Batch) {
-        let bytes =
-            |(key, value): &(Vec<u8>, Option<Vec<u8>>)| key.len() + value.as_ref().map_or(0, Vec::len);
-        self.unsynced_bytes += batch.changes.iter().map(bytes).sum::<usize>();
+        self.unsynced_bytes += batch.bytes();
         self.is_wanted |= self.unsynced_bytes > UNSYNCED_BYTES_MAX;
     }
 
