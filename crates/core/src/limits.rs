@@ -17,6 +17,9 @@ pub const FRAME_BYTES_MAX: usize = 32 << 20;
 pub const UPLOAD_WINDOW_GROUPS: usize = 256;
 /// The same window in encoded bytes of edits. One group of the largest size always fits.
 pub const UPLOAD_WINDOW_BYTES: usize = 1 << 20;
+/// How many cuts and pages a server sends ahead of a device's word that it has stored them. The device gives its
+/// word by the time it has stored half as many.
+pub const CUT_WINDOW: u64 = 8;
 /// How many shapes a device may watch, its own rights included.
 pub const SHAPES_MAX: usize = 256;
 /// How many runs a device may upload on one connection. With more in its outbox, it reconnects.

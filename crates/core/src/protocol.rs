@@ -16,6 +16,7 @@
 //! arrives from an earlier connection once it has said `Hello` on a new one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +31,12 @@ pub enum ToServer {
     /// Groups from the outbox. Each connection starts from the oldest group that no cut has covered,
     /// received or not, and goes on in order, within the upload window of [`crate::limits`].
     Upload(Upload),
-    /// Starts to watch a shape. It is held from the first cut that lists it.
-    Watch(ShapeId, Shape),
+    /// Starts to watch a shape, or changes its [`Watched::interval`]. It is held from the first cut that lists it.
+    Watch(ShapeId, Shape, Duration),
     /// Stops watching a shape.
     Unwatch(ShapeId),
     /// The device has stored this many `Stage` and `Cut` messages on this connection, in all. The server
-    /// keeps only a few in flight, which is how a slow device comes to get fewer, larger cuts.
+    /// keeps only [`crate::limits::CUT_WINDOW`] in flight, which is how a slow device comes to get fewer, larger cuts.
     Applied(u64),
     /// A detached read.
     Read(RequestId, Read),
@@ -114,6 +115,8 @@ pub struct Watched {
     pub id: ShapeId,
     /// The shape.
     pub shape: Shape,
+    /// How long after one cut the shape's changes can wait for the next. Zero asks for them promptly.
+    pub interval: Duration,
     /// Whether the device has all its rows as of [`Hello::shown`].
     pub held: bool,
     /// From the last [`Stage`] of this shape, if the device still has its staged rows.

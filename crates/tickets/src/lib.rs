@@ -36,4 +36,4 @@ pub use gate::Gate;
 pub use money::Money;
 pub use name::{InvalidName, Name, SaleName};
 pub use sale::{Answer, Offer, Receipt, Sale, Settled, Upgrade};
-pub use till::Till;
+pub use till::{ORDERS_INTERVAL, Till};

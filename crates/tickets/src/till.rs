@@ -20,12 +20,15 @@ use crate::{
     Upgrade,
 };
 
+/// How fresh a till needs its neighbours' orders to be. No customer is back for a refund sooner than this.
+pub const ORDERS_INTERVAL: Duration = Duration::from_millis(500);
+
 /// How long a detached read of an order waits for this device's own groups to reach a server.
 const OWN_GROUPS_WAIT: Duration = Duration::from_secs(10);
 
 /// A device that sells. Make one for each device; clones are the same till.
 ///
-/// To refund and upgrade with no network, watch the stall's [`crate::Sample::orders`].
+/// To refund and upgrade with no network, watch the stall's [`crate::Sample::orders`], every [`ORDERS_INTERVAL`].
 #[derive(Debug, Clone)]
 pub struct Till {
     device: Device,

@@ -88,6 +88,7 @@ pub enum Op {
         stall: Name,
         events: Option<bool>,
         initial: Option<bool>,
+        interval_ms: Option<u64>,
     },
     WatchAudit {
         day: Name,
@@ -168,6 +169,7 @@ pub struct Watch {
     pub prefix: String,
     pub events: Option<bool>,
     pub initial: Option<bool>,
+    pub interval_ms: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]

@@ -1,7 +1,7 @@
 //! The device's side of [`seamline_core::protocol`]. There is no offline switch: a replica without a server
 //! is always looking for one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rand::Rng;
@@ -28,7 +28,7 @@ impl<S: Storage> Replica<S> {
         let mut session = Session::new(now, connection, server);
         let runs;
         (runs, session.last_named) = self.outbox.runs_for_hello(self.life.run());
-        session.announced = self.shapes.iter().map(|(id, _)| id).collect();
+        session.announced = self.shapes.iter().map(|(id, stack)| (id, stack.interval)).collect();
         let hello = Hello {
             shown: self.shown.clone(),
             shapes: self.shapes.for_hello(),
@@ -161,6 +161,8 @@ impl<S: Storage> Replica<S> {
             }
             self.send_claims(now);
             self.requests.take_due(now).into_iter().for_each(|request| self.send(now, request));
+            let applied = self.session.as_mut().and_then(|session| session.take_applied(now));
+            applied.into_iter().for_each(|count| self.send(now, ToServer::Applied(count)));
         }
         if self.session.as_ref().is_some_and(|session| session.heartbeat_at() <= now) {
             self.send(now, ToServer::Heartbeat);
@@ -241,18 +243,19 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Tells the server how the shapes differ from what it believes, and how much has been stored.
+    /// Tells the server how the shapes differ from what it believes.
     fn announce_shapes(&mut self, now: Moment) {
         let Some(session) = &mut self.session else { return };
-        let mut messages = Vec::from_iter(session.take_applied().map(ToServer::Applied));
-        if !self.shapes.iter().map(|(id, _)| id).eq(session.announced.iter().copied()) {
-            let watched: BTreeSet<_> = self.shapes.iter().map(|(id, _)| id).collect();
-            messages.extend(session.announced.difference(&watched).map(|id| ToServer::Unwatch(*id)));
-            let added = self.shapes.iter().filter(|(id, _)| !session.announced.contains(id));
-            messages.extend(added.map(|(id, stack)| ToServer::Watch(id, stack.shape.clone())));
-            session.announced = watched;
+        let watched = || self.shapes.iter().map(|(id, stack)| (id, stack.interval));
+        if watched().eq(session.announced.iter().map(|(&id, &interval)| (id, interval))) {
+            return;
         }
-        messages.into_iter().for_each(|message| self.send(now, message));
+        let earlier: BTreeMap<_, _> = std::mem::replace(&mut session.announced, watched().collect());
+        let dropped =
+            earlier.keys().filter(|&&id| self.shapes.get(id).is_none()).map(|&id| ToServer::Unwatch(id));
+        let changed = self.shapes.iter().filter(|(id, stack)| earlier.get(id) != Some(&stack.interval));
+        let changed = changed.map(|(id, stack)| ToServer::Watch(id, stack.shape.clone(), stack.interval));
+        self.outputs.extend(dropped.chain(changed).map(|message| session.send(now, message)));
     }
 
     /// Fills the window with saved groups, in order.

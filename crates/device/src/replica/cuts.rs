@@ -24,8 +24,10 @@ const TIDY_INTERVAL: Duration = Duration::from_millis(4);
 
 impl<S: Storage> Replica<S> {
     /// Watches a shape, in this run and later ones. It is held from the first cut that lists it.
-    pub fn watch(&mut self, shape: Shape) -> Result<(), Error> {
-        if self.shapes.find(&shape).is_some() {
+    /// Its changes may wait for `interval` after the cut before.
+    pub fn watch(&mut self, shape: Shape, interval: Duration) -> Result<(), Error> {
+        let watched = self.shapes.find(&shape).and_then(|id| self.shapes.get(id));
+        if watched.is_some_and(|stack| stack.interval == interval) {
             return Ok(());
         }
         if !self.topology.can_watch(self.identity.home, shape.scope) {
@@ -39,10 +41,10 @@ impl<S: Storage> Replica<S> {
                 "of Seamline's own keys, only {ITEM_PREFIX} can be watched: fetch the others"
             )));
         }
-        if self.shapes.iter().len() >= SHAPES_MAX {
+        if watched.is_none() && self.shapes.iter().len() >= SHAPES_MAX {
             return Err(Error::TooManyShapes);
         }
-        self.change_shapes(|shapes, batch| shapes.add(shape, batch))
+        self.change_shapes(|shapes, batch| shapes.add(shape, interval, batch))
     }
 
     /// Stops watching a shape and drops its rows from this device. Nothing is removed anywhere else.
@@ -93,7 +95,7 @@ impl<S: Storage> Replica<S> {
             (session.applied, session.has_cut) = (session.applied + 1, true);
         }
         for ((scope, key), row) in before {
-            if self.view().row(scope, &key).ok() != Some(row) {
+            if row.is_none() || self.view().row(scope, &key).ok() != row {
                 self.queries.row_changed(scope, &key);
             }
         }
@@ -145,9 +147,10 @@ impl<S: Storage> Replica<S> {
         switched
     }
 
-    /// The rows that a cut may change and a live query covers, as they are before it. Many turn out the
-    /// same afterwards, since the device has been showing its own edits all along.
-    fn queried_rows(&self, cut: &Cut, covered: &[Queued]) -> Result<BTreeMap<Place, Row>, Error> {
+    /// The rows that a cut may change and a live query covers. Some may turn out the same afterwards: the device has
+    /// been showing its own edits all along, and a session's first cut may repeat what it had. Those come with what
+    /// they are now. The rest, nearly all that a gate gets, are news for sure and need not be read twice.
+    fn queried_rows(&self, cut: &Cut, covered: &[Queued]) -> Result<BTreeMap<Place, Option<Row>>, Error> {
         let listed = cut.shapes.iter().filter_map(|(id, rows)| Some((self.shapes.get(*id)?, rows)));
         let held = listed.filter(|(stack, _)| stack.is_held());
         let theirs = held.flat_map(|(stack, rows)| rows.iter().map(|keyed| (stack.shape.scope, &keyed.0)));
@@ -156,7 +159,9 @@ impl<S: Storage> Replica<S> {
         let queried = theirs
             .chain(own)
             .filter(|(scope, key)| self.queries.cover(*scope, key) && view.holds(*scope, key));
-        queried.map(|(scope, key)| Ok(((scope, key.clone()), view.row(scope, key)?))).collect()
+        let may_be_same = |scope, key: &str| !self.is_up_to_date() || self.overlay.touches(scope, key);
+        let before = |scope, key: &String| may_be_same(scope, key).then(|| view.row(scope, key)).transpose();
+        queried.map(|(scope, key)| Ok(((scope, key.clone()), before(scope, key)?))).collect()
     }
 
     fn drop_covered(&mut self, covered: &[Queued]) {

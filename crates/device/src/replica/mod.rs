@@ -263,7 +263,7 @@ impl<S: Storage> Replica<S> {
                 let earlier_rights = shapes.find(&Shape::new(self.identity.home, prefix));
                 earlier_rights.into_iter().for_each(|id| shapes.remove(id, &mut batch));
             }
-            shapes.add(rights, &mut batch);
+            shapes.add(rights, Duration::ZERO, &mut batch);
         }
         batch.put(Table::Life.key(), &self.life);
         self.write(&batch)?;

@@ -83,6 +83,11 @@ impl Overlay {
         }
     }
 
+    /// Whether a row has any edits here.
+    pub fn touches(&self, scope: Scope, key: &str) -> bool {
+        self.scopes.get(&scope).is_some_and(|rows| rows.contains_key(key))
+    }
+
     /// The edited keys of a scope from `start` on, in order.
     pub fn keys(&self, scope: Scope, start: Bound<&str>) -> impl Iterator<Item = &String> {
         let rows = self.scopes.get(&scope).map(|rows| rows.range::<str, _>((start, Bound::Unbounded)));

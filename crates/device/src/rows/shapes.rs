@@ -7,6 +7,7 @@
 //! Every change here adds its writes to a batch. Callers change a copy, and keep it if the batch is written.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use seamline_core::protocol::{Progress, ShapeId, Stage, Watched};
 use seamline_core::{Row, Scope, Shape, codec};
@@ -28,6 +29,8 @@ pub(crate) struct Shapes {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stack {
     pub shape: Shape,
+    /// See [`Watched::interval`].
+    pub interval: Duration,
     /// The bottom one first; none until the shape is held. An empty row in one hides the rows below it.
     layers: Vec<Layer>,
     staged: Option<Staged>,
@@ -74,15 +77,23 @@ impl Shapes {
         let watched = |(id, stack): (ShapeId, &Stack)| Watched {
             id,
             shape: stack.shape.clone(),
+            interval: stack.interval,
             held: stack.is_held(),
             staged: stack.staged.as_ref().map(|staged| staged.progress.clone()),
         };
         self.iter().map(watched).collect()
     }
 
-    pub fn add(&mut self, shape: Shape, batch: &mut Batch) {
-        self.shapes_made += 1;
-        self.stacks.insert(ShapeId(self.shapes_made), Stack { shape, layers: Vec::new(), staged: None });
+    /// Adds a shape, or changes its interval.
+    pub fn add(&mut self, shape: Shape, interval: Duration, batch: &mut Batch) {
+        let id = self.find(&shape).unwrap_or_else(|| {
+            self.shapes_made += 1;
+            ShapeId(self.shapes_made)
+        });
+        self.stacks
+            .entry(id)
+            .or_insert(Stack { shape, interval, layers: Vec::new(), staged: None })
+            .interval = interval;
         self.save(batch);
     }
 

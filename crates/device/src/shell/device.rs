@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use seamline_core::protocol::{Page, Read, RequestId};
 use seamline_core::{Dot, HolderId, Identity, Moment, Scope, Shape, Topology, WriterId};
@@ -163,9 +163,16 @@ impl Device {
     }
 
     /// Keeps the rows under a prefix of the home or the root on this device, also after a restart. Watching
-    /// a shape again does nothing. See [`Self::held`] for when it can be read.
+    /// a shape again costs nothing. See [`Self::held`] for when it can be read.
     pub fn watch(&self, scope: Scope, prefix: &str) -> Result<(), Error> {
-        self.shared().call(|replica, _| replica.watch(Shape::new(scope, prefix)))
+        self.watch_every(scope, prefix, Duration::ZERO)
+    }
+
+    /// Like [`Self::watch`], for rows that need not be fresher than `interval`. Their changes are gathered and
+    /// sent together, which spares the radio and the battery. The view is as consistent as ever, and they come
+    /// sooner if something else does.
+    pub fn watch_every(&self, scope: Scope, prefix: &str, interval: Duration) -> Result<(), Error> {
+        self.shared().call(|replica, _| replica.watch(Shape::new(scope, prefix), interval))
     }
 
     /// Waits until a watched prefix can be read. Only the first time needs a server.

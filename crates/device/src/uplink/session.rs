@@ -1,11 +1,10 @@
 //! One connection to a server: what has been said on it, and whether the server is keeping up.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::mem;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use seamline_core::limits::{
-    DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS,
+    CUT_WINDOW, DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS,
 };
 use seamline_core::protocol::{ShapeId, ToServer};
 use seamline_core::{Dot, Moment, ServerId};
@@ -26,8 +25,8 @@ pub(crate) struct Session {
     pub has_cut: bool,
     /// How many stages and cuts have been stored.
     pub applied: u64,
-    /// The shapes that the server believes to be watched.
-    pub announced: BTreeSet<ShapeId>,
+    /// The shapes that the server believes to be watched, and their intervals.
+    pub announced: BTreeMap<ShapeId, Duration>,
     /// The last group that has been sent.
     pub uploaded: GroupNumber,
     /// The last group whose run was named in `Hello`, if the outbox had too many runs to name them all.
@@ -63,7 +62,7 @@ impl Session {
             heard_at: now,
             has_cut: false,
             applied: 0,
-            announced: BTreeSet::new(),
+            announced: BTreeMap::new(),
             uploaded: GroupNumber::default(),
             last_named: None,
             applied_reported: 0,
@@ -90,9 +89,13 @@ impl Session {
         self.spoke_at + DEVICE_HEARTBEAT_INTERVAL
     }
 
-    /// The count to report in `Applied`, if it has grown since it was last reported.
-    pub fn take_applied(&mut self) -> Option<u64> {
-        (mem::replace(&mut self.applied_reported, self.applied) != self.applied).then_some(self.applied)
+    /// The count to report in `Applied`, if it has grown. It waits to share a packet for as long as it can.
+    pub fn take_applied(&mut self, now: Moment) -> Option<u64> {
+        let least = if self.spoke_at == now { 1 } else { CUT_WINDOW / 2 };
+        (self.applied >= self.applied_reported + least).then(|| {
+            self.applied_reported = self.applied;
+            self.applied
+        })
     }
 
     pub fn is_window_full(&self) -> bool {

@@ -148,7 +148,7 @@ impl Bench {
     /// A new device that is up to date, and holds all of its home as [`FIRST_SHAPE`], empty.
     pub fn online() -> Self {
         let mut bench = Self::new();
-        bench.replica.watch(Shape::new(home(), "")).unwrap();
+        bench.replica.watch(Shape::new(home(), ""), Duration::ZERO).unwrap();
         bench.connect();
         bench
     }

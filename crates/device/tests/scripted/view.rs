@@ -1,5 +1,7 @@
 //! Commits, cuts, catch-ups and live queries.
 
+use std::time::Duration;
+
 use seamline_core::limits::{UPLOAD_WINDOW_GROUPS, VALUE_BYTES_MAX};
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_device::*;
@@ -21,7 +23,7 @@ fn next_delivery(bench: &mut Bench, query: QueryId) -> Option<(bool, Vec<String>
 #[test]
 fn what_is_not_held_is_an_error_and_can_still_be_written() {
     let mut bench = Bench::new();
-    bench.replica.watch(Shape::new(home(), "a/")).unwrap();
+    bench.replica.watch(Shape::new(home(), "a/"), Duration::ZERO).unwrap();
     bench.commit(|tx| tx.put(home(), "a/1", "x").and(tx.put("york".parse().unwrap(), "b", "y"))).unwrap();
     assert!(matches!(bench.replica.view().get(home(), "a/1"), Err(Error::NotHeld { .. })));
 
@@ -61,8 +63,8 @@ fn what_no_server_would_take_is_rejected_before_it_is_saved() {
         bench.commit(|tx| tx.put("mars".parse().unwrap(), "k", "x")),
         Err(Error::InvalidGroup(_))
     ));
-    assert!(bench.replica.watch(Shape::new(home(), "$open/")).is_err());
-    assert!(bench.replica.watch(Shape::new("york".parse().unwrap(), "")).is_err());
+    assert!(bench.replica.watch(Shape::new(home(), "$open/"), Duration::ZERO).is_err());
+    assert!(bench.replica.watch(Shape::new("york".parse().unwrap(), ""), Duration::ZERO).is_err());
     assert_eq!(bench.uploads(), []);
 }
 

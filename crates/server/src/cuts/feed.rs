@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use seamline_core::limits::CUT_WINDOW;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec};
 
@@ -10,9 +11,6 @@ use super::watches::Watches;
 use crate::SessionId;
 use crate::disk::Result;
 use crate::event::Context;
-
-/// How many cuts and pages a device may have been sent and not yet stored.
-const IN_FLIGHT_MAX: u64 = 4;
 
 pub(super) struct Feed {
     session: SessionId,
@@ -60,7 +58,7 @@ impl Feed {
     }
 
     pub fn has_room(&self) -> bool {
-        self.sent < self.applied + IN_FLIGHT_MAX
+        self.sent < self.applied + CUT_WINDOW
     }
 
     /// Returns whether that made room where there was none.

@@ -56,7 +56,7 @@ pub(super) enum Next {
 impl Follower {
     /// Picks up from what the device says it has, as far as this server can make sense of it.
     pub fn resume(watched: Watched, shown: Option<&Bookmark>, state: &State) -> Self {
-        let Watched { id, shape, held, staged } = watched;
+        let Watched { id, shape, held, staged, .. } = watched;
         let age = |bookmark: &Bookmark| {
             Some(Age { stamp: state.stamp_of(bookmark)?, bookmark: Arc::new(bookmark.clone()) })
         };

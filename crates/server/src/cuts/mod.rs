@@ -17,6 +17,7 @@ use foldhash::HashMap;
 pub(crate) use reads::{ReadMessage, Reads};
 use seamline_core::limits::{KEY_BYTES_MAX, SHAPES_MAX};
 use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
+use seamline_core::rights::RIGHT_PREFIX;
 use seamline_core::{Moment, Scope, WriterId};
 
 use self::feed::Feed;
@@ -29,8 +30,8 @@ use crate::{SessionId, Tuning};
 
 /// A device whose shapes never change still gets a cut this often, so that its bookmark stays usable.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
-/// A cut that would only empty an outbox can wait for one with rows in it.
-const MARK_DELAY: Duration = Duration::from_millis(100);
+/// The least time between two cuts when the second would only tell a device what it did itself.
+const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 /// How many feeds get a page of scanning in one poll. Live traffic goes in between.
 const SCANS_PER_POLL: usize = 2;
 
@@ -108,11 +109,18 @@ impl Cuts {
             return Err(format!("a device of {} cannot watch scope {}", feed.home, shape.scope));
         } else if shape.prefix.len() > KEY_BYTES_MAX || UNWATCHABLE_PREFIXES.iter().any(overlaps) {
             return Err("that prefix cannot be watched".into());
-        } else if feed.followers.len() >= SHAPES_MAX || feed.followers.contains_key(&id) {
+        } else if feed
+            .followers
+            .get(&id)
+            .map_or(feed.followers.len() >= SHAPES_MAX, |old| old.shape != *shape)
+        {
             return Err(format!("a device may watch {SHAPES_MAX} shapes, each under its own number"));
         }
-        self.watches.add(shape, (session, id), context.state.stamp());
-        feed.followers.insert(id, Follower::resume(watched, shown, context.state));
+        let least =
+            if shape.prefix.starts_with(RIGHT_PREFIX) { ECHO_INTERVAL } else { self.tuning.cut_interval };
+        let interval = watched.interval.min(REFRESH_INTERVAL).max(least);
+        self.watches.add(shape, (session, id), interval, context.state.stamp());
+        feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
         self.serve_by(session, context.now);
         Ok(())
     }
@@ -147,12 +155,11 @@ impl Cuts {
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
     pub fn on_cut(&mut self, applied: &Applied, context: &Context) {
         self.latest.clear();
-        let (now, stamp, interval) = (context.now, context.state.stamp(), self.tuning.cut_interval);
+        let (now, stamp) = (context.now, context.state.stamp());
         let Self { feeds, watches, schedule, .. } = self;
-        let mut notify = |session, is_urgent| {
+        let mut notify = |session, interval| {
             let feed = feeds.get_mut(&session).expect("watchers have feeds");
-            let at = if is_urgent { now } else { feed.cut_at + interval };
-            reschedule(schedule, session, feed, at.max(now));
+            reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
         };
         for row in &applied.rows {
             watches.record(row, stamp, self.tuning.recent_bytes, &mut notify);
@@ -161,7 +168,7 @@ impl Cuts {
             for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
                 let feed = feeds.get_mut(&session).expect("listeners have feeds");
                 feed.marks.insert(dot.writer, dot.sequence);
-                reschedule(schedule, session, feed, now + MARK_DELAY);
+                reschedule(schedule, session, feed, now.max(feed.cut_at + ECHO_INTERVAL));
             }
         }
     }

@@ -3,8 +3,9 @@
 //! A change is kept once for its shape, however many devices watch it and however far behind each is. A device
 //! itself costs only a stamp, so a slow one has no queue to grow.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use seamline_core::protocol::{KeyedRow, ShapeId};
@@ -28,7 +29,8 @@ struct ScopeWatches {
 }
 
 pub(super) struct Watch {
-    watchers: BTreeSet<(SessionId, ShapeId)>,
+    /// Each with the least time between its cuts.
+    watchers: BTreeMap<(SessionId, ShapeId), Duration>,
     /// Every change after the cut `complete_since`, oldest first.
     changes: VecDeque<Change>,
     complete_since: Stamp,
@@ -50,13 +52,13 @@ pub(super) struct Recent {
 }
 
 impl Watches {
-    pub fn add(&mut self, shape: &Shape, watcher: (SessionId, ShapeId), now: Stamp) {
+    pub fn add(&mut self, shape: &Shape, watcher: (SessionId, ShapeId), interval: Duration, now: Stamp) {
         let ScopeWatches { by_prefix, lengths } = self.0.entry(shape.scope).or_default();
         let watch = by_prefix.entry(shape.prefix.clone()).or_insert_with(|| {
             *lengths.entry(shape.prefix.len()).or_default() += 1;
-            Watch { watchers: BTreeSet::new(), changes: VecDeque::new(), complete_since: now, bytes: 0 }
+            Watch { watchers: BTreeMap::new(), changes: VecDeque::new(), complete_since: now, bytes: 0 }
         });
-        watch.watchers.insert(watcher);
+        watch.watchers.insert(watcher, interval);
     }
 
     pub fn remove(&mut self, shape: &Shape, watcher: (SessionId, ShapeId)) {
@@ -75,22 +77,24 @@ impl Watches {
     }
 
     /// Files a changed row under every shape that covers it. Calls `notify` for each of their watchers, with
-    /// whether the row is a new right, which a customer may be waiting for.
+    /// how long after its last cut the row should be sent.
     pub fn record(
         &mut self,
         (scope, row): &(Scope, KeyedRow),
         stamp: Stamp,
         bytes_max: usize,
-        notify: &mut impl FnMut(SessionId, bool),
+        notify: &mut impl FnMut(SessionId, Duration),
     ) {
         let Some(ScopeWatches { by_prefix, lengths }) = self.0.get_mut(scope) else { return };
         let key = &row.0;
         let prefixes = lengths.keys().filter_map(|&length| key.get(..length));
         for prefix in prefixes.filter(|prefix| key::has_prefix(key, prefix)) {
             let Some(watch) = by_prefix.get_mut(prefix) else { continue };
-            let is_urgent = key.starts_with(RIGHT_PREFIX) && row.1.usage.is_none();
+            let is_urgent = is_awaited(key, &row.1);
             if is_urgent || watch.changes.back().is_none_or(|last| last.stamp < stamp) {
-                watch.watchers.iter().for_each(|&(session, _)| notify(session, is_urgent));
+                for (&(session, _), &interval) in &watch.watchers {
+                    notify(session, if is_urgent { Duration::ZERO } else { interval });
+                }
             }
             let row =
                 if is_used_up(key, &row.1) { Arc::new((key.clone(), Row::default())) } else { row.clone() };
@@ -136,6 +140,12 @@ impl Watch {
             stopped_at: (end < self.changes.len()).then(|| self.changes[end - 1].stamp),
         }
     }
+}
+
+/// A customer may be waiting for a new right, here, or for a recalled one, elsewhere.
+fn is_awaited(key: &str, row: &Row) -> bool {
+    let is_recalled = || Right::from_row(row).is_some_and(|(right, left)| right.recalled && !left.is_empty());
+    key.starts_with(RIGHT_PREFIX) && (row.usage.is_none() || is_recalled())
 }
 
 /// Servers keep a right after its last unit is used, to catch a second use. Its device has no need of it.

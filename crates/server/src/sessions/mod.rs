@@ -194,10 +194,10 @@ impl Sessions {
             (Phase::Open(_), ToServer::Upload(upload)) => {
                 self.uploads.admit(id, &session.identity, upload, context)?
             }
-            (Phase::Open(_), ToServer::Watch(shape_id, shape)) => {
+            (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
                 self.cuts.watch(
                     id,
-                    Watched { id: shape_id, shape, held: false, staged: None },
+                    Watched { id: shape_id, shape, interval, held: false, staged: None },
                     None,
                     context,
                 )?;

@@ -4,6 +4,8 @@ mod edits;
 mod memory;
 mod sales;
 
+use std::time::Duration;
+
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use memory::Memory;
@@ -151,7 +153,9 @@ impl App<'_> {
     }
 
     pub fn watch(&mut self, shape: Shape) -> Verdict {
-        let outcome = self.run.replica.watch(shape);
+        // Some shapes ask for their changes promptly, and some at leisure.
+        let interval = Duration::from_millis(if shape.prefix.len().is_multiple_of(2) { 0 } else { 200 });
+        let outcome = self.run.replica.watch(shape, interval);
         self.tolerate(outcome).map(drop)
     }
 

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_device::{Device, Error, Event, Scope, StockChange};
-use seamline_tickets::Till;
+use seamline_tickets::{ORDERS_INTERVAL, Till};
 use serde_json::{Value, json};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
@@ -67,7 +67,10 @@ impl Commands {
             Op::Read(read) => self.read(read),
             Op::Fetch(fetch) => within(timeout, self.fetch(fetch)).await,
             Op::Watch(watch) => {
-                let subject = Subject::Rows(self.shape(watch.scope, watch.prefix));
+                let subject = Subject::Rows(
+                    self.shape(watch.scope, watch.prefix),
+                    Duration::from_millis(watch.interval_ms.unwrap_or(0)),
+                );
                 self.watch(id, subject, watch.events.or(Some(false)), watch.initial).await
             }
             Op::Unwatch { watch, scope, prefix } => self.unwatch(watch, scope, prefix),
@@ -102,9 +105,15 @@ impl Commands {
             Op::WatchGate { day, events, initial } => {
                 self.watch(id, Subject::Gate(self.gate_list(None, day)), events, initial).await
             }
-            Op::WatchOrders { day, stall, events, initial } => {
-                self.watch(id, Subject::Orders(self.sample(None, day, Some(stall), None)?), events, initial)
-                    .await
+            Op::WatchOrders { day, stall, events, initial, interval_ms } => {
+                let interval = interval_ms.map_or(ORDERS_INTERVAL, Duration::from_millis);
+                self.watch(
+                    id,
+                    Subject::Orders(self.sample(None, day, Some(stall), None)?, interval),
+                    events,
+                    initial,
+                )
+                .await
             }
             Op::WatchAudit { day, stall, id_prefix, events, initial } => {
                 self.watch(

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use seamline_device::{Changes, Entry, Error, LiveQuery, Scope, Shape};
 use seamline_tickets::{GateList, News, Parts, Sample};
@@ -14,9 +15,9 @@ use crate::device::show;
 
 /// What is watched, which decides what its events look like.
 pub enum Subject {
-    Rows(Shape),
+    Rows(Shape, Duration),
     Gate(GateList),
-    Orders(Sample),
+    Orders(Sample, Duration),
     Audit(Sample),
 }
 
@@ -37,7 +38,9 @@ impl Commands {
         initial: Option<bool>,
     ) -> Reply {
         let shapes = subject.shapes();
-        shapes.iter().try_for_each(|shape| self.device.watch(shape.scope, &shape.prefix))?;
+        shapes
+            .iter()
+            .try_for_each(|shape| self.device.watch_every(shape.scope, &shape.prefix, subject.interval()))?;
         self.watches.borrow_mut().insert(id.to_string(), Watch { shapes: shapes.clone(), events: None });
         if events == Some(false) {
             for shape in &shapes {
@@ -96,9 +99,9 @@ impl Commands {
         Changes { reset, entries }: &Changes,
     ) -> Result<Value, Error> {
         let (name, mut event) = match subject {
-            Subject::Rows(_) => ("rows", show::rows(entries, false)),
+            Subject::Rows(..) => ("rows", show::rows(entries, false)),
             Subject::Gate(_) => ("gate", news(entries)),
-            Subject::Orders(_) => ("orders", news(entries)),
+            Subject::Orders(..) => ("orders", news(entries)),
             Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
             Subject::Audit(sample) => {
                 let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
@@ -115,11 +118,18 @@ impl Commands {
 }
 
 impl Subject {
+    fn interval(&self) -> Duration {
+        match self {
+            Self::Rows(_, interval) | Self::Orders(_, interval) => *interval,
+            Self::Gate(_) | Self::Audit(_) => Duration::ZERO,
+        }
+    }
+
     fn shapes(&self) -> Vec<Shape> {
         match self {
-            Self::Rows(shape) => vec![shape.clone()],
+            Self::Rows(shape, _) => vec![shape.clone()],
             Self::Gate(list) => vec![list.shape()],
-            Self::Orders(sample) => vec![sample.orders()],
+            Self::Orders(sample, _) => vec![sample.orders()],
             Self::Audit(sample) => sample.all_books(),
         }
     }

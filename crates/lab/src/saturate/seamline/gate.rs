@@ -1,5 +1,7 @@
 //! A gate's shift: it watches the day's list, times each sale's arrival, and checks that all arrive once.
 
+use std::time::Duration;
+
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +15,7 @@ use crate::saturate::step::Lag;
 /// Returns once the site's tills have closed, and every sale that they confirmed has shown.
 pub async fn watch(client: &mut Client, shift: &Shift) -> Result<Tally> {
     let shape = GateList { site: client.replica.identity().home, day: shift.day.clone() }.shape();
-    client.replica.watch(shape.clone())?;
+    client.replica.watch(shape.clone(), Duration::ZERO)?;
     let query = client.replica.add_query(vec![shape.clone()]);
     let mut lags = Vec::new();
     while shift.tills_open.load(Ordering::SeqCst) > 0 || !shift.unseen.lock().is_empty() {
