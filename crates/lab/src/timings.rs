@@ -37,12 +37,13 @@ pub struct HostTimings {
     pub devices: Vec<DeviceTimings>,
 }
 
-/// The CPU time used so far, at one moment.
+/// What had been used so far, at one moment.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct HostSample {
     pub at_s: f64,
     pub lab_cpu_s: f64,
     pub machine_cpu_s: f64,
+    pub machine_written_bytes: f64,
 }
 
 /// All that was measured of one device.

@@ -157,6 +157,9 @@ impl Host {
 
         let left_over = self.board.measure_offset(&self.stage.clock).await?;
         self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;
+        if machine::is_in_memory(&self.stage.scratch) {
+            self.timings.reductions.push("the disks were in memory, where a sync costs nothing".into());
+        }
         if self.stage.proxy.failed_accepts() > 0 {
             self.timings
                 .reductions

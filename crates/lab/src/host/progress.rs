@@ -69,21 +69,22 @@ impl Stage {
         }
     }
 
-    /// Samples this host's CPU for ever, and now and then prints how the run is going.
+    fn sample(&self) -> Option<HostSample> {
+        Some(HostSample {
+            at_s: self.clock.now_s(),
+            lab_cpu_s: usage::cpu_time(std::process::id())?.as_secs_f64(),
+            machine_cpu_s: usage::machine_cpu_time()?.as_secs_f64(),
+            machine_written_bytes: usage::machine_written_bytes()? as f64,
+        })
+    }
+
+    /// Samples this host's use of its machine for ever, and now and then prints how the run is going.
     pub(super) async fn observe(&self, samples: &mut Vec<HostSample>) -> ! {
         let mut ticks = tokio::time::interval(SAMPLE_INTERVAL);
         let mut earlier = None;
         loop {
             ticks.tick().await;
-            let (Some(lab), Some(machine)) = (usage::cpu_time(std::process::id()), usage::machine_cpu_time())
-            else {
-                continue;
-            };
-            let sample = HostSample {
-                at_s: self.clock.now_s(),
-                lab_cpu_s: lab.as_secs_f64(),
-                machine_cpu_s: machine.as_secs_f64(),
-            };
+            let Some(sample) = self.sample() else { continue };
             if samples.len().is_multiple_of(SAMPLES_PER_LINE) {
                 let now = (self.progress.counts(), sample);
                 if let Some(earlier) = earlier.replace(now) {
@@ -113,9 +114,10 @@ fn summary(
         ),
     };
     format!(
-        "{} online | {work} | cores: lab {:.1}, machine {:.1}",
+        "{} online | {work} | cores: lab {:.1}, machine {:.1} | disk {:.0} MB/s",
         counts[Count::Connected as usize],
         (now.lab_cpu_s - then.lab_cpu_s) / span_s,
         (now.machine_cpu_s - then.machine_cpu_s) / span_s,
+        (now.machine_written_bytes - then.machine_written_bytes) / span_s / f64::from(1 << 20),
     )
 }

@@ -59,6 +59,12 @@ pub fn make_room_for(devices: usize, server_links: usize) -> Result<()> {
     Ok(())
 }
 
+/// Whether a directory is in memory, where a sync costs nothing.
+pub fn is_in_memory(directory: &Path) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::statfs(directory).is_ok_and(|filesystem| filesystem.f_type == TMPFS_MAGIC)
+}
+
 /// Copies a directory and all that is in it. A file that vanishes meanwhile is an error.
 pub fn copy_tree(from: &Path, to: &Path) -> std::io::Result<()> {
     std::fs::create_dir_all(to)?;

@@ -27,6 +27,11 @@ pub fn machine_cpu_time() -> Option<Duration> {
     Some(from_ticks(total.user + total.nice + total.system + total.irq? + total.softirq?))
 }
 
+/// How much the machine has written to its disks.
+pub fn machine_written_bytes() -> Option<u64> {
+    Some(u64::try_from(*procfs::vmstat().ok()?.get("pgpgout")?).ok()? << 10)
+}
+
 /// The most memory that a process has had resident at once.
 pub fn peak_resident_bytes(id: u32) -> Option<u64> {
     Some(Process::new(id as i32).ok()?.status().ok()?.vmhwm? << 10)

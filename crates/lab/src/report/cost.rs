@@ -31,6 +31,8 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     report.note_figure("device_pss_max_mb", percentile(device_mb, 1.0));
     report.flash_seam_entries =
         Figure(worst((0..run.world.workload.flashes.len()).map(|flash| flash_entries(run, flash))));
+    let written = hosts_total(run, |sample| sample.machine_written_bytes, &(0.0..run.duration_s()));
+    report.note_figure("disk_written_mb_per_s", written.map(|bytes| bytes / BYTES_PER_MB / run.duration_s()));
     report.note_figure("setup_s", worst(run.hosts.iter().map(|host| Some(host.setup_s))));
     report.note_figure(
         "clock_uncertainty_ms",
@@ -56,8 +58,8 @@ pub(super) fn server_cpu_s(server: &ServerTimings, span: &Range<f64>) -> Option<
     growth(server.samples.iter().map(|sample| (sample.at_s, sample.cpu_s)), span)
 }
 
-/// The sum over all hosts of one of their CPU totals.
-pub(super) fn hosts_cpu_s(run: &Run, total: fn(&HostSample) -> f64, span: &Range<f64>) -> Option<f64> {
+/// The sum over all hosts of how much one of their totals grew.
+pub(super) fn hosts_total(run: &Run, total: fn(&HostSample) -> f64, span: &Range<f64>) -> Option<f64> {
     run.hosts
         .iter()
         .map(|host| growth(host.samples.iter().map(|sample| (sample.at_s, total(sample))), span))
@@ -78,8 +80,8 @@ fn add_cpu(run: &Run, report: &mut Report) {
             run.devices.iter().filter(|timings| run.world.fleet[timings.device].is_gate() == are_gates);
         Some(chosen.map(|timings| timings.cpu_s).sum())
     };
-    let machine_s = hosts_cpu_s(run, |sample| sample.machine_cpu_s, &traffic);
-    let lab_s = hosts_cpu_s(run, |sample| sample.lab_cpu_s, &traffic);
+    let machine_s = hosts_total(run, |sample| sample.machine_cpu_s, &traffic);
+    let lab_s = hosts_total(run, |sample| sample.lab_cpu_s, &traffic);
     let parts =
         [("servers", servers_s), ("gates", devices_s(true)), ("tills", devices_s(false)), ("lab", lab_s)];
     parts.iter().for_each(|(name, cpu_s)| note_cores(&format!("cores_{name}"), *cpu_s));
