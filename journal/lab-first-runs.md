@@ -1,12 +1,13 @@
 # What the first full-size runs showed
 
-All of these ran on one 32-core machine and one disk while builds and simulations took 11 to 15 of the cores, and at times more. Only 52 to 55% of actions
+All of these ran on one 32-core machine and one disk while builds and simulations took 11 to 21 of the cores. Only 52 to 66% of actions
 were issued on time, so **none of the latencies counts**. They are kept for what broke.
 
 | run | result |
 | --- | --- |
 | `peak.toml` | Stopped by hand: still not drained 60 s after traffic. |
 | `flash.toml` | No violation, and converged. No flash seat was sold: the first rush found the tills offline, and the second got no grants. |
+| `offline.toml` | No violation, and converged, but not proven: two final reads failed, and the lab now tries those again. Offline fill was 99.5%. |
 | `faults.toml` | Failed: 50 convergence violations. 934 devices had not drained after 60 s, and saved 6,440 edits during the final reads. No other rule was broken. |
 
 **The disk fills before the cores do.** At 2,500 actions a second, 308 gates wrote 549 MB/s and 2,708 tills 173 MB/s, to a disk that took about 500. Nearly 3,000
