@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use seamline_core::{Scope, ServerId, ServerInfo, Topology};
+use seamline_core::{Incarnation, Scope, ServerId, ServerInfo, Topology};
 use seamline_link::Authority;
 use seamline_server::{FOUNDING_VERSION, Tuning};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,9 @@ const READABLE_BY_ALL: u32 = 0o644;
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Set by `seamline restore`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incarnation: Option<Incarnation>,
     /// The placement that it was written from, once `seamline cluster` has seen the cluster change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,
@@ -81,8 +84,13 @@ impl Config {
         for ScopeEntry { name, hosts } in &self.scopes {
             ensure!(scopes.insert(*name, hosts.clone()).is_none(), "two scopes have the name {name}");
         }
-        let topology =
-            Topology { version: self.version.unwrap_or(FOUNDING_VERSION), root: self.root, servers, scopes };
+        let topology = Topology {
+            incarnation: self.incarnation.unwrap_or_default(),
+            version: self.version.unwrap_or(FOUNDING_VERSION),
+            root: self.root,
+            servers,
+            scopes,
+        };
         topology.check()?;
         Ok(topology)
     }
@@ -90,11 +98,12 @@ impl Config {
 
 impl From<&Topology> for Config {
     fn from(topology: &Topology) -> Self {
-        let Topology { version, root, servers, scopes } = topology.clone();
+        let Topology { incarnation, version, root, servers, scopes } = topology.clone();
         let server = |(id, ServerInfo { address, region })| ServerEntry { id, address, region };
         let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();
         let servers = servers.into_iter().map(server).collect();
-        Self { version: Some(version), root, servers, scopes, tuning: toml::Table::new() }
+        let incarnation = Some(incarnation).filter(Incarnation::is_restored);
+        Self { incarnation, version: Some(version), root, servers, scopes, tuning: toml::Table::new() }
     }
 }
 
@@ -124,8 +133,17 @@ impl ClusterDirectory<'_> {
         self.authority_path().exists()
     }
 
-    /// Makes a new cluster. The authority is written last, so an attempt that was cut short can be repeated.
+    /// Makes a new cluster.
     pub fn create(&self, config: &Config) -> Result<()> {
+        ensure!(
+            config.incarnation.is_none(),
+            "that configuration is a restored cluster's: remove its `incarnation`"
+        );
+        self.found(config, &Authority::generate())
+    }
+
+    /// The authority is written last, so an attempt that was cut short can be repeated.
+    pub fn found(&self, config: &Config, authority: &Authority) -> Result<()> {
         let (directory, topology) = (self.0.display(), config.topology()?);
         ensure!(
             !self.holds_a_cluster(),
@@ -134,10 +152,10 @@ impl ClusterDirectory<'_> {
         ensure!(config.version.is_none(), "that configuration is a running cluster's: remove its `version`");
         fs::create_dir_all(self.0).with_context(|| format!("cannot create {directory}"))?;
 
-        let authority = Authority::generate();
         write(&self.config_path(), &toml::to_string(config)?, READABLE_BY_ALL)?;
         for &server in topology.servers.keys() {
-            write(&self.identity_path(server), &authority.server_identity(server).to_pem(), OWNER_ONLY)?;
+            let identity = authority.server_identity(server, topology.incarnation);
+            write(&self.identity_path(server), &identity.to_pem(), OWNER_ONLY)?;
         }
         write(&self.authority_path(), &authority.to_pem(), OWNER_ONLY)?;
         Ok(File::open(self.0)?.sync_all()?)
@@ -157,7 +175,8 @@ impl ClusterDirectory<'_> {
         if path.exists() {
             return Ok(());
         }
-        write(&path, &self.authority()?.server_identity(server).to_pem(), OWNER_ONLY)
+        let identity = self.authority()?.server_identity(server, self.topology()?.incarnation);
+        write(&path, &identity.to_pem(), OWNER_ONLY)
     }
 
     pub fn topology(&self) -> Result<Topology> {

@@ -1,11 +1,13 @@
 //! The `seamline` command. Each subcommand is one module, with an `Arguments` and a `run`.
 
+mod backup;
 mod change;
 mod cluster;
 mod demo;
 mod device;
 mod import;
 mod init;
+mod restore;
 mod server;
 mod signals;
 mod token;
@@ -32,6 +34,10 @@ enum Command {
     Server(server::Arguments),
     /// Show a running cluster, or change its servers and scopes
     Cluster(change::Arguments),
+    /// Write the whole of a running cluster to a file
+    Backup(backup::Arguments),
+    /// Make a cluster again from a backup
+    Restore(restore::Arguments),
     /// Make one-time tokens with which devices join
     Token(token::Arguments),
     /// Run a device, to type at or to drive with JSON lines
@@ -51,6 +57,8 @@ fn main() -> ExitCode {
         Command::Init(arguments) => init::run(&arguments),
         Command::Server(arguments) => server::run(arguments),
         Command::Cluster(arguments) => change::run(arguments),
+        Command::Backup(arguments) => backup::run(arguments),
+        Command::Restore(arguments) => restore::run(arguments),
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
         Command::Import(arguments) => import::run(&arguments),

@@ -7,6 +7,7 @@
 pub mod codec;
 mod group;
 mod id;
+mod incarnation;
 pub mod key;
 pub mod limits;
 mod moment;
@@ -20,6 +21,7 @@ mod units;
 pub use bytes::Bytes;
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
 pub use id::{DeviceId, Dot, HolderId, Identity, LaneId, LifeId, Position, Role, RunId, ServerId, WriterId};
+pub use incarnation::Incarnation;
 pub use moment::Moment;
 pub use row::{Row, Usage, Version};
 pub use scope::{InvalidScope, Scope, Shape};

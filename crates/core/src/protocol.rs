@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::rights::{Claim, ClaimId, Refusal, StockError, StockRequest};
-use crate::{Dot, Edit, LifeId, Position, Row, RunId, Scope, Shape, Topology};
+use crate::{Dot, Edit, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
 
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +95,8 @@ pub struct Hello {
     pub runs: Vec<RunId>,
     /// Names the holder that its claims are for.
     pub life: LifeId,
+    /// The incarnation of the cluster that all the above is about. Only a server of that one welcomes it.
+    pub incarnation: Incarnation,
     /// The version of the topology that it knows.
     pub topology_version: u64,
 }
@@ -223,6 +225,8 @@ pub enum Goodbye {
     Disk,
     #[error("the server does not host this device's home scope")]
     NotAHost,
+    #[error("the cluster was restored from a backup, and only one of the server and the device knew")]
+    OtherIncarnation,
     #[error("the server rejected a message: {0}")]
     Rejected(String),
 }

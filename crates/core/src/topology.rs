@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Scope, ServerId};
+use crate::{Incarnation, Scope, ServerId};
 
 /// How many servers host a scope and vote in its seam, unless the whole cluster is smaller.
 const HOSTS_PER_SCOPE: usize = 3;
@@ -12,7 +12,9 @@ const HOSTS_PER_SCOPE: usize = 3;
 /// The cluster's servers and the placement of its scopes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
-    /// Rises with every change, so that the newer of two can be told.
+    /// Rises with every restore from a backup.
+    pub incarnation: Incarnation,
+    /// Rises with every change within an incarnation.
     pub version: u64,
     /// The one scope that every server hosts.
     pub root: Scope,
@@ -70,6 +72,11 @@ impl Topology {
             }
         }
         Ok(())
+    }
+
+    /// Whether this is the later of two.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        (self.incarnation, self.version) > (other.incarnation, other.version)
     }
 
     /// The voters of a scope's seam; none if there is no such scope.

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use seamline_core::{ServerInfo, Topology};
+use seamline_core::{Incarnation, ServerInfo, Topology};
 use seamline_device::*;
 use seamline_link::{Acceptor, Application, Authority};
 use tempfile::tempdir;
@@ -22,6 +22,7 @@ async fn enrolled(directory: &Path) -> Device {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let info = ServerInfo { address: listener.local_addr().unwrap().to_string(), region: String::new() };
     let topology = Topology {
+        incarnation: Incarnation::FIRST,
         version: 1,
         root,
         servers: [(server, info)].into(),
@@ -30,7 +31,8 @@ async fn enrolled(directory: &Path) -> Device {
     let expires = SystemTime::now() + Duration::from_secs(3600);
     let token = authority.token(&topology, "till", root, Role::Member, expires).unwrap();
     let admit = async move {
-        let (identity, (stream, _)) = (authority.server_identity(server), listener.accept().await.unwrap());
+        let (identity, (stream, _)) =
+            (authority.server_identity(server, Incarnation::FIRST), listener.accept().await.unwrap());
         let (_, link) = Acceptor::new(&identity).unwrap().accept(stream).await.unwrap();
         let application = Application::receive(link, &identity, SystemTime::now()).await.unwrap();
         application.answer(Ok(topology)).await.unwrap();

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{CertificateParams, Issuer, KeyPair, PublicKeyData};
-use seamline_core::{DeviceId, Identity, Role, Scope, ServerId, Topology};
+use seamline_core::{DeviceId, Identity, Incarnation, Role, Scope, ServerId, Topology};
 use sha2::{Digest, Sha256};
 
 use crate::credentials::generate_key;
@@ -26,6 +26,7 @@ pub struct Authority {
 /// A server's secret: it proves which server this is, and lets it enrol devices that have a token.
 pub struct ServerIdentity {
     id: ServerId,
+    incarnation: Incarnation,
     credentials: Credentials,
     pub(crate) device_issuer: Signer,
 }
@@ -70,12 +71,17 @@ impl Authority {
         Credentials { root: self.root.certificate.clone(), chain, key: key.serialize_der() }
     }
 
-    /// Makes a server's identity.
-    pub fn server_identity(&self, id: ServerId) -> ServerIdentity {
-        let credentials = self.certify(&certificate::for_server(id));
+    /// Makes a server's identity. It can talk only to servers of the same incarnation.
+    pub fn server_identity(&self, id: ServerId, incarnation: Incarnation) -> ServerIdentity {
+        let credentials = self.certify(&certificate::for_server(id, incarnation));
         let Signer { certificate, issuer } = &self.device_issuer;
         let device_issuer = Signer::load(certificate.clone(), issuer.key().serialized_der());
-        ServerIdentity { id, credentials, device_issuer: device_issuer.expect("it was loaded before") }
+        ServerIdentity {
+            id,
+            incarnation,
+            credentials,
+            device_issuer: device_issuer.expect("it was loaded before"),
+        }
     }
 
     /// Makes a token with which one new device can join, until `expires`.
@@ -96,11 +102,12 @@ impl ServerIdentity {
     /// Reads what [`Self::to_pem`] wrote.
     pub fn from_pem(text: &str) -> Result<Self, InvalidCredentials> {
         let [certificate, key, issuer, issuer_key, root] = read_pem(text, "a server's identity")?;
+        let incarnation = certificate::incarnation(&certificate.as_slice().into());
         let credentials = Credentials { root, chain: vec![certificate], key };
-        let Some(Caller::Server(id)) = credentials.holder() else {
+        let (Some(Caller::Server(id)), Some(incarnation)) = (credentials.holder(), incarnation) else {
             return Err(InvalidCredentials::because("the first certificate does not name a server"));
         };
-        Ok(Self { id, credentials, device_issuer: Signer::load(issuer, &issuer_key)? })
+        Ok(Self { id, incarnation, credentials, device_issuer: Signer::load(issuer, &issuer_key)? })
     }
 
     /// The server's certificate and the device issuer, each followed by its key, and then the root.
@@ -117,6 +124,11 @@ impl ServerIdentity {
         self.id
     }
 
+    /// Which incarnation of the cluster it belongs to.
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
     /// What it dials its peers with.
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
@@ -126,7 +138,8 @@ impl ServerIdentity {
 /// Names the cluster too, by its root, so that no two servers anywhere read the same.
 impl fmt::Display for ServerIdentity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "server {} of cluster {:.16x}", self.id, Sha256::digest(&self.credentials.root))
+        write!(f, "server {} of cluster {:.16x}", self.id, Sha256::digest(&self.credentials.root))?;
+        if self.incarnation.is_restored() { write!(f, ", incarnation {}", self.incarnation) } else { Ok(()) }
     }
 }
 

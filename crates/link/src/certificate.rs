@@ -11,7 +11,7 @@ use rcgen::{
     KeyUsagePurpose, NameConstraints, SanType,
 };
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, ServerId, codec};
+use seamline_core::{Identity, Incarnation, ServerId, codec};
 use webpki::EndEntityCert;
 
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
@@ -20,6 +20,8 @@ const DEVICE_DOMAIN: &str = "device.seamline.invalid";
 const OPERATOR_NAME: &str = "operator.seamline.invalid";
 /// A device's certificate carries its encoded [`Identity`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
+/// A server's carries its [`Incarnation`] in one that starts with this.
+const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
 
 /// Who is at the other end of an accepted connection.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,6 +54,13 @@ impl Caller {
     }
 }
 
+/// The incarnation of the cluster that a server's certificate is for.
+pub(crate) fn incarnation(certificate: &CertificateDer<'_>) -> Option<Incarnation> {
+    let certificate = EndEntityCert::try_from(certificate).ok()?;
+    let number = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(INCARNATION_URI_PREFIX))?;
+    number.parse().ok().map(Incarnation)
+}
+
 pub(crate) fn server_name(server: ServerId) -> String {
     format!("{server}.{SERVER_DOMAIN}")
 }
@@ -70,8 +79,10 @@ pub(crate) fn for_device_issuer() -> CertificateParams {
     params
 }
 
-pub(crate) fn for_server(server: ServerId) -> CertificateParams {
+pub(crate) fn for_server(server: ServerId, incarnation: Incarnation) -> CertificateParams {
     let mut params = for_holder(server_name(server));
+    let uri = format!("{INCARNATION_URI_PREFIX}{incarnation}");
+    params.subject_alt_names.push(SanType::URI(uri.try_into().expect("digits are ASCII")));
     params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     params
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use seamline_core::{Role, ServerId, ServerInfo, Topology};
+use seamline_core::{Incarnation, Role, ServerId, ServerInfo, Topology};
 use tokio::net::TcpListener;
 
 use crate::credentials::generate_key;
@@ -22,11 +22,14 @@ struct Cluster {
 impl Cluster {
     async fn new() -> Self {
         let authority = Authority::from_pem(&Authority::generate().to_pem()).unwrap();
-        let identity = ServerIdentity::from_pem(&authority.server_identity(SERVER).to_pem()).unwrap();
+        let identity =
+            ServerIdentity::from_pem(&authority.server_identity(SERVER, Incarnation::FIRST).to_pem())
+                .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let info = ServerInfo { address: listener.local_addr().unwrap().to_string(), region: String::new() };
         let root = "tour".parse().unwrap();
         let topology = Topology {
+            incarnation: Incarnation::FIRST,
             version: 1,
             root,
             servers: [(SERVER, info)].into(),
@@ -81,7 +84,7 @@ async fn callers_are_known_by_their_certificates() {
     assert_eq!(device.identity().as_ref(), Some(token.identity()));
     assert_eq!(cluster.caller_with(&device).await.unwrap(), Caller::Device(token.identity().clone()));
 
-    let peer = cluster.authority.server_identity(ServerId(7));
+    let peer = cluster.authority.server_identity(ServerId(7), Incarnation::FIRST);
     assert_eq!(cluster.caller_with(peer.credentials()).await.unwrap(), Caller::Server(ServerId(7)));
 }
 
@@ -91,7 +94,10 @@ async fn a_stolen_device_issuer_cannot_make_a_server() {
     let (issuer, key) = (&cluster.identity.device_issuer, generate_key());
     let forged = Credentials {
         root: cluster.identity.credentials().root.clone(),
-        chain: vec![issuer.sign(&certificate::for_server(ServerId(2)), &key), issuer.certificate.clone()],
+        chain: vec![
+            issuer.sign(&certificate::for_server(ServerId(2), Incarnation::FIRST), &key),
+            issuer.certificate.clone(),
+        ],
         key: key.serialize_der(),
     };
     assert!(matches!(cluster.caller_with(&forged).await, Err(LinkError::Untrusted(_))));
@@ -100,7 +106,7 @@ async fn a_stolen_device_issuer_cannot_make_a_server() {
 #[tokio::test]
 async fn another_clusters_certificate_is_refused() {
     let cluster = Cluster::new().await;
-    let mut foreign = Authority::generate().server_identity(SERVER).credentials().clone();
+    let mut foreign = Authority::generate().server_identity(SERVER, Incarnation::FIRST).credentials().clone();
     foreign.root = cluster.identity.credentials().root.clone();
     let dialer = Dialer::new(&foreign, None).unwrap();
     let (dialled, accepted) =

@@ -13,8 +13,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use seamline_core::ServerId;
 use seamline_core::limits::FRAME_BYTES_MAX;
+use seamline_core::{Incarnation, ServerId};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -96,7 +96,10 @@ impl Dialer {
 
 /// Takes a server's incoming connections.
 #[derive(Clone)]
-pub struct Acceptor(TlsAcceptor);
+pub struct Acceptor {
+    tls: TlsAcceptor,
+    incarnation: Incarnation,
+}
 
 impl Acceptor {
     /// An acceptor that proves itself as `identity`.
@@ -116,18 +119,25 @@ impl Acceptor {
             .map_err(InvalidCredentials::because)?;
         config.alpn_protocols = vec![PROTOCOL.into()];
         config.send_tls13_tickets = 0;
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self { tls: Arc::new(config).into(), incarnation: identity.incarnation() })
     }
 
     /// Shakes hands, and says who called.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
         stream.set_nodelay(true)?;
-        let link = agreed(timeout(HANDSHAKE_TIMEOUT, self.0.accept(stream)).await??.into())?;
-        let caller = match link.0.get_ref().1.peer_certificates() {
-            Some([certificate, ..]) => Caller::named_by(certificate)
-                .ok_or_else(|| LinkError::Untrusted("its certificate names nobody".to_owned()))?,
-            _ => Caller::Stranger,
+        let link = agreed(timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream)).await??.into())?;
+        let Some([certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
+            return Ok((Caller::Stranger, link));
         };
+        let untrusted = |reason: &str| LinkError::Untrusted(reason.to_owned());
+        let caller =
+            Caller::named_by(certificate).ok_or_else(|| untrusted("its certificate names nobody"))?;
+        // A server sends only on links that it dialled, so this keeps two incarnations apart both ways.
+        if matches!(caller, Caller::Server(_))
+            && certificate::incarnation(certificate) != Some(self.incarnation)
+        {
+            return Err(untrusted("it is a server of another incarnation of the cluster"));
+        }
         Ok((caller, link))
     }
 }

@@ -108,7 +108,7 @@ impl Till {
             if right.recalled {
                 self.rest(round);
             }
-            self.unsent.push(Return { grant: right.grant, units, closes: true });
+            self.unsent.push(Return::new(right.grant, units, true));
         }
     }
 }

@@ -12,6 +12,7 @@
 //! Beside that path, `seam` hands out the rights that limited sales need, and `placement` changes the cluster.
 //! `shell` makes a real process of it, with `storage`, `net` and `admin` doing the I/O.
 
+mod backup;
 mod cuts;
 pub mod disk;
 mod event;
@@ -37,6 +38,7 @@ pub mod shell;
 #[cfg(feature = "shell")]
 mod storage;
 
+pub use backup::{BackupAnswer, BackupRequest};
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;
 pub use placement::{

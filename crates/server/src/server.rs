@@ -5,6 +5,7 @@ use std::time::Duration;
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
+use crate::backup::{self, Backups};
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
 use crate::keeping::{CopyMessage, Keeping};
@@ -14,7 +15,10 @@ use crate::placement::{self, Atlas, PlacementMessage, Placing};
 use crate::seam::Seams;
 use crate::sessions::Sessions;
 use crate::state::State;
-use crate::{Action, Condition, Event, Order, Overview, Settings, Status, Tuning, Verdict};
+use crate::{
+    Action, BackupAnswer, BackupRequest, Condition, Event, Order, Overview, SessionId, Settings, Status,
+    Tuning, Verdict,
+};
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +39,7 @@ pub struct Server {
     seams: Seams,
     keeping: Keeping,
     placing: Placing,
+    backups: Backups,
     output: Output,
     tick_at: Moment,
 }
@@ -73,9 +78,14 @@ impl Server {
             output: Output::default(),
             tick_at: now,
             keeping,
+            backups: Backups::default(),
             placing: Placing::new(seed, now),
             tuning,
         };
+        if topology.incarnation.is_restored() {
+            server.state.expect_orphans();
+            server.lanes.skip_to(&[backup::genesis(topology.incarnation)].into_iter().collect())?;
+        }
         server.keep(now)?;
         Ok(server)
     }
@@ -94,7 +104,10 @@ impl Server {
             Event::Device(session, message) => {
                 self.sessions.on_message(session, message, &mut self.seams, context)?
             }
-            Event::Disconnected(session) => self.sessions.forget(session),
+            Event::Disconnected(session) => {
+                self.sessions.forget(session);
+                self.backups.forget(session);
+            }
             Event::Enrol(session, enrolment) => self.seams.on_enrol(session, enrolment, context),
             Event::Peer(from, message) => match message.0 {
                 // A server whose disk and configuration are both old may know none of today's members.
@@ -150,6 +163,16 @@ impl Server {
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
         let context = context!(self, now);
         Ok((self.placing.on_order(order, &mut self.seams, context)?, self.placing.overview(context)))
+    }
+
+    /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
+    pub fn back_up(
+        &mut self,
+        session: SessionId,
+        request: BackupRequest,
+        now: Moment,
+    ) -> Result<BackupAnswer> {
+        self.backups.answer((session, request), &mut self.lanes, self.tuning.page_bytes, context!(self, now))
     }
 
     /// Follows any later placement or charter that is in another server's atlas, or else in the latest cut.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Scope, ServerId, ServerInfo, Topology};
+use seamline_core::{Incarnation, Scope, ServerId, ServerInfo, Topology};
 use seamline_server::Tuning;
 
 use crate::dice::Dice;
@@ -93,6 +93,7 @@ impl Plan {
         let scopes = placement.map(|(name, hosts)| (scope(name), hosts.map(ServerId).to_vec())).into();
         Self {
             topology: Topology {
+                incarnation: Incarnation::FIRST,
                 version: 1,
                 root: scope("root"),
                 servers: (1..=6).map(server).collect(),
@@ -137,7 +138,13 @@ fn draw_topology(servers: u16, dice: &mut Dice) -> Topology {
     let names = ["root"].iter().chain(&SITES[..dice.within(1..=SITES.len())]);
     let place =
         |name: &&str| (scope(name), dice.shuffled(servers.keys().copied()).into_iter().take(3).collect());
-    Topology { version: 1, root: scope("root"), scopes: names.map(place).collect(), servers }
+    Topology {
+        incarnation: Incarnation::FIRST,
+        version: 1,
+        root: scope("root"),
+        scopes: names.map(place).collect(),
+        servers,
+    }
 }
 
 fn draw_tuning(dice: &mut Dice) -> Tuning {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_ok;
 use seamline_core::{Scope, ServerId, ServerInfo, Topology};
 use seamline_link::{Dialer, LinkError, Proxy, Receiver, Sender};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Order, Overview, Progress, Verdict};
 use tokio::time::{sleep, timeout};
 
@@ -39,8 +40,8 @@ struct Switchboard<'a> {
 
 struct Line {
     server: ServerId,
-    orders: Sender<Order>,
-    answers: Receiver<(Verdict, Overview)>,
+    orders: Sender<OperatorCall>,
+    answers: Receiver<OperatorAnswer>,
 }
 
 impl<'a> Console<'a> {
@@ -139,10 +140,17 @@ impl Switchboard<'_> {
     /// Fails unless the server is a member that serves the scope, and knows all that the directory does.
     async fn exchange(&self, line: &mut Line, order: &Order) -> Result<(Verdict, Overview)> {
         let exchange = async {
-            line.orders.send(order).await?;
+            line.orders.send(&OperatorCall::Order(order.clone())).await?;
             line.answers.receive().await
         };
-        let (verdict, overview) = timeout(ANSWER_TIMEOUT, exchange).await??;
+        let OperatorAnswer::Order(verdict, overview) = timeout(ANSWER_TIMEOUT, exchange).await?? else {
+            bail!("server {} did not answer the order", line.server);
+        };
+        ensure!(
+            overview.placement.topology.incarnation == self.topology.incarnation,
+            "server {} is of another incarnation: use the directory of the last restore",
+            line.server
+        );
         let is_current = overview.placement.topology.version >= self.topology.version;
         ensure!(
             is_current && overview.serves(line.server, self.scope),

@@ -14,7 +14,7 @@ use seamline_core::{Scope, ServerId, ServerInfo};
 use seamline_link::Proxy;
 use seamline_server::Order;
 
-use self::console::Console;
+pub use self::console::Console;
 use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY, check_address};
 
 const FORCE_WARNING: &str = "forcing a seam overrules its voters. If they made decisions that no running server \

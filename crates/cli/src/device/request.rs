@@ -37,6 +37,7 @@ pub enum Op {
     CreateItems(Items),
     AddStock(Items),
     Withdraw(Units),
+    Release(Units),
     Import {
         path: PathBuf,
     },

@@ -83,10 +83,23 @@ pub fn refused(refused: Refused) -> Value {
 
 pub fn report(report: ItemReport) -> Value {
     let holder = |HolderUnits { holder, device, name, home, units }| json!({ "holder": holder.to_string(), "device": device.to_string(), "name": name, "home": home, "units": units });
-    let ItemReport { scope, item, stock, free, held, sold, free_units, holders, alarms } = report;
+    let ItemReport {
+        scope,
+        item,
+        stock,
+        free,
+        held,
+        sold,
+        frozen,
+        free_units,
+        frozen_units,
+        holders,
+        alarms,
+    } = report;
     json!({
-        "scope": scope, "item": item, "stock": stock, "free": free, "held": held, "sold": sold,
-        "free_units": free_units, "holders": list(holders, holder), "alarms": list(alarms, holder),
+        "scope": scope, "item": item, "stock": stock, "free": free, "held": held, "sold": sold, "frozen": frozen,
+        "free_units": free_units, "frozen_units": frozen_units,
+        "holders": list(holders, holder), "alarms": list(alarms, holder),
     })
 }
 

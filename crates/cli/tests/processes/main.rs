@@ -11,5 +11,6 @@ mod identity;
 mod placement;
 mod races;
 mod replication;
+mod restoring;
 mod selling;
 mod up;

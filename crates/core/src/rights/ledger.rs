@@ -12,15 +12,19 @@ pub const OPEN_PREFIX: &str = "$open/";
 /// What the key of every closed [`Loan`] starts with.
 pub const CLOSED_PREFIX: &str = "$closed/";
 
-/// An item's stock. Each unit of it is either free or out on exactly one [`Loan`].
+/// An item's stock. Each unit of it is free, frozen, or out on exactly one [`Loan`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
     /// How many units there are: all that were added, less those withdrawn.
     pub stock: u64,
+    /// How many were ever added.
+    pub added: u64,
     /// The number that the next added unit gets.
     pub next_unit: u64,
     /// The units that the seam can grant.
     pub free: Units,
+    /// The units that may have been sold after the backup that the cluster was restored from.
+    pub frozen: Units,
     /// Whether the item has a [`SeatMap`].
     pub seated: bool,
     /// How many of its loans are open.

@@ -67,6 +67,8 @@ pub struct Return {
     /// Set by the holder when it has nothing left of the grant: all that is still out on it is sold.
     /// This is how a seam, which sees no sales, can tell "sold out" from "held by other devices".
     pub closes: bool,
+    /// Set by a holder that has just heard of a restore: what its outbox sold of the grant.
+    pub sold: Units,
 }
 
 impl Grant {
@@ -92,9 +94,19 @@ impl Right {
 }
 
 impl Return {
+    /// Gives units of a grant back.
+    pub fn new(grant: Grant, units: Units, closes: bool) -> Self {
+        Self { grant, units, closes, sold: Units::default() }
+    }
+
+    /// Gives nothing back, but says that units of a grant from before a restore were sold.
+    pub fn late_sale(grant: Grant, sold: Units) -> Self {
+        Self { grant, units: Units::default(), closes: false, sold }
+    }
+
     /// Its key, in the item's scope. Different returns have different keys, so none overwrites another.
     pub fn key(&self) -> String {
-        let [a, b, c, d, ..] = fingerprint(&[&codec::encode(&(&self.units, self.closes))]);
+        let [a, b, c, d, ..] = fingerprint(&[&codec::encode(&(&self.units, self.closes, &self.sold))]);
         format!("{RETURN_PREFIX}{:x}/{:08x}", self.grant.number, u32::from_le_bytes([a, b, c, d]))
     }
 

@@ -29,6 +29,8 @@ pub enum StockChange {
     Add(Supply),
     /// Takes free units off sale for good.
     Withdraw(super::Want),
+    /// Puts units that a restore froze back on sale. The operator vouches that they were not sold.
+    Release(super::Want),
 }
 
 /// Units to put on sale.

@@ -31,6 +31,8 @@ pub(super) struct Durability {
     pub saved: GroupNumber,
     /// What this run last wrote to the witness.
     witnessed: Option<Witness>,
+    /// What it must have written before the device calls a server, if more than the run's beginning.
+    required: Option<Witness>,
     /// What the sync that is under way will make of those two.
     syncing: Option<(GroupNumber, Witness)>,
     unsynced_bytes: usize,
@@ -40,12 +42,26 @@ pub(super) struct Durability {
 
 impl Durability {
     pub fn new(saved: GroupNumber) -> Self {
-        Self { saved, witnessed: None, syncing: None, unsynced_bytes: 0, is_wanted: true, retry_at: None }
+        Self {
+            saved,
+            witnessed: None,
+            required: None,
+            syncing: None,
+            unsynced_bytes: 0,
+            is_wanted: true,
+            retry_at: None,
+        }
     }
 
     /// Whether the witness names this run. Until then, the run must not be heard of.
     pub fn has_begun(&self) -> bool {
-        self.witnessed.is_some()
+        self.witnessed
+            .is_some_and(|witnessed| self.required.is_none_or(|required| witnessed.reaches(required)))
+    }
+
+    /// Keeps the run from being heard of again until a sync has got as far as this.
+    pub fn begin_again(&mut self, required: Witness) {
+        (self.required, self.is_wanted) = (Some(required), true);
     }
 
     pub fn want_sync(&mut self) {

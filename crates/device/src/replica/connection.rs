@@ -34,6 +34,7 @@ impl<S: Storage> Replica<S> {
             shapes: self.shapes.for_hello(),
             runs,
             life: self.life.id,
+            incarnation: self.topology.incarnation,
             topology_version: self.topology.version,
         };
         self.outputs.push(session.send(now, ToServer::Hello(hello)));
@@ -203,7 +204,7 @@ impl<S: Storage> Replica<S> {
                 session.welcomed_at = Some(now);
                 self.outputs.push(Output::Event(Event::Server(Some(session.server))));
             }
-            ToDevice::Topology(topology) => self.take_topology(topology)?,
+            ToDevice::Topology(topology) => self.take_topology(now, topology)?,
             ToDevice::Receipt(dot) => {
                 if let Some(through) = session.note_receipt(now, dot) {
                     self.note_received(through);
@@ -229,10 +230,13 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    fn take_topology(&mut self, topology: Topology) -> Result<(), Error> {
+    fn take_topology(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
         // A layout with nowhere to connect to could never be replaced by a better one.
         let is_usable = topology.check().is_ok() && topology.scopes.contains_key(&self.identity.home);
-        if topology.version > self.topology.version && is_usable {
+        if topology.incarnation > self.topology.incarnation && is_usable {
+            self.follow_restore(now, topology)?;
+            self.leave(now, "the cluster was restored from a backup");
+        } else if topology.supersedes(&self.topology) && is_usable {
             let mut batch = Batch::default();
             batch.put(Table::Topology.key(), &topology);
             self.write(&batch)?;

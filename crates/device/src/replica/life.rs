@@ -24,6 +24,13 @@ pub struct Witness {
     groups: u64,
 }
 
+impl Witness {
+    /// Whether this has come as far as another of the same run.
+    pub(super) fn reaches(self, other: Self) -> bool {
+        self.groups >= other.groups
+    }
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Life {
     pub id: LifeId,

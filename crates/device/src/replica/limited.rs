@@ -194,7 +194,7 @@ impl<S: Storage> Replica<S> {
         self.till.to_restock.insert(item);
     }
 
-    fn reread_rights(&mut self, now: Moment) -> Result<(), Error> {
+    pub(super) fn reread_rights(&mut self, now: Moment) -> Result<(), Error> {
         let (view, shape) = (self.view(), self.rights_shape());
         let mut rights: BTreeMap<_, _> = self.till.holdings.keys().map(|key| (key.clone(), None)).collect();
         if view.holds(shape.scope, &shape.prefix) {

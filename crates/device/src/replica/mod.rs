@@ -8,6 +8,7 @@
 //! | `commit` | from a transaction to a saved group |
 //! | `connection` | finding a server, uploading, and hearing back |
 //! | `cuts` | shapes, and what servers send of them |
+//! | `incarnation` | following a cluster that was restored from a backup |
 //! | `limited` | transactions that need rights, and getting and returning those |
 //! | `pending` | such transactions that could not be answered yet |
 //! | `status` | why it isn't synced |
@@ -15,6 +16,7 @@
 mod commit;
 mod connection;
 mod cuts;
+mod incarnation;
 mod life;
 mod limited;
 mod outbox;
@@ -117,7 +119,7 @@ impl<S: Storage> Replica<S> {
         let stored_life: Option<Life> = storage::load(&storage, &Table::Life.key())?;
         let life = Life::resume(stored_life, witness, RunId(random.random()), LifeId(random.random()));
         let stored_topology: Option<Topology> = storage::load(&storage, &Table::Topology.key())?;
-        let topology = stored_topology.filter(|stored| stored.version > topology.version).unwrap_or(topology);
+        let topology = stored_topology.filter(|stored| stored.supersedes(&topology)).unwrap_or(topology);
         let shown = storage::load(&storage, &Table::Bookmark.key())?;
         let shapes = Shapes::load(&storage)?;
         let (outbox, overlay) = Outbox::load(&storage, &shapes)?;

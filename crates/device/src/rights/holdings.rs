@@ -126,7 +126,7 @@ impl Holdings {
         let mut edits = Vec::new();
         for (grant, units) in by_grant {
             if self.get(grant).is_some_and(|held| held.left == units) {
-                edits.push(Return { grant: grant.clone(), units: Units::default(), closes: true }.edit());
+                edits.push(Return::new(grant.clone(), Units::default(), true).edit());
             }
             edits.push(Edit { scope: home, key: grant.right_key(), op: Op::Spend(units) });
         }
@@ -142,8 +142,7 @@ impl Holdings {
     /// The edits that give up a right's unreserved units, if it has any.
     pub fn hand_back_edits(&self, home: Scope, key: &str) -> Option<[Edit; 2]> {
         let held = self.get(self.grant(key)?).filter(|held| held.left != held.reserved)?;
-        let notice =
-            Return { grant: held.right.grant.clone(), units: held.free(), closes: held.reserved.is_empty() };
+        let notice = Return::new(held.right.grant.clone(), held.free(), held.reserved.is_empty());
         Some([notice.edit(), Edit { scope: home, key: key.to_owned(), op: Op::HandBack(notice.units) }])
     }
 

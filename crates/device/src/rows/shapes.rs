@@ -124,6 +124,11 @@ impl Shapes {
         self.save(batch);
     }
 
+    pub fn discard_staged(&mut self, batch: &mut Batch) {
+        self.discarded.extend(self.stacks.values_mut().filter_map(|stack| Some(stack.staged.take()?.layer)));
+        self.save(batch);
+    }
+
     /// Shows what is staged of a shape, and makes the shape held.
     pub fn switch(&mut self, id: ShapeId, batch: &mut Batch) {
         let Some(stack) = self.stacks.get_mut(&id) else { return };

@@ -2,7 +2,7 @@
 //!
 //! A seam sees no sales, so the answer joins two sources. The item's own rows say what is free and what is out
 //! on open loans; the matching rights, in their holders' homes, say how much of each loan is still unsold.
-//! Whatever is neither free nor held is sold. That subtraction is right only if an item and its loans are from
+//! Whatever is not free, held or frozen is sold. That subtraction is right only if an item and its loans are from
 //! one cut: a loan that was handed back between two pages would pass for sold. So they are checked against each other.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ const REREAD_ITEMS: usize = 32;
 /// off by the loans that came or went between two pages.
 const REREADS_MAX: usize = 4;
 
-/// One item's stock, as far as servers have heard: `stock = free + held + sold`.
+/// One item's stock, as far as servers have heard: `stock = free + held + sold + frozen`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ItemReport {
     /// The scope that owns it.
@@ -36,8 +36,12 @@ pub struct ItemReport {
     pub held: u64,
     /// How many have a sale that a server has received, and no refund that the seam has acted on.
     pub sold: u64,
+    /// How many may have been sold after the backup that the cluster was restored from.
+    pub frozen: u64,
     /// The free units.
     pub free_units: Units,
+    /// The frozen units.
+    pub frozen_units: Units,
     /// Who has the held units.
     pub holders: Vec<HolderUnits>,
     /// Who has used units twice, which only a dishonest or doubly restored device can do.
@@ -151,7 +155,9 @@ impl Device {
             let holders: Vec<_> =
                 take(&mut held).map(unfree).filter(|holder| !holder.units.is_empty()).collect();
             let (free, held) = (item.free.len(), holders.iter().map(|holder| holder.units.len()).sum());
-            let (sold, alarms) = (item.stock.saturating_sub(free + held), take(&mut alarms).collect());
+            let frozen = item.frozen.len();
+            let (sold, alarms) =
+                (item.stock.saturating_sub(free + held + frozen), take(&mut alarms).collect());
             ItemReport {
                 scope,
                 item: name,
@@ -159,7 +165,9 @@ impl Device {
                 free,
                 held,
                 sold,
+                frozen,
                 free_units: item.free,
+                frozen_units: item.frozen,
                 holders,
                 alarms,
             }

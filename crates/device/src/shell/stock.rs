@@ -31,6 +31,11 @@ impl Device {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Withdraw(want))]).await
     }
 
+    /// Puts units that a restore froze back on sale. Do it only for units that a stocktake has shown to be unsold.
+    pub async fn release_stock(&self, scope: Scope, item: &str, want: Want) -> Result<(), Error> {
+        self.change_stock(scope, vec![(item.to_owned(), StockChange::Release(want))]).await
+    }
+
     /// Makes up to 2,000 changes, all or none.
     pub async fn change_stock(&self, scope: Scope, changes: StockChanges) -> Result<(), Error> {
         self.request(|replica, now| replica.request_stock(now, scope, changes, false)).await.map(drop)

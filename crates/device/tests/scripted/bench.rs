@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Bookmark, Cut, Hello, KeyedRow, Progress, ShapeId, Stage, ToDevice, ToServer};
 use seamline_core::rights::{Claim, Right};
-use seamline_core::{Edit, LaneId, Moment, Op, Position, ServerInfo, Topology, codec};
+use seamline_core::{Edit, Incarnation, LaneId, Moment, Op, Position, ServerInfo, Topology, codec};
 use seamline_device::*;
 
 pub const WAIT: Duration = Duration::from_secs(4);
@@ -95,7 +95,13 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
             home: home(),
             role: Role::Member,
         },
-        topology: Topology { version: 1, root: root(), servers: servers.into(), scopes: scopes.into() },
+        topology: Topology {
+            incarnation: Incarnation::FIRST,
+            version: 1,
+            root: root(),
+            servers: servers.into(),
+            scopes: scopes.into(),
+        },
         witness,
         seed,
         unix_time: now.0,

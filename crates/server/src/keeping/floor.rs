@@ -122,16 +122,25 @@ impl Floor {
             return None;
         }
         let edition = Edition { number: self.edition.number + 1, topology_version: topology.version };
-        let lanes = risen
-            .iter()
-            .map(|position| (format!("{FLOOR_KEY}{}", position.lane), codec::encode(position).into()));
-        Some(lanes.chain([(FLOOR_KEY.to_owned(), codec::encode(&edition).into())]).collect())
+        Some(rows(&risen, edition))
     }
+
+    /// The rows of a restored cluster's first floor.
+    #[cfg(feature = "shell")]
+    pub fn first_rows(genesis: Position, topology_version: u64) -> Vec<(String, Bytes)> {
+        rows(&[genesis], Edition { number: 1, topology_version })
+    }
+}
+
+fn rows(positions: &[Position], edition: Edition) -> Vec<(String, Bytes)> {
+    let lane =
+        |position: &Position| (format!("{FLOOR_KEY}{}", position.lane), codec::encode(position).into());
+    positions.iter().map(lane).chain([(FLOOR_KEY.to_owned(), codec::encode(&edition).into())]).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::{LaneId, ServerInfo};
+    use seamline_core::{Incarnation, LaneId, ServerInfo};
 
     use super::*;
 
@@ -142,6 +151,7 @@ mod tests {
         let (tour, site) = ("tour".parse().unwrap(), "site".parse().unwrap());
         let info = |id| ServerInfo { address: format!("host:{id}"), region: String::new() };
         let topology = Topology {
+            incarnation: Incarnation::FIRST,
             version: 1,
             root: tour,
             servers: (1..=4).map(|id| (ServerId(id), info(id))).collect(),

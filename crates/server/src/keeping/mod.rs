@@ -21,6 +21,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
+#[cfg(feature = "shell")]
+pub(crate) use floor::FLOOR_KEY;
 pub(crate) use floor::{Checkpoint, Floor};
 use seamline_core::{Moment, Scope, ServerId};
 

@@ -182,12 +182,14 @@ impl Lanes {
     }
 
     /// Gives up on history that is below the floor. Whatever the log does have, it keeps: it may be a second copy.
-    fn skip_to(&mut self, base: &Frontier) -> Result<()> {
+    pub fn skip_to(&mut self, base: &Frontier) -> Result<()> {
         let missing: Frontier = base.beyond(self.log.held()).collect();
         if missing != Frontier::default() {
-            tracing::warn!("this server is below the floor");
             self.log.rebase(&missing)?;
-            self.has_skipped |= self.own.skip_to(&missing);
+            if self.own.skip_to(&missing) {
+                tracing::warn!("this server is below the floor");
+                self.has_skipped = true;
+            }
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::devices::Reply;
+pub use self::operators::{OperatorAnswer, OperatorCall};
 pub(crate) use self::peers::PeerLinks;
 use crate::SessionId;
 use crate::shell::Inbox;
@@ -87,7 +88,7 @@ impl Reception {
             }
             Caller::Operator => {
                 drop(place);
-                operators::serve(link, &self.inbox).await;
+                operators::serve(session, link, &self.inbox).await;
             }
             Caller::Server(peer) => {
                 drop(place);

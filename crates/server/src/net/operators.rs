@@ -1,25 +1,45 @@
-//! An operator's connection: each order is answered with a verdict and an overview.
+//! An operator's connection: one call at a time, each with its answer.
 
 use std::time::Duration;
 
 use seamline_link::Link;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::shell::{Inbox, Input};
-use crate::{Order, Overview, Verdict};
+use crate::{BackupAnswer, BackupRequest, Order, Overview, SessionId, Verdict};
 
-const ORDER_BYTES_MAX: usize = 4096;
+/// The largest call names a position in every lane that there has ever been.
+const CALL_BYTES_MAX: usize = 4 << 20;
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
-pub(super) async fn serve(link: Link, inbox: &Inbox) {
-    let (mut answers, mut orders) = link.split::<(Verdict, Overview), Order>(ORDER_BYTES_MAX);
-    while let Ok(Ok(order)) = timeout(IDLE_MAX, orders.receive()).await {
+/// What an operator says to a server.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum OperatorCall {
+    /// See [`crate::Server::order`].
+    Order(Order),
+    /// See [`crate::Server::back_up`].
+    Backup(BackupRequest),
+}
+
+/// The answer to the [`OperatorCall`] of the same name.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is documented with its call")]
+pub enum OperatorAnswer {
+    Order(Verdict, Overview),
+    Backup(BackupAnswer),
+}
+
+pub(super) async fn serve(session: SessionId, link: Link, inbox: &Inbox) {
+    let (mut answers, mut calls) = link.split::<OperatorAnswer, OperatorCall>(CALL_BYTES_MAX);
+    while let Ok(Ok(call)) = timeout(IDLE_MAX, calls.receive()).await {
         let (reply, answer) = oneshot::channel();
-        inbox.post_from_caller(Input::Order(order, reply), 0).await;
-        let Ok(answer) = answer.await else { return };
+        inbox.post_from_caller(Input::Operator(session, call, reply), 0).await;
+        let Ok(answer) = answer.await else { break };
         if !matches!(timeout(IDLE_MAX, answers.send(&answer)).await, Ok(Ok(()))) {
-            return;
+            break;
         }
     }
+    inbox.post_from_caller(Input::Ended(session), 0).await;
 }

@@ -21,7 +21,8 @@ fn info(id: u16) -> ServerInfo {
 fn topology(version: u64) -> Topology {
     let root = "root".parse().unwrap();
     let servers = (1..=5).map(|id| (ServerId(id), info(id))).collect();
-    Topology { version, root, servers, scopes: [(root, ids([2, 3, 4])), (site(), ids([1, 2, 3]))].into() }
+    let scopes = [(root, ids([2, 3, 4])), (site(), ids([1, 2, 3]))].into();
+    Topology { incarnation: Default::default(), version, root, servers, scopes }
 }
 
 /// Every server says that it has both scopes, so only checkpoints hold a move back.

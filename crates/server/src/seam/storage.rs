@@ -83,7 +83,7 @@ impl SeamLog {
 ///
 /// A failed read looks like an absent row to the borrower, and then fails the whole call. That stops the server
 /// before anything that was made of it can be written or sent.
-pub(super) fn with_rows<T>(state: &State, scope: Scope, read: impl FnOnce(&dyn Rows) -> T) -> Result<T> {
+pub(crate) fn with_rows<T>(state: &State, scope: Scope, read: impl FnOnce(&dyn Rows) -> T) -> Result<T> {
     let rows = CutRows { state, scope, failure: OnceCell::new() };
     let value = read(&rows);
     rows.failure.into_inner().map_or(Ok(value), Err)

@@ -167,7 +167,7 @@ impl Fleet {
     fn hand_back(&mut self) {
         let (_, row) = self.rows.iter().find(|(key, _)| key.starts_with(RIGHT_PREFIX)).unwrap();
         let (right, units) = Right::from_row(row).unwrap();
-        let notice = Return { grant: right.grant, units, closes: true };
+        let notice = Return::new(right.grant, units, true);
         let (edit, now) = (notice.edit(), self.now());
         self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, &notice));
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };

@@ -182,6 +182,12 @@ impl Sessions {
         session.heard_at = context.now;
         match (&session.phase, message) {
             (_, ToServer::Heartbeat) => {}
+            (Phase::Connected, ToServer::Hello(hello))
+                if hello.incarnation != context.topology.incarnation =>
+            {
+                context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+                self.dismiss(id, Goodbye::OtherIncarnation, context);
+            }
             (Phase::Connected, ToServer::Hello(hello)) => {
                 session.phase = Phase::Waiting(Box::new(hello));
                 self.waiting.insert(id);

@@ -69,7 +69,10 @@ impl Uploads {
         let admitted = queue.admitted.get_mut(&writer).ok_or("the run was not named in the greeting")?;
         let mark = context.state.mark(home, writer)?;
         // Marks only work if no group can overtake an earlier one of its writer.
-        if !(1..=mark.max(*admitted) + 1).contains(&upload.first) {
+        // After a restore, though, a run's first groups may be lost for good: its device saw them in a cut.
+        let may_skip = context.topology.incarnation.is_restored() && *admitted == 0;
+        let first_max = if may_skip { u32::MAX.into() } else { mark.max(*admitted) + 1 };
+        if !(1..=first_max).contains(&upload.first) {
             return Err(
                 format!("group {} of run {writer} came before the one it follows", upload.first).into()
             );
@@ -150,6 +153,8 @@ fn check_use(edit: &Edit, identity: &Identity, context: &Context) -> Result<(), 
     let (Op::Spend(units) | Op::HandBack(units)) = &edit.op else { return Ok(()) };
     match context.state.system_value::<Right>(edit.scope, &edit.key)? {
         Some(right) if right.device == identity.device && units.is_subset(&right.units) => Ok(()),
+        // It was granted after the backup. The sale was confirmed, and is kept.
+        None if context.topology.incarnation.is_restored() => Ok(()),
         _ => Err(format!("these units of {} were never granted to this device", edit.key).into()),
     }
 }

@@ -13,7 +13,7 @@ use super::inbox::{Input, Inputs};
 use super::recovery::{self, Recovery};
 use crate::admin::Report;
 use crate::disk::{Result, Volume};
-use crate::net::{PeerLinks, Reply};
+use crate::net::{OperatorAnswer, OperatorCall, PeerLinks, Reply};
 use crate::{Action, Condition, EnrolError, Event, Server, SessionId};
 
 /// The process's monotonic clock.
@@ -82,7 +82,13 @@ impl Driver<'_> {
                 self.server.handle(Event::Disconnected(session), now)?;
             }
             Input::Report(reply) => drop(reply.send(self.report())),
-            Input::Order(order, reply) => drop(reply.send(self.server.order(&order, now)?)),
+            Input::Operator(_, OperatorCall::Order(order), reply) => {
+                let (verdict, overview) = self.server.order(&order, now)?;
+                reply.send(OperatorAnswer::Order(verdict, overview)).ok();
+            }
+            Input::Operator(session, OperatorCall::Backup(request), reply) => {
+                reply.send(OperatorAnswer::Backup(self.server.back_up(session, request, now)?)).ok();
+            }
             Input::Stop(outcome) => outcome?,
         }
         Ok(())

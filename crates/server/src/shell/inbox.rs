@@ -14,8 +14,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::admin::Report;
 use crate::disk::DiskError;
-use crate::net::Reply;
-use crate::{Event, Order, Overview, PeerMessage, SessionId, Verdict};
+use crate::net::{OperatorAnswer, OperatorCall, Reply};
+use crate::{Event, PeerMessage, SessionId};
 
 /// What a message costs besides its bytes, so that tiny ones are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
@@ -29,7 +29,7 @@ pub(crate) enum Input {
     Opened(SessionId, Reply, Event),
     Ended(SessionId),
     Report(oneshot::Sender<Report>),
-    Order(Order, oneshot::Sender<(Verdict, Overview)>),
+    Operator(SessionId, OperatorCall, oneshot::Sender<OperatorAnswer>),
     Stop(Result<(), DiskError>),
 }
 

@@ -29,8 +29,10 @@ use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
 use self::recovery::{Recovery, Run};
 pub use crate::admin::{DiskReport, Report};
+pub use crate::backup::{Backup, BackupError, Label, take_backup};
 use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
+pub use crate::net::{OperatorAnswer, OperatorCall};
 pub use crate::storage::DirectoryError;
 use crate::storage::{DataDirectory, Syncer};
 use crate::{Event, Settings, Tuning, admin};
@@ -73,6 +75,10 @@ pub struct Addresses {
 pub enum Error {
     #[error("the identity is that of server {0}, for which the configuration has no address")]
     NotConfigured(ServerId),
+    #[error(
+        "the identity and the configuration are of different incarnations: use both from the last restore"
+    )]
+    OtherIncarnation,
     #[error(transparent)]
     Identity(#[from] InvalidCredentials),
     #[error("cannot use the data directory {0}: {1}")]
@@ -95,6 +101,9 @@ pub fn run(
 ) -> Result<(), Error> {
     let Options { identity, topology, tuning, data, found, listen, admin, proxy } = options;
     let id = identity.id();
+    if identity.incarnation() != topology.incarnation {
+        return Err(Error::OtherIncarnation);
+    }
     let listen = listen_address(id, &topology, listen)?;
     let (acceptor, dialer) = (Acceptor::new(&identity)?, Dialer::new(identity.credentials(), proxy)?);
     let directory = DataDirectory::lock(&data, &identity.to_string(), found)

@@ -29,14 +29,14 @@ pub(crate) struct Applied {
 }
 
 /// Marks as they were and as they will be.
-type Marks = BTreeMap<(Scope, WriterId), (u64, u64)>;
-type Rows = BTreeMap<(Scope, String), Row>;
+pub(super) type Marks = BTreeMap<(Scope, WriterId), (u64, u64)>;
+pub(super) type Rows = BTreeMap<(Scope, String), Row>;
 
 impl State {
     /// Merges groups into `scopes`, and returns the changes that the caller must write.
     pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
         let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::new(), Marks::new());
-        for group in groups {
+        for mut group in groups {
             let mut fresh = Vec::new();
             for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
                 if self.advance_mark(scope, group.dot, &mut marks)? {
@@ -47,6 +47,9 @@ impl State {
                 applied.marks.push(group.dot);
             }
             applied.groups += u64::from(!fresh.is_empty());
+            if self.expects_orphans {
+                self.adopt((group.dot, &mut group.edits), &fresh, &marks, &mut rows)?;
+            }
             for edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
                 applied.double_spends += u64::from(self.merge_edit(group.dot, edit, &mut rows)?);
             }
@@ -76,13 +79,7 @@ impl State {
 
     /// Returns whether the edit used a unit of a right for a second time.
     fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
-        let row = match rows.entry((edit.scope, edit.key)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let row = self.take_out_row(edit.scope, &entry.key().1)?;
-                entry.insert(row)
-            }
-        };
+        let row = self.changing_row(edit.scope, edit.key, rows)?;
         let twice = match (&edit.op, &row.usage) {
             (Op::Spend(units) | Op::HandBack(units), Some(usage)) => !(&usage.used() & units).is_empty(),
             _ => false,
@@ -92,6 +89,22 @@ impl State {
         }
         row.merge(dot, &edit.op);
         Ok(twice)
+    }
+
+    /// A row among those that this merge will write.
+    pub(super) fn changing_row<'a>(
+        &mut self,
+        scope: Scope,
+        key: String,
+        rows: &'a mut Rows,
+    ) -> Result<&'a mut Row> {
+        Ok(match rows.entry((scope, key)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let row = self.take_out_row(scope, &entry.key().1)?;
+                entry.insert(row)
+            }
+        })
     }
 
     /// Reads a row that is about to change, and takes it out of its scope's digest.

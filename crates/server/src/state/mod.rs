@@ -8,6 +8,7 @@ mod history;
 mod kept;
 mod layout;
 mod merge;
+mod orphans;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -40,6 +41,7 @@ pub(crate) struct State {
     position: Option<Position>,
     cached_marks: HashMap<(Scope, WriterId), u64>,
     tombstones: u64,
+    expects_orphans: bool,
 }
 
 impl State {
@@ -72,7 +74,13 @@ impl State {
             position: None,
             cached_marks: HashMap::default(),
             tombstones,
+            expects_orphans: false,
         })
+    }
+
+    /// Must be called before anything is merged, if the cluster was ever restored. See [`orphans`].
+    pub fn expect_orphans(&mut self) {
+        self.expects_orphans = true;
     }
 
     /// Moves to the next cut.

@@ -18,11 +18,11 @@ use std::path::{Path, PathBuf};
 use nix::sys::statvfs::fstatvfs;
 
 pub(crate) use self::files::Folder;
-use self::store::Database;
+pub(crate) use self::store::Database;
 use crate::disk::{self, Disk, DiskError, Volume};
 
 const STAMP_FILE: &str = "stamp";
-const STATE_FOLDER: &str = "state";
+pub(crate) const STATE_FOLDER: &str = "state";
 const DAMAGED_FOLDER: &str = "damaged";
 const PROBE_FILE: &str = "probe";
 const PROBE_BYTES: usize = 4 << 20;

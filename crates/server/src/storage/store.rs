@@ -25,7 +25,7 @@ const FILTER_BITS_PER_KEY: f64 = 10.0;
 const MEMTABLE_FILTER_SHARE: f64 = 0.05;
 const INFO_LOG_BYTES_MAX: usize = 4 << 20;
 
-pub(super) struct Database {
+pub(crate) struct Database {
     database: Arc<DB>,
     unlogged: WriteOptions,
 }

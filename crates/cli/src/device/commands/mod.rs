@@ -80,6 +80,7 @@ impl Commands {
 
             Op::CreateItems(items) => within(timeout, self.supply(items, StockChange::Create)).await,
             Op::AddStock(items) => within(timeout, self.supply(items, StockChange::Add)).await,
+            Op::Release(units) => within(timeout, self.release(units)).await,
             Op::Withdraw(units) => within(timeout, self.withdraw(units)).await,
             Op::Import { path } => self.import(path).await,
             Op::Stock { scope, item, touched } => {

@@ -28,6 +28,11 @@ impl Commands {
         Ok(self.device.withdraw_stock(scope, &item, want).await.map(done)?)
     }
 
+    pub(super) async fn release(&self, units: Units) -> Reply {
+        let Need { scope, item, want } = units.need(self.device.home())?;
+        Ok(self.device.release_stock(scope, &item, want).await.map(done)?)
+    }
+
     pub(super) async fn import(&self, path: PathBuf) -> Reply {
         let reading = spawn_blocking(move || import::read(&path)).await;
         let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))??;

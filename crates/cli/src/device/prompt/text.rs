@@ -94,7 +94,8 @@ fn stock(item: &Value) -> Vec<String> {
     let who = |verb| {
         move |holder: &Value| format!("  {} {verb} {}", fill("{name} at {home}", holder), count(holder))
     };
-    [fill("{scope}:{item}: {stock} = {free} free + {held} held + {sold} sold", item)]
+    let frozen = if item["frozen"] == 0 { String::new() } else { fill(" + {frozen} frozen", item) };
+    [fill("{scope}:{item}: {stock} = {free} free + {held} held + {sold} sold", item) + &frozen]
         .into_iter()
         .chain(each(item, "holders").map(who("holds")))
         .chain(each(item, "alarms").map(who("has DOUBLE-SPENT")))

@@ -74,6 +74,8 @@ pub enum Words {
     Restock { item: String, count_or_seats: String },
     /// Take free units off sale (operators only)
     Withdraw { units: String },
+    /// Put units that a restore froze back on sale (operators only)
+    Release { units: String },
     /// Create items from a CSV file (operators only)
     Import { file: String },
     /// Write a register
@@ -145,6 +147,7 @@ impl Words {
             Self::Stock { item: name } => ("stock", item(name)),
             Self::Create { item, count_or_seats } => ("create_items", supply(&item, &count_or_seats)),
             Self::Restock { item, count_or_seats } => ("add_stock", supply(&item, &count_or_seats)),
+            Self::Release { units: text } => ("release", units(&text)?),
             Self::Withdraw { units: text } => ("withdraw", units(&text)?),
             Self::Import { file } => ("import", json!({ "path": file })),
             Self::Set { key, value } => ("commit", edit("set", &key, json!({ "value": value.join(" ") }))),

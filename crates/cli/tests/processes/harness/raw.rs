@@ -1,7 +1,7 @@
 //! An enrolled device without the library, which can say what the library never would.
 
 use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Upload};
-use seamline_core::{Edit, LifeId, Op, RunId, Scope, ServerId};
+use seamline_core::{Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
 
@@ -48,8 +48,14 @@ impl RawDevice {
 
     /// A session that the server has welcomed. On a busy machine, a server may be out of touch for a moment.
     pub async fn welcomed(&self, cluster: &Cluster, server: u16) -> RawSession<ToServer> {
-        let hello =
-            Hello { shown: None, shapes: Vec::new(), runs: vec![RUN], life: LifeId(1), topology_version: 1 };
+        let hello = Hello {
+            shown: None,
+            shapes: Vec::new(),
+            runs: vec![RUN],
+            life: LifeId(1),
+            incarnation: Incarnation::FIRST,
+            topology_version: 1,
+        };
         in_time("a welcome", async {
             loop {
                 let mut session = self.connect(cluster, server).await;

@@ -26,7 +26,7 @@ impl Draft<'_> {
             twice = &twice | &(&out & &loan.out);
             out = &out | &loan.out;
         }
-        item.free = &item.free - &out;
+        (item.free, item.frozen) = (&item.free - &out, &item.frozen - &out);
         if !twice.is_empty() {
             tracing::error!(scope = %self.scope(), item = name, ?twice, "alarm: a forced seam granted units twice");
         }

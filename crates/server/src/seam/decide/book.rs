@@ -77,6 +77,11 @@ impl Book {
         Self { writer, was_forced: writer != self.writer, ..self }
     }
 
+    /// The same book, replacing whatever other writers left in the rows that it writes.
+    pub fn taking_over(self) -> Self {
+        Self { was_forced: true, ..self }
+    }
+
     /// The sequence number of the last decision.
     pub fn sequence(&self) -> u64 {
         self.sequence

@@ -7,6 +7,7 @@ mod audit;
 mod book;
 mod claims;
 mod decrees;
+mod frozen;
 mod policy;
 mod recalls;
 mod returns;

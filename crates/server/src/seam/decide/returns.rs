@@ -29,6 +29,10 @@ impl Draft<'_> {
     }
 
     fn take_return(&mut self, notice: &Return) {
+        let is_from_before_a_restore = self.restoration().came_after(&notice.grant);
+        if is_from_before_a_restore && !notice.sold.is_empty() {
+            self.take_late_sale(notice);
+        }
         let Grant { item: name, holder, claim, .. } = &notice.grant;
         let (open_key, closed_key) = (Loan::open_key(name, *holder, *claim), Loan::closed_key(&notice.grant));
         let find = |key| self.read::<Loan>(key).filter(|loan| loan.grant == notice.grant);
@@ -49,7 +53,8 @@ impl Draft<'_> {
             count_out(item, &loan);
         }
         loan.out = &loan.out - &freed;
-        item.free = &item.free | &freed;
+        let shelf = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
+        *shelf = &*shelf | &freed;
         let is_open = was_open && !notice.closes && !loan.out.is_empty();
         if is_open {
             count_in(item, &loan);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX};
 use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest, Supply, Want};
-use seamline_core::{DeviceId, codec};
+use seamline_core::{DeviceId, Units, codec};
 
 use super::Draft;
 use super::seating::Seating;
@@ -40,6 +40,10 @@ enum Problem {
     UnknownSeat,
     #[error("only free units can be withdrawn, and those are sold or held by devices")]
     NotFree,
+    #[error("only frozen units can be released, and those are free, sold or held by devices")]
+    NotFrozen,
+    #[error("seats must be released by name")]
+    UnnamedSeats,
 }
 
 /// An item as the request's changes so far would leave it.
@@ -79,14 +83,14 @@ impl Draft<'_> {
             return Err(StockError::TooLarge);
         }
         let mut staged = BTreeMap::<&str, Option<Staged>>::new();
-        let mut map_bytes = 0;
+        let (mut map_bytes, first_unit) = (0, self.restoration().first_unit);
         for (index, (name, change)) in request.changes.iter().enumerate() {
             let failed = |problem: Problem| StockError::Change { index, reason: problem.to_string() };
             if !is_item_name(name) {
                 return Err(failed(Problem::Name));
             }
             let slot = staged.entry(name).or_insert_with(|| self.stage(name));
-            apply(slot, change).map_err(failed)?;
+            apply(slot, change, first_unit).map_err(failed)?;
             map_bytes += slot.as_ref().map_or(0, |staged| codec::encoded_len(&staged.map));
             if map_bytes > SEAT_MAP_BYTES_MAX {
                 return Err(StockError::TooLarge);
@@ -112,17 +116,19 @@ impl Draft<'_> {
     }
 }
 
-fn apply(slot: &mut Option<Staged>, change: &StockChange) -> Result<(), Problem> {
+/// Counted units that are added get numbers from `first_unit` on. A seat's number is its place in the map.
+fn apply(slot: &mut Option<Staged>, change: &StockChange, first_unit: u64) -> Result<(), Problem> {
     match (change, slot.as_mut()) {
         (StockChange::Create(supply), None) => {
             let item = Item { seated: matches!(supply, Supply::Seats(_)), ..Item::default() };
-            slot.insert(Staged { item, ..Staged::default() }).add(supply)
+            slot.insert(Staged { item, ..Staged::default() }).add(supply, first_unit)
         }
         (StockChange::Create(supply), Some(staged)) => {
             staged.has_just(supply).then_some(()).ok_or(Problem::Exists)
         }
-        (StockChange::Add(supply), Some(staged)) => staged.add(supply),
+        (StockChange::Add(supply), Some(staged)) => staged.add(supply, first_unit),
         (StockChange::Withdraw(want), Some(staged)) => staged.withdraw(want),
+        (StockChange::Release(want), Some(staged)) => staged.release(want),
         (_, None) => Err(Problem::UnknownItem),
     }
 }
@@ -130,21 +136,22 @@ fn apply(slot: &mut Option<Staged>, change: &StockChange) -> Result<(), Problem>
 impl Staged {
     fn has_just(&self, supply: &Supply) -> bool {
         match supply {
-            Supply::Count(count) => !self.item.seated && self.item.next_unit == *count,
+            Supply::Count(count) => !self.item.seated && self.item.added == *count,
             Supply::Seats(map) => self.item.seated && self.map == *map,
         }
     }
 
-    fn add(&mut self, supply: &Supply) -> Result<(), Problem> {
+    fn add(&mut self, supply: &Supply, first_unit: u64) -> Result<(), Problem> {
         let count = match (supply, self.item.seated) {
             (Supply::Count(count), false) => *count,
             (Supply::Seats(more), true) => self.add_seats(more)?,
             _ => return Err(Problem::OtherKind),
         };
-        let first = self.item.next_unit;
+        let first = self.item.next_unit.max(if self.item.seated { 0 } else { first_unit });
         let end = first.checked_add(count).filter(|&end| end <= UNITS_MAX).ok_or(Problem::TooManyUnits)?;
         self.item.free = &self.item.free | &(first..end).into();
         self.item.stock += count;
+        self.item.added += count;
         self.item.next_unit = end;
         self.is_changed = true;
         Ok(())
@@ -167,12 +174,27 @@ impl Staged {
     }
 
     fn withdraw(&mut self, want: &Want) -> Result<(), Problem> {
-        let seating = self.item.seated.then(|| Seating::new(self.map.clone()));
-        let wanted = Wanted::resolve(want, seating.as_ref()).map_err(|_| Problem::UnknownSeat)?;
-        let units = wanted.among(&self.item.free).ok_or(Problem::NotFree)?;
+        let units = self.choose(want, &self.item.free)?.ok_or(Problem::NotFree)?;
         self.item.free = &self.item.free - &units;
         self.item.stock -= units.len();
         self.is_changed = true;
         Ok(())
+    }
+
+    fn release(&mut self, want: &Want) -> Result<(), Problem> {
+        // A stocktake that finds ten seats unsold does not find just any ten.
+        if self.item.seated && !matches!(want, Want::Seats(_)) {
+            return Err(Problem::UnnamedSeats);
+        }
+        let units = self.choose(want, &self.item.frozen)?.ok_or(Problem::NotFrozen)?;
+        self.item.frozen = &self.item.frozen - &units;
+        self.item.free = &self.item.free | &units;
+        self.is_changed = true;
+        Ok(())
+    }
+
+    fn choose(&self, want: &Want, among: &Units) -> Result<Option<Units>, Problem> {
+        let seating = self.item.seated.then(|| Seating::new(self.map.clone()));
+        Ok(Wanted::resolve(want, seating.as_ref()).map_err(|_| Problem::UnknownSeat)?.among(among))
     }
 }

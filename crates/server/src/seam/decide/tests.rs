@@ -96,7 +96,7 @@ impl Seam {
     /// Writes a return as some device would, and returns its key.
     fn post(&mut self, grant: &Grant, units: Units, closes: bool) -> String {
         self.counter += 1;
-        let edit = Return { grant: grant.clone(), units, closes }.edit();
+        let edit = Return::new(grant.clone(), units, closes).edit();
         let dot = Dot { writer: WriterId::of_run(OPERATOR, RunId(self.counter)), sequence: 1 };
         self.cut.entry(edit.key.clone()).or_default().merge(dot, &edit.op);
         edit.key

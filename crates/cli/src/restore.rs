@@ -1,0 +1,59 @@
+//! `seamline restore`: makes a new incarnation of a cluster from a backup, ready to be founded.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use seamline_server::shell::Backup;
+use tempfile::TempDir;
+
+use crate::cluster::{ClusterDirectory, Config, DEFAULT_DIRECTORY};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file that `seamline backup` wrote
+    #[arg(value_name = "FILE")]
+    file: PathBuf,
+    /// The directory of the cluster that was backed up. It is only read
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// A new directory, for the restored cluster's configuration, identities and data
+    #[arg(long, value_name = "DIR")]
+    into: PathBuf,
+    /// The servers and scopes to restore onto, if not those of the cluster's cluster.toml
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+pub fn run(Arguments { file, cluster, into, config }: Arguments) -> Result<()> {
+    let (old, new) = (ClusterDirectory(&cluster), ClusterDirectory(&into));
+    let (authority, mut config) =
+        (old.authority()?, Config::read(&config.unwrap_or_else(|| old.config_path()))?);
+    let directory = into.display();
+    fs::create_dir_all(&into).with_context(|| format!("cannot create {directory}"))?;
+    ensure!(fs::read_dir(&into)?.next().is_none(), "{directory} is not empty: name a new directory");
+
+    let scratch = TempDir::new_in(&into)?;
+    let backup =
+        Backup::load(&file, scratch.path()).with_context(|| format!("cannot use {}", file.display()))?;
+    let (cut, backed_up) = (backup.label().cut, backup.label().topology.incarnation);
+    let latest = [config.incarnation, Config::read(&old.config_path()).ok().and_then(|old| old.incarnation)];
+    let incarnation =
+        latest.into_iter().flatten().fold(backed_up, Ord::max).next(SystemTime::UNIX_EPOCH.elapsed()?);
+    (config.incarnation, config.version) = (Some(incarnation), None);
+    let items = backup.restore(&config.topology()?, |server| into.join(format!("data-{server}")))?;
+    new.found(&config, &authority)?;
+    println!(
+        "Restored cut {cut} as incarnation {incarnation}, in {directory}. Use that directory from now on.
+
+Stop any of the old servers that still run. Give each server cluster.toml, its own server-N.pem and its
+own data-N, and start it with:
+
+  seamline server --config cluster.toml --identity server-N.pem --data data-N --found
+
+The unsold stock of all {items} items is frozen, since it may have been sold after the backup.
+Let the devices sync, take stock, and then put back on sale what is really left, with `release`."
+    );
+    Ok(())
+}

@@ -1,0 +1,219 @@
+//! Backing up a cluster while it runs, losing it, and selling on from the backup without selling anything twice.
+
+use std::fs;
+use std::time::Duration;
+
+use seamline_core::Scope;
+use seamline_device::Error;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+async fn back_up(cluster: &Cluster) {
+    output_of(&mut cluster.command("backup", "backup.bin --cluster .")).await;
+}
+
+/// Kills every server, and moves its files to `old`. The restored ones take their places, not yet started.
+async fn restore(cluster: &mut Cluster, server_count: u16, old: &str) {
+    let mut names = vec!["cluster.toml".to_owned()];
+    for server in 1..=server_count {
+        cluster.kill(server).await;
+        names.extend([format!("server-{server}.pem"), format!("data-{server}")]);
+    }
+    let into = format!("{old}-restored");
+    output_of(&mut cluster.command("restore", &format!("backup.bin --cluster . --into {into}"))).await;
+    fs::create_dir(cluster.path(old)).unwrap();
+    for name in names {
+        fs::rename(cluster.path(&name), cluster.path(old).join(&name)).unwrap();
+        fs::rename(cluster.path(&into).join(&name), cluster.path(&name)).unwrap();
+    }
+}
+
+async fn found(cluster: &mut Cluster, servers: &[u16]) {
+    for &server in servers {
+        cluster.spawn(server, cluster.server_command(server).arg("--found"));
+    }
+    cluster.until_all_serve().await;
+}
+
+async fn assert_refused(staff: &mut Staff, seat: &str) {
+    let request = json!({ "op": "sell", "sale": sale("again"), "lines": [line(seat, 10)] });
+    eventually("a definite answer", async || {
+        let answer = staff.ask(request.clone()).await;
+        assert_eq!(answer["outcome"], "refused", "seat {seat} was sold again");
+        answer["reason"] == "seat_taken"
+    })
+    .await;
+}
+
+fn release(seat: &str) -> Value {
+    json!({ "op": "release", "item": "arena", "seats": [seat] })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_are_kept() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    let mut away = Staff::join(&cluster, "away", north()).await;
+    till.sell("before", &[line("1A", 10)]).await;
+    till.hold("1B").await;
+    till.hold("2C").await;
+    away.hold("2A").await;
+    till.sync().await;
+    back_up(&cluster).await;
+
+    // All this is lost: a sale of a right that is unspent in the backup, and one of a seat that is free in it.
+    till.sell("held", &[line("1B", 10)]).await;
+    till.sell("free", &[line("1C", 10)]).await;
+    till.sync().await;
+    // This device, its right and its first group are all unknown to the backup.
+    let mut late = Staff::join(&cluster, "late", north()).await;
+    late.hold("1D").await;
+    late.ask(json!({ "op": "commit", "edits": [{ "add": "lost", "amount": 1 }] })).await;
+    late.sync().await;
+    for (staff, id, seat) in [(&mut late, "late", "1D"), (&mut away, "away", "2A")] {
+        staff.go_offline(&cluster).await;
+        staff.sell(id, &[line(seat, 10)]).await;
+    }
+    let old_holder = till.ask(json!({ "op": "holdings" })).await["holder"].take();
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until_stock("north", "arena", json!({ "free": 0, "held": 0, "sold": 1, "frozen": 7 })).await;
+    for seat in ["1A", "1B", "1C", "1D", "2A", "2B"] {
+        assert_refused(&mut office, seat).await;
+    }
+
+    // A device that was online gives up its rights, and what it showed of the lost future.
+    till.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
+    till.sync().await;
+    assert_ne!(till.ask(json!({ "op": "holdings" })).await["holder"], old_holder);
+    assert_eq!(till.error(json!({ "op": "order", "sale": sale("free") })).await, "not_found");
+    assert_refused(&mut till, "2C").await;
+
+    late.go_online(&cluster, &[1]).await;
+    let mut away = away.restart(&cluster, || {}).await;
+    away.go_online(&cluster, &[2]).await;
+    office.until_stock("north", "arena", json!({ "sold": 3, "frozen": 5, "alarms": [] })).await;
+    for id in ["before", "late", "away"] {
+        office.until(json!({ "op": "order", "sale": sale(id) }), json!({})).await;
+    }
+    assert_eq!(office.error(release("1D")).await, "rejected");
+
+    // This seat too may have been refunded and sold again since the backup.
+    office.ask(json!({ "op": "refund", "sale": sale("before") })).await;
+    office.until_stock("north", "arena", json!({ "free": 0, "sold": 2, "frozen": 6 })).await;
+    assert_refused(&mut office, "1A").await;
+
+    office.ask(release("2B")).await;
+    late.sell("released", &[line("2B", 10)]).await;
+    late.ask(json!({ "op": "refund", "sale": sale("released") })).await;
+    office.until_stock("north", "arena", json!({ "free": 1, "sold": 2, "frozen": 5 })).await;
+
+    office
+        .ask(json!({ "op": "add_stock", "scope": "tour", "items": [{ "item": "shirt", "count": 1 }] }))
+        .await;
+    away.sell("new", &[json!({ "scope": "tour", "item": "shirt", "price": 5 })]).await;
+    office.until_stock("tour", "shirt", json!({ "stock": 11, "sold": 1, "frozen": 10 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_under_load_is_one_cut_though_no_server_has_every_scope() {
+    let mut cluster = Cluster::start_tuned(6, "page_bytes = 4096").await;
+    let (northern, southern) = tokio::join!(cluster.device("one", north()), cluster.device("two", south()));
+    let scopes = [tour(), north(), south()];
+    let sell = async || {
+        for device in [&northern, &southern].into_iter().cycle() {
+            let sale = device.commit(|tx| {
+                let key = format!("order/{}", tx.dot());
+                scopes.iter().try_for_each(|&scope| tx.put(scope, &key, "paid").and(tx.add(scope, "sold", 1)))
+            });
+            sale.unwrap();
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let back_up_midway = async {
+        eventually("some sales", async || count(&northern, north(), "sold") > 500).await;
+        in_time("a sync", northern.sync()).await.unwrap();
+        back_up(&cluster).await;
+    };
+    tokio::select! {
+        () = sell() => {}
+        () = back_up_midway => {}
+    }
+    tokio::join!(northern.close(), southern.close());
+
+    // A server that gets no data copies it.
+    restore(&mut cluster, 6, "old").await;
+    fs::remove_dir_all(cluster.path("data-4")).unwrap();
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+    let (one, two) = tokio::join!(cluster.device("three", north()), cluster.device_at("four", south(), 4));
+    in_time("a sync", two.sync()).await.unwrap();
+    let sales = |device: &seamline_device::Device, scope: Scope| {
+        let orders = device.read(|view| Ok::<_, Error>(view.scan(scope, "order/")?.len() as i64)).unwrap();
+        [orders, count(device, scope, "sold")]
+    };
+    let counts = [sales(&one, tour()), sales(&one, north()), sales(&two, south())].concat();
+    assert!(counts[0] > 250 && counts.iter().all(|count| *count == counts[0]), "{counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_restore_of_a_backup_is_a_cluster_apart() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "first").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    till.until(release("1A"), json!({})).await;
+    till.hold("1A").await;
+
+    // Old files cannot be mixed with new ones, and an old server is not listened to.
+    restore(&mut cluster, 3, "second").await;
+    let mixed = |files: &str| cluster.command("server", files);
+    let old_data = "--config cluster.toml --identity server-3.pem --data second/data-3";
+    assert_fails(&mut mixed(old_data), "it belongs to").await;
+    let old_identity = "--config cluster.toml --identity second/server-3.pem --data second/data-3";
+    assert_fails(&mut mixed(old_identity), "different incarnations").await;
+    found(&mut cluster, &[1, 2]).await;
+    let mut old = cluster.server_command(3);
+    cluster.spawn(3, old.current_dir(cluster.path("second")));
+    till.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
+    till.ask(json!({ "op": "commit", "edits": [{ "add": "kept", "amount": 1 }] })).await;
+    till.sync().await;
+    eventually("the old server to start", async || cluster.report(3).await.is_some()).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(cluster.report(3).await.unwrap().status.peers.iter().all(|peer| peer.silent_ms.is_none()));
+    assert!(cluster.report(1).await.unwrap().status.peers[1].silent_ms.is_none());
+
+    cluster.kill(3).await;
+    found(&mut cluster, &[3]).await;
+    assert_refused(&mut till, "1A").await;
+
+    // The cluster can be changed like any other.
+    output_of(&mut cluster.command("cluster", "add-scope east --hosts 1,2,3 --cluster .")).await;
+    let reader = cluster.device("reader", "east".parse().unwrap()).await;
+    receipt(&bump(&reader, tour(), "kept").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_is_damaged_or_cut_short_is_refused() {
+    let cluster = Cluster::start(3).await;
+    Staff::open_shop(&cluster, "till", north()).await.stop().await;
+    back_up(&cluster).await;
+    let intact = fs::read(cluster.path("backup.bin")).unwrap();
+    let flipped = |at: usize| [&intact[..at], &[intact[at] ^ 1], &intact[at + 1..]].concat();
+    let last = intact.len() - 1;
+    let cases = [
+        (flipped(last / 2), "damaged"),
+        (flipped(last), "damaged"),
+        (intact[..last].to_vec(), "damaged"),
+        (flipped(24), "format"),
+    ];
+    for (bytes, complaint) in cases {
+        fs::write(cluster.path("backup.bin"), bytes).unwrap();
+        assert_fails(&mut cluster.command("restore", "backup.bin --cluster . --into new"), complaint).await;
+        assert_eq!(fs::read_dir(cluster.path("new")).unwrap().count(), 0);
+    }
+}

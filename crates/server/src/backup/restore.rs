@@ -1,0 +1,210 @@
+//! From a backup to the disks of a new incarnation's servers.
+//!
+//! All scopes are first loaded into one scratch state, since freezing an item looks at rights in other scopes. There
+//! each seam makes the first decisions of its new life. Then each server is given the scopes that it is to host, at
+//! the cut named [`genesis`].
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use bytes::Bytes;
+use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Loan};
+use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId};
+
+use super::file::{BackupError, Label, Piece, Reader, damaged};
+use super::genesis;
+use crate::Tuning;
+use crate::disk::Result;
+use crate::keeping::{FLOOR_KEY, Floor};
+use crate::lanes::{Frontier, Step};
+use crate::placement::PLACEMENT_KEY;
+use crate::seam::decide::{Book, Decree, Draft, decided_value};
+use crate::seam::{CHARTER_KEY, with_rows};
+use crate::state::{Stage, State};
+use crate::storage::{self, Database, Syncer};
+
+/// How many rows go into one decision.
+const ROWS_PER_DECISION: usize = 1024;
+
+/// A backup that has been read in full, and found intact.
+pub struct Backup {
+    label: Label,
+    state: State,
+}
+
+impl Backup {
+    /// Loads a backup into a scratch directory, which must be empty, and is the caller's to delete.
+    pub fn load(path: &Path, scratch: &Path) -> std::result::Result<Self, BackupError> {
+        // Merging takes its input on trust, so the checksum is verified first.
+        let (mut reader, _) = Reader::open(path)?;
+        while !matches!(reader.next()?, Piece::End) {}
+
+        let (mut reader, label) = Reader::open(path)?;
+        let (mut state, _) = open_state(scratch)?;
+        state.expect_orphans();
+        let loading = || Stage::Replaying(Frontier::default());
+        label.digests.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
+        let mut piece = reader.next()?;
+        while let Piece::Rows(scope, entries) = piece {
+            state.copy_in(scope, entries, loading())?;
+            piece = reader.next()?;
+        }
+        for (&scope, &digest) in &label.digests {
+            if state.digest(scope) != Some(digest) {
+                return Err(damaged(format!("scope {scope} does not add up to its digest")));
+            }
+            state.replay(scope, Vec::new(), Frontier::default())?;
+        }
+        while let Piece::Groups(scope, groups) = piece {
+            state.replay(scope, groups, Frontier::default())?;
+            piece = reader.next()?;
+        }
+        Ok(Self { label, state })
+    }
+
+    /// What it is a backup of.
+    pub fn label(&self) -> &Label {
+        &self.label
+    }
+
+    /// Freezes all stock, and makes each server's data directory. Returns how many items there are.
+    ///
+    /// The topology must be a founding one of a new incarnation. Its servers may be any, and it may have more scopes.
+    pub fn restore<P: AsRef<Path>>(
+        mut self,
+        topology: &Topology,
+        directory_of: impl Fn(ServerId) -> P,
+    ) -> std::result::Result<u64, BackupError> {
+        let old = &self.label.topology;
+        assert!(topology.incarnation > old.incarnation, "old servers and devices must be able to tell");
+        let missing = old.scopes.keys().copied().find(|scope| !topology.scopes.contains_key(scope));
+        if let Some(scope) = missing.or((topology.root != old.root).then_some(old.root)) {
+            return Err(BackupError::MissingScope(scope));
+        }
+        let mut items = 0;
+        for &scope in topology.scopes.keys() {
+            if !self.state.hosts(scope) {
+                self.state.start_scope(scope, Stage::Hosted)?;
+            }
+            let sequence = self.state.mark(scope, WriterId::of_seam(scope))?;
+            let sequence = sequence.max(topology.incarnation.first_sequence());
+            items += Rebirth { state: &mut self.state, scope, sequence }.run(topology)?;
+        }
+        self.state.apply(first_step(topology))?;
+        for &server in topology.servers.keys() {
+            self.equip(server, topology, directory_of(server).as_ref())?;
+        }
+        Ok(items)
+    }
+
+    fn equip(&self, server: ServerId, topology: &Topology, directory: &Path) -> Result<()> {
+        let (mut state, sync) = open_state(directory)?;
+        state.apply(first_step(topology))?;
+        for &scope in topology.scopes.keys().filter(|&&scope| topology.is_host(server, scope)) {
+            let snapshot = self.state.snapshot(scope).expect("every scope was loaded");
+            state.start_scope(scope, Stage::Hosted)?;
+            let mut next = Some(Bytes::new());
+            while let Some(after) = next {
+                let entries;
+                (entries, next) = snapshot.page(&after, Tuning::default().page_bytes)?;
+                state.copy_in(scope, entries, Stage::Hosted)?;
+            }
+            assert_eq!(state.digest(scope), Some(snapshot.digest), "a copy adds up to its source");
+        }
+        sync()
+    }
+}
+
+fn open_state(directory: &Path) -> Result<(State, Syncer)> {
+    let database = Database::open(&directory.join(storage::STATE_FOLDER))?;
+    let sync = database.syncer();
+    Ok((State::open(Box::new(database), Tuning::default().tombstones)?, sync))
+}
+
+fn first_step(topology: &Topology) -> Step {
+    Step { position: genesis(topology.incarnation), causes: Vec::new(), groups: Vec::new() }
+}
+
+/// One seam, making decisions with nobody to agree with.
+struct Rebirth<'a> {
+    state: &'a mut State,
+    scope: Scope,
+    sequence: u64,
+}
+
+impl Rebirth<'_> {
+    /// Returns how many items it froze.
+    fn run(mut self, topology: &Topology) -> Result<u64> {
+        let write = |draft: &mut Draft, writes| draft.decree(Decree { guards: Vec::new(), writes });
+        // The new configuration is the whole truth about the servers, and the old lanes are gone.
+        self.decide(|draft, _| {
+            write(draft, [PLACEMENT_KEY, CHARTER_KEY].map(|key| (key.to_owned(), None)).into());
+            Ok(())
+        })?;
+        self.decide_each(FLOOR_KEY, |draft, _, key, _| {
+            write(draft, vec![(key.to_owned(), None)]);
+            Ok(())
+        })?;
+        // What a forced seam wrote is taken over, since this one will replace only its own versions.
+        let writer = WriterId::of_seam(self.scope);
+        self.decide_each(CLOSED_PREFIX, |draft, _, key, row| {
+            if row.versions.iter().any(|version| version.dot.writer != writer) {
+                write(draft, vec![(key.to_owned(), decided_value(row).cloned())]);
+            }
+            Ok(())
+        })?;
+        let items = self.decide_each(ITEM_PREFIX, |draft, state, key, _| {
+            draft.freeze(&key[ITEM_PREFIX.len()..], |loan| spent_of(loan, state))
+        })?;
+        let is_root = self.scope == topology.root;
+        self.decide(|draft, _| {
+            draft.note_restoration(topology.incarnation);
+            if is_root {
+                let rows = Floor::first_rows(genesis(topology.incarnation), topology.version);
+                write(draft, rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
+            }
+            Ok(())
+        })?;
+        Ok(items)
+    }
+
+    /// Decides on every row under a prefix, and returns how many there were.
+    fn decide_each(
+        &mut self,
+        prefix: &str,
+        decide: impl Fn(&mut Draft, &State, &str, &Row) -> Result<()>,
+    ) -> Result<u64> {
+        let (mut after, mut count) = (None::<String>, 0);
+        loop {
+            let mut rows = Vec::new();
+            self.state.scan(self.scope, prefix, after.as_deref(), |stored| {
+                rows.push((stored.key.to_owned(), stored.decode()?));
+                Ok(if rows.len() < ROWS_PER_DECISION {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                })
+            })?;
+            let Some((last, _)) = rows.last() else { return Ok(count) };
+            after = Some(last.clone());
+            count += rows.len() as u64;
+            self.decide(|draft, state| {
+                rows.iter().try_for_each(|(key, row)| decide(draft, state, key, row))
+            })?;
+        }
+    }
+
+    fn decide(&mut self, decide: impl FnOnce(&mut Draft, &State) -> Result<()>) -> Result<()> {
+        let (state, mut book) = (&*self.state, Book::new(self.scope, self.sequence).taking_over());
+        let decision = with_rows(state, self.scope, |rows| {
+            let mut draft = book.draft(rows);
+            decide(&mut draft, state).map(|()| draft.finish())
+        })??;
+        self.sequence = book.sequence();
+        self.state.replay(self.scope, decision.into_iter().collect(), Frontier::default())
+    }
+}
+
+fn spent_of(loan: &Loan, state: &State) -> Result<Units> {
+    Ok(state.row(loan.home, &loan.grant.right_key())?.usage.map(|usage| usage.spent).unwrap_or_default())
+}

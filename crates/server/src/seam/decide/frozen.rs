@@ -1,0 +1,90 @@
+//! Stock after a restore from a backup.
+//!
+//! The cluster went on selling after the backup, and all that is lost. So no unit that existed then can be trusted
+//! to be unsold: not one that was free, nor one that a device held, nor one that is refunded now, since it may have
+//! been refunded and sold again already. Each becomes *frozen*, and only an operator makes it free.
+
+use seamline_core::rights::{Grant, Item, Lent, Loan, Return, Terms};
+use seamline_core::{DeviceId, Incarnation, Units};
+use serde::{Deserialize, Serialize};
+
+use super::Draft;
+use crate::disk::Result;
+
+/// The row of each restored scope that holds its [`Restoration`].
+const RESTORATION_KEY: &str = "$restored";
+
+/// Where a scope's numbers start again after its last restore.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Restoration {
+    first_grant: u64,
+    pub first_unit: u64,
+}
+
+impl Restoration {
+    pub fn came_after(&self, grant: &Grant) -> bool {
+        grant.number < self.first_grant
+    }
+}
+
+impl Draft<'_> {
+    /// All zeros if the scope was never restored.
+    pub(super) fn restoration(&self) -> Restoration {
+        self.read(RESTORATION_KEY).unwrap_or_default()
+    }
+
+    /// Records that every grant so far is from before a restore.
+    pub fn note_restoration(&mut self, incarnation: Incarnation) {
+        let (first_grant, first_unit) = (self.next_grant_number(), incarnation.first_unit());
+        self.write(RESTORATION_KEY.to_owned(), &Restoration { first_grant, first_unit });
+    }
+
+    /// Closes an item's loans, and freezes all of it that is not known to be sold.
+    pub fn freeze(&mut self, name: &str, spent_of: impl Fn(&Loan) -> Result<Units>) -> Result<()> {
+        let Some(item) = self.item(name).cloned() else { return Ok(()) };
+        let mut frozen = &item.frozen | &item.free;
+        let open = if item.open_loans > 0 { self.read_all::<Loan>(&Loan::open_prefix(name)) } else { vec![] };
+        for mut loan in open {
+            let sold = &loan.out & &spent_of(&loan)?;
+            frozen = &frozen | &(&loan.out - &sold);
+            loan.out = sold;
+            self.put(self.scope(), Loan::open_key(name, loan.grant.holder, loan.grant.claim), None);
+            if !loan.out.is_empty() {
+                self.write(Loan::closed_key(&loan.grant), &loan);
+            }
+        }
+        let (free, [open, idle, recalled]) = (Units::default(), <[Lent; 3]>::default());
+        self.put_item(
+            name,
+            Item { frozen, free, open_loans: 0, open, idle, recalled, recalling: false, ..item },
+        );
+        Ok(())
+    }
+
+    /// Counts as sold what a device sold before it heard of the restore, so that it cannot be released.
+    pub(super) fn take_late_sale(&mut self, Return { grant, sold, .. }: &Return) {
+        let key = Loan::closed_key(grant);
+        let mut loan = self.read(&key).unwrap_or_else(|| Loan {
+            grant: grant.clone(),
+            // These serve to recall a right, and this one is gone.
+            device: DeviceId(0),
+            home: self.scope(),
+            granted: Units::default(),
+            out: Units::default(),
+            terms: Terms::ForNow,
+        });
+        let Some(item) = self.item(&grant.item).filter(|_| loan.grant == *grant) else { return };
+        let taken = sold & &(&item.frozen | &item.free);
+        let doubtful = &(sold - &taken) - &loan.out;
+        if !doubtful.is_empty() {
+            let (scope, item) = (grant.scope, &grant.item);
+            tracing::error!(%scope, item, ?doubtful, "alarm: a sale from before the restore is of units that are gone");
+        }
+        if !taken.is_empty() {
+            let item = self.item_mut(&grant.item);
+            (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
+            (loan.granted, loan.out) = (&loan.granted | &taken, &loan.out | &taken);
+            self.write(key, &loan);
+        }
+    }
+}
