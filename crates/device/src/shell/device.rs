@@ -29,7 +29,7 @@ struct Handle {
     shared: Arc<Shared>,
     identity: Identity,
     root: Scope,
-    holder: HolderId,
+    first_holder: HolderId,
     writer: WriterId,
     requests: Semaphore,
     /// Dropping the sender ends the driver.
@@ -58,7 +58,7 @@ pub struct Fetched {
 impl Device {
     pub(super) fn start(replica: Replica<Sqlite>, started: Instant, dialer: Dialer, disk: Disk) -> Self {
         let (identity, root) = (replica.identity().clone(), replica.topology().root);
-        let (holder, writer) = (replica.holder(), replica.writer());
+        let (first_holder, writer) = (replica.holder(), replica.writer());
         let shared = Arc::new(Shared::new(replica, started));
         let (close, closing) = oneshot::channel();
         let driver =
@@ -67,7 +67,7 @@ impl Device {
             shared,
             identity,
             root,
-            holder,
+            first_holder,
             writer,
             requests: Semaphore::new(REQUESTS_MAX),
             driver,
@@ -89,9 +89,9 @@ impl Device {
         self.0.root
     }
 
-    /// Whose rights it spends. This outlasts a restart, but not a restore.
+    /// Whose rights it spends. This outlasts a restart, but not a restore of the device or of the cluster.
     pub fn holder(&self) -> HolderId {
-        self.0.holder
+        self.shared().lock().replica.as_ref().map_or(self.0.first_holder, Replica::holder)
     }
 
     /// The writer of the groups that it commits until it is closed.

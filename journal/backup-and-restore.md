@@ -1,0 +1,41 @@
+# Backup at one cut, and a restore that sells nothing twice
+
+The alternatives here were reasoned about and not built. Nothing has been measured at scale.
+
+## One cut
+
+No server has every scope, and hosts' cuts are never the same. Pausing the cluster would do, but it must go on selling. Every server does have the whole
+log, so the root's snapshot is taken last, on a server whose cut includes all the other snapshots. Its log then brings each of those up to that cut, by the
+code that finishes a copy. The groups are fetched before any rows, so no log needs to be pinned.
+
+## What may be sold afterwards
+
+The first thought is to freeze what was free. That misses two cases. A right that is unspent in the backup may have been spent, by a device that has since
+dropped the group. And a sale in the backup may have been refunded and its seat sold again, so refunding it after the restore must not free the seat. Hence
+everything is frozen, and so is whatever comes back on an old grant. Asking devices what they saw cannot replace the stocktake: one silent device is enough.
+
+A late sale from an outbox spends a right in the seller's home, which the item's seam never sees. Its units would stay frozen, and could be released. So a
+device that hears of a restore tells each seam what its outbox sold. It does not report sales that it has dropped: it cannot tell which of those were refunded.
+
+## Incarnations
+
+A counter in the operator's directory would repeat if that directory came from a backup too. So an incarnation is the second of the restore. It is in
+servers' certificates, which keeps old servers and old data directories out, and in `Hello`. It also gives seams' sequence numbers, and with them grant
+numbers, and the numbers of counted units a fresh range. Seats keep their places in the map; a late sale of a seat that was added after the backup, where
+other seats have been added since, can mark the wrong one as sold. That wastes a seat and cannot oversell.
+
+The restored data is in no log. A position that stands for it lies below the floor from the start, so a server without the data copies it.
+
+## Outboxes whose causes are lost
+
+We expected these to be merely odd to look at. They can make hosts diverge: a write and its replacement may be in two outboxes, and without the lost lanes
+nothing orders them. We considered renaming the backup's versions so that late groups could replace only those, which breaks a device's own overwrites
+across restarts; and a set of barred dots in every row, which all clusters would pay for. Instead a restored cluster keeps
+[notes](../crates/server/src/state/orphans.rs) of versions that were replaced before they came. That costs it one more read for each group and scope, for good.
+
+A restored cluster also trusts devices a little more, for good. A run's first upload on a connection may skip numbers, and a spend may name a right that is
+unknown. Neither lets anyone be granted a unit twice, but a dishonest device could use the first to make hosts differ, which their digests would show.
+
+## A wrong guess
+
+The test on real processes found that `Device::holder` was read once, at opening, so it went on naming the old holder after a restore.
