@@ -5,6 +5,7 @@
 //! showing its old view until the first cut replaces that, and it keeps its outbox, every group of which is uploaded.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::Rng;
 use seamline_core::rights::{RETURN_PREFIX, Return, Right};
@@ -30,7 +31,7 @@ impl<S: Storage> Replica<S> {
 
         let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
         shapes.find(&self.rights_shape()).into_iter().for_each(|id| shapes.remove(id, &mut batch));
-        shapes.add(Shape::new(self.identity.home, Right::prefix(holder)), &mut batch);
+        shapes.add(Shape::new(self.identity.home, Right::prefix(holder)), Duration::ZERO, &mut batch);
         shapes.discard_staged(&mut batch);
         batch.delete(Table::Bookmark.key());
         batch.put(Table::Life.key(), &life);
