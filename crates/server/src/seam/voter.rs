@@ -33,12 +33,25 @@ pub(super) struct Voter {
     start: StartId,
     /// Whether it was told to found the seam, and has not yet seen a leader.
     founding: bool,
+    enlistment: Enlistment,
     phase: Phase,
     /// Present while it leads and is ready to decide.
     pub leader: Option<Leader>,
     /// The last decision that it has handed to this server's lane.
     emitted: u64,
     outbox: Vec<(ServerId, RaftMessage)>,
+}
+
+/// A voter of a new epoch puts an empty memory on its disk before it helps to found that epoch.
+///
+/// Otherwise a crash could leave it looking as if it had lost its disk, and then one real loss would be taken
+/// for two, which stops the seam.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Enlistment {
+    Due,
+    /// Done once this write is synced.
+    Written(u64),
+    Done,
 }
 
 enum Phase {
@@ -49,6 +62,8 @@ enum Phase {
 impl Voter {
     pub fn new(scope: Scope, charter: Charter, me: ServerId, own: Recollection, start: StartId) -> Self {
         let founding = own.founding;
+        let is_new = own.memory.is_none() && !charter.is_configured();
+        let enlistment = if is_new { Enlistment::Due } else { Enlistment::Done };
         let restart = Restart::new(own, charter.voters.iter().copied().filter(|&voter| voter != me));
         Self {
             scope,
@@ -56,6 +71,7 @@ impl Voter {
             successors: None,
             start,
             founding,
+            enlistment,
             phase: Phase::Starting { restart, ticks: 0 },
             leader: None,
             emitted: 0,
@@ -79,6 +95,7 @@ impl Voter {
             return;
         }
         match (message, &mut self.phase) {
+            (VoterMessage::Ask(_), _) if self.enlistment != Enlistment::Done => {}
             (VoterMessage::Ask(start), _) => {
                 let answer = Recollection { memory: self.memory().cloned(), founding: self.founding };
                 self.send(from, VoterMessage::Tell(start, answer), post);
@@ -92,6 +109,9 @@ impl Voter {
     }
 
     pub fn on_synced(&mut self, write: u64) {
+        if matches!(self.enlistment, Enlistment::Written(written) if written <= write) {
+            self.enlistment = Enlistment::Done;
+        }
         if let Phase::Running(node) = &mut self.phase {
             node.synced(write, &mut self.outbox);
         }
@@ -134,6 +154,7 @@ impl Voter {
         post: &mut Post,
         context: &mut Context,
     ) -> Result<Option<Moment>> {
+        self.enlist(log, context)?;
         self.try_to_resume(log, context)?;
         self.flush(log)?;
         let due_at = self.lead(post, context)?;
@@ -160,9 +181,28 @@ impl Voter {
         SeamStatus { scope: self.scope, condition, waiting_for, term, entries }
     }
 
+    fn enlist(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
+        let group = self.group();
+        let (Enlistment::Due, Phase::Starting { restart, .. }) = (self.enlistment, &mut self.phase) else {
+            return Ok(());
+        };
+        if self.founding {
+            self.enlistment = Enlistment::Written(log.write(group, &Change::Reset(Memory::default()))?);
+            restart.enlist();
+        } else if !context.state.hosts(self.scope)
+            || context.state.mark(self.scope, self.charter.writer)? > self.charter.epoch.0
+        {
+            // The epoch may be under way, so this disk may really have lost its part in it.
+            self.enlistment = Enlistment::Done;
+        }
+        Ok(())
+    }
+
     fn try_to_resume(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
         let Phase::Starting { restart, .. } = &self.phase else { return Ok(()) };
-        let Some(mut memory) = restart.outcome() else { return Ok(()) };
+        let Some(mut memory) = restart.outcome().filter(|_| self.enlistment == Enlistment::Done) else {
+            return Ok(());
+        };
         memory.log.base.sequence = memory.log.base.sequence.max(self.charter.epoch.0);
         let write = log.write(self.group(), &Change::Reset(memory.clone()))?;
         let node = Node::new(

@@ -59,6 +59,11 @@ impl Restart {
         self.own.founding = founding;
     }
 
+    /// Gives a voter that is founding an empty memory, in place of none.
+    pub fn enlist(&mut self) {
+        self.own.memory.get_or_insert_default();
+    }
+
     /// Takes an answer that was given after this start.
     pub fn hear(&mut self, voter: ServerId, answer: Recollection) {
         if let Some(slot) = self.others.get_mut(&voter) {
