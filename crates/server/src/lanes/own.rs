@@ -17,7 +17,8 @@ const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
 const UNACKNOWLEDGED_BYTES_MAX: usize = 4 << 20;
 /// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
 const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
-/// What a batch counts for against [`Tuning::causes_bytes`], besides its groups.
+/// What a batch counts for against [`Tuning::causes_bytes`], besides its groups. One with no groups counts for
+/// nothing, or servers that catch up together could keep each other behind for ever with their empty batches.
 const CAUSE_OVERHEAD_BYTES: usize = 64;
 
 /// A batch of another lane, in the log and not yet applied.
@@ -79,7 +80,7 @@ impl OwnLane {
         }
         let cause = Cause {
             position: *position,
-            bytes: CAUSE_OVERHEAD_BYTES + contents.bytes as usize,
+            bytes: if contents.groups == 0 { 0 } else { CAUSE_OVERHEAD_BYTES + contents.bytes as usize },
             is_news,
             has_groups: contents.groups > 0,
         };
@@ -191,11 +192,8 @@ impl OwnLane {
     }
 
     /// Whether the next batch could name all the groups that the log holds.
-    ///
-    /// Empty batches don't count, or servers that catch up together could keep each other behind for ever.
     pub fn is_current(&self, tuning: &Tuning) -> bool {
-        let with_groups = self.unnamed.iter().filter(|cause| cause.has_groups);
-        with_groups.map(|cause| cause.bytes).sum::<usize>() <= tuning.causes_bytes
+        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= tuning.causes_bytes
     }
 
     /// For how long sealed batches have waited without any becoming safe.
