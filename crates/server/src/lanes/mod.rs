@@ -62,7 +62,7 @@ pub(crate) enum LaneMessage {
     Pull(PullId, Frontier),
     /// Answers a pull, in causal order.
     Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
-    /// Answers a pull from further back than the sender's log, which starts here, at or below the floor.
+    /// Answers a pull from further back than the sender's log. It has all that is beyond this floor.
     Pruned(PullId, Frontier),
     /// The server that has opened this lane asks what the receiver holds, synced or not.
     Ask(LaneId),
@@ -94,6 +94,8 @@ pub(crate) struct Lanes {
     /// When the server started, or was last isolated.
     away_until: Moment,
     report_at: Moment,
+    /// As of the last tick.
+    floor: Frontier,
     /// Whether the log has skipped batches that the state never had.
     has_skipped: bool,
     tuning: Tuning,
@@ -134,6 +136,7 @@ impl Lanes {
             condition: Condition::CatchingUp,
             away_until: now,
             report_at: now,
+            floor: Frontier::default(),
             has_skipped,
             tuning,
         })
@@ -225,7 +228,9 @@ impl Lanes {
 
     fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
         let Some(mut missing) = self.log.after(have) else {
-            context.tell_peer(to, LaneMessage::Pruned(pull, self.log.base()).into());
+            // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
+            let start = self.log.base().positions().chain(self.floor.positions()).collect();
+            context.tell_peer(to, LaneMessage::Pruned(pull, start).into());
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);
@@ -383,6 +388,7 @@ impl Lanes {
     pub fn tick(&mut self, checkpoint: &Checkpoint, floor: &Floor, context: &mut Context) -> Result<()> {
         self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
+        self.floor.clone_from(&floor.frontier);
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let mut gossip = Gossip { start: self.own.id.nonce, held, report: None };
         if self.report_at <= context.now {
