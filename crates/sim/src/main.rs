@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
-use seamline_sim::{Coverage, Outcome};
+use seamline_sim::{Coverage, Outcome, Rule};
 use tracing::Level;
 
 /// How many failing seeds are printed.
@@ -23,11 +23,11 @@ struct Arguments {
     /// The first of them.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// Stop at the first seed that fails.
-    #[arg(long)]
-    fail_fast: bool,
+    /// Look only for the first seed that breaks one of these rules.
+    #[arg(long, value_delimiter = ',')]
+    until: Vec<Rule>,
     /// Replay one seed, and print what happens in it.
-    #[arg(long, conflicts_with_all = ["seeds", "from", "fail_fast"])]
+    #[arg(long, conflicts_with_all = ["seeds", "from", "until"])]
     seed: Option<u64>,
     /// With --seed: also print the devices' messages; twice, the servers' too.
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
@@ -63,7 +63,9 @@ fn main() -> ExitCode {
     let seeds = (arguments.from..arguments.from.saturating_add(arguments.seeds)).into_par_iter();
     let summary = match arguments.seed {
         Some(seed) => replay(seed, arguments.verbose),
-        None if arguments.fail_fast => return first_failure(arguments.from, arguments.seeds),
+        None if !arguments.until.is_empty() => {
+            return first_failure(arguments.from, arguments.seeds, &arguments.until);
+        }
         None => {
             seeds.map(|seed| Summary::of(seamline_sim::run(seed))).reduce(Summary::default, Summary::merge)
         }
@@ -78,18 +80,26 @@ fn main() -> ExitCode {
 
 fn replay(seed: u64, verbose: u8) -> Summary {
     let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
-    tracing_subscriber::fmt().with_max_level(level).without_time().with_target(false).with_ansi(false).init();
+    tracing_subscriber::fmt()
+        .with_max_level(level)
+        .without_time()
+        .with_target(false)
+        .with_ansi(false)
+        .log_internal_errors(false)
+        .init();
     let outcome = seamline_sim::run(seed);
     println!("trace hash {:016x}", outcome.trace_hash);
     Summary::of(outcome)
 }
 
 /// Goes through the seeds in small lots, so that the failure it finds is the lowest.
-fn first_failure(from: u64, count: u64) -> ExitCode {
+fn first_failure(from: u64, count: u64, rules: &[Rule]) -> ExitCode {
     let (end, lot) = (from.saturating_add(count), 8 * rayon::current_num_threads());
     let failure = (from..end).step_by(lot).find_map(|first| {
         let outcomes = (first..end.min(first + lot as u64)).into_par_iter().map(seamline_sim::run);
-        outcomes.find_first(|outcome| outcome.violation.is_some())
+        outcomes.find_first(|outcome| {
+            outcome.violation.as_ref().is_some_and(|violation| rules.contains(&violation.rule))
+        })
     });
     failure.iter().for_each(report);
     if failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -217,6 +217,7 @@ fn come_to_rest(world: &mut World) -> Verdict {
     let (mut batches, mut quiet_since) = (0, world.now);
     while world.now - quiet_since < QUIET_TIME {
         wait(world, deadline.saturating_sub(world.now), unrest)?;
+        wait(world, deadline.saturating_sub(world.now), lagging_server)?;
         if std::mem::replace(&mut batches, sealed(world)) != batches {
             quiet_since = world.now;
             Rule::Quiet.require(world.now < deadline, || "the servers never stop sealing batches".into())?;
@@ -267,6 +268,17 @@ fn unfit_server(world: &World) -> Option<String> {
     Some(format!(
         "server {server} stays {condition:?}, repaired {repaired}, replaying {missing:?}, seams {seams:?}"
     ))
+}
+
+/// A server that is still pulling a backlog may have no reason to seal for a long while.
+fn lagging_server(world: &World) -> Option<String> {
+    world.hosts.values().filter_map(|host| host.status(world.now)).find_map(|status| {
+        let peer = status.peers.iter().find(|peer| peer.batches_missing > 0)?;
+        Some(format!(
+            "server {} never gets {} batches that server {} has",
+            status.id, peer.batches_missing, peer.id
+        ))
+    })
 }
 
 /// Someone who still has something to do.
