@@ -36,6 +36,9 @@ pub(crate) enum Fault {
     FlippedBit,
     /// A server and a device are both destroyed just as the one gives the other a receipt.
     Ambush,
+    /// See [`super::plots`].
+    Amnesia,
+    Succession,
     DeviceKilled,
     DevicePowerCut,
     DeviceWiped,
@@ -45,7 +48,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = {
+    pub const ALL: [Self; 25] = {
         use Fault::*;
         [
             Weather,
@@ -66,6 +69,8 @@ impl Fault {
             ServerRolledBack,
             FlippedBit,
             Ambush,
+            Amnesia,
+            Succession,
             DeviceKilled,
             DevicePowerCut,
             DeviceWiped,
@@ -247,7 +252,13 @@ impl World {
                 self.replace_disk(server, Volumes::default(), time / 4);
                 "fault: server wiped"
             }
+            Fault::ServerRolledBack if self.hosts[&server].backup.is_none() || self.dice.percent(30) => {
+                self.back_up(server);
+                return None;
+            }
             Fault::ServerRolledBack => return self.roll_back(server, time / 4),
+            Fault::Amnesia => return self.plot_amnesia(),
+            Fault::Succession => return self.plot_succession(),
             Fault::FlippedBit if self.claim_casualty(server) => {
                 let host = self.hosts.get_mut(&server)?;
                 self.dice
@@ -293,17 +304,17 @@ impl World {
         })
     }
 
-    /// Either takes a copy of the disk, as a snapshot would, or goes back to the last one.
-    fn roll_back(&mut self, server: ServerId, down_time: Duration) -> Option<&'static str> {
-        let host = &self.hosts[&server];
-        if let Some(backup) = host.backup.as_ref().filter(|_| self.dice.percent(70)).map(Volumes::copy) {
-            self.claim_casualty(server).then(|| self.replace_disk(server, backup, down_time))?;
-            return Some("fault: server rolled back");
-        }
-        let backup = host.volumes.copy();
+    /// Takes a copy of the disk, as a snapshot would.
+    pub(super) fn back_up(&mut self, server: ServerId) {
+        let backup = self.hosts[&server].volumes.copy();
         backup.lose_power(&mut self.dice);
         self.host(server).backup = Some(backup);
-        None
+    }
+
+    pub(super) fn roll_back(&mut self, server: ServerId, down_time: Duration) -> Option<&'static str> {
+        let backup = self.hosts[&server].backup.as_ref()?.copy();
+        self.claim_casualty(server).then(|| self.replace_disk(server, backup, down_time))?;
+        Some("fault: server rolled back")
     }
 
     /// Either backs a database up, or restores it. A backup is taken only while no sale awaits its confirmation:

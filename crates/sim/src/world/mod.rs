@@ -9,6 +9,7 @@ mod faults;
 mod inspector;
 mod links;
 mod operator;
+mod plots;
 mod servers;
 mod wires;
 
@@ -74,6 +75,8 @@ enum Happening {
         incarnation: u64,
         witness: Witness,
     },
+    /// The second act of [`Fault::Amnesia`].
+    Amnesia(plots::Cast),
     /// Someone uses a device, or something goes wrong. Each schedules the next.
     Action,
     Fault,
@@ -189,6 +192,7 @@ impl World {
             Happening::Witnessed { device, incarnation, witness } => {
                 self.write_witness(device, incarnation, witness)
             }
+            Happening::Amnesia(cast) => self.finish_amnesia(cast),
             Happening::Action if self.has_traffic => {
                 self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);
                 self.use_some_device();
