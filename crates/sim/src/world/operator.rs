@@ -85,13 +85,30 @@ impl World {
                 None
             }
             Change::ForceRashly => {
-                let is_spared = |scope: Scope| {
-                    (scope == topology.root && self.plan.changes.contains(&Change::AddScope))
-                        || self.plan.stock.iter().any(|stock| stock.scope == scope)
-                };
-                let scope = scopes.into_iter().find(|&it| !is_spared(it) && overview.leader(it).is_none())?;
-                Some(Order::ForceSeam(scope, overview.charters.get(&scope)?.epoch))
+                self.force_rashly(some_scope, overview);
+                None
             }
+        }
+    }
+
+    /// Forces every seam that any server takes to have no leader. And now and then, cuts one voter of `scope` off
+    /// from the others for long enough, with some company.
+    fn force_rashly(&mut self, scope: Scope, overview: &Overview) {
+        let is_spared = |scope: &Scope| {
+            (*scope == self.plan.topology.root && self.plan.changes.contains(&Change::AddScope))
+                || self.plan.stock.iter().any(|stock| stock.scope == *scope)
+        };
+        let charters = overview.charters.iter().filter(|(scope, _)| !is_spared(scope));
+        let orders: Vec<_> =
+            charters.map(|(&scope, charter)| Order::ForceSeam(scope, charter.epoch)).collect();
+        for server in self.servers() {
+            orders.iter().for_each(|order| drop(self.give_order(server, order)));
+        }
+        if overview.absent.is_empty() && self.dice.percent(50) {
+            let cut_off = overview.voters(scope).get(1..).unwrap_or_default();
+            let rest: Vec<_> =
+                self.servers().into_iter().filter(|server| !cut_off.contains(server)).collect();
+            self.links.divide(cut_off, &rest, false, self.now + self.dice.millis(8000..=15_000));
         }
     }
 
