@@ -44,3 +44,7 @@ against its loans. That also stops the units that they lent from being granted a
 - On a machine with a load average over 1,000, a new cluster's seams reached term 31 and had no leader for 30 s. An election takes two syncs, which outlasted its timeout, so
   each was cut short by the next. Timeouts now stretch with every term that ends without a leader.
 - `force-seam` picked its host from a view in which a server that had just been killed was still present, and waited for that one. It now takes whichever host answers.
+- Seed 10: two voters began a new epoch without the third, and then one of them lost its disk. The third, with nothing on disk yet, looked like a second loss, and the
+  seam stayed paused. I had taken the charter as reason enough to found. Now nobody begins until all three have a blank memory on disk.
+- Seed 4601: a far server below the floor was told where its peer's log began, but that moved by a file at every tick, so it dropped and copied the root for ever. It is now
+  told how far the log is going to be pruned.

@@ -6,7 +6,12 @@ use rayon::prelude::*;
 use seamline_sim::{Coverage, run};
 
 /// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
-const RARE_PATHS: [&str; 14] = [
+const RARE_PATHS: [&str; 19] = [
+    "change: scope added",
+    "change: scope moved",
+    "change: seam forced",
+    "change: server lost for good",
+    "change: server removed alive",
     "device: found itself restored",
     "device: lost unsynced writes",
     "device: resumed a catch-up",
