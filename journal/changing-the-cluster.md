@@ -48,3 +48,5 @@ against its loans. That also stops the units that they lent from being granted a
   seam stayed paused. I had taken the charter as reason enough to found. Now nobody begins until all three have a blank memory on disk.
 - Seed 4601: a far server below the floor was told where its peer's log began, but that moved by a file at every tick, so it dropped and copied the root for ever. It is now
   told how far the log is going to be pruned.
+- Seeds 12593 and 14345: two servers forced the root at once. Each raised the placement's version by a fixed million, so the loser could get ahead of the winner, and no
+  guard held again. The version now leaps to the forced epoch's own number.

@@ -78,21 +78,18 @@ impl Atlas {
     /// Takes in whatever the latest cut knows better. Returns whether there was anything.
     pub fn read_cut(&mut self, state: &State) -> Result<bool> {
         let (before, root) = (self.edition(), self.topology().root);
-        let mut is_corrected = false;
         if state.hosts(root)
             && let Some(value) = decided_value(&state.row(root, PLACEMENT_KEY)?)
         {
             let placement: Placement = codec::decode(value).map_err(Volume::State.damaged())?;
-            // Two placements share a version only if the root's seam was forced twice at once. The row decides.
-            if placement.topology.version >= self.topology().version && placement != self.placement {
+            if placement.topology.version > self.topology().version {
                 self.adopt(placement);
-                is_corrected = true;
             }
         }
         for scope in state.scopes() {
             Charter::load(state, scope)?.into_iter().for_each(|charter| self.adopt_charter(scope, charter));
         }
-        Ok(is_corrected || self.edition() != before)
+        Ok(self.edition() != before)
     }
 
     fn adopt(&mut self, placement: Placement) {

@@ -43,8 +43,6 @@ const SILENCE_MAX: Duration = Duration::from_millis(1600);
 /// A seam is forced only once it has been without a leader for longer than any election takes. By then, too, every
 /// decision that a server within reach holds has come here.
 const LEADERLESS_MIN: Duration = Duration::from_secs(5);
-/// Forcing the root's seam raises the placement's version by this, past any that its old voters may yet agree.
-const FORCED_VERSION_LEAP: u64 = 1_000_000;
 
 /// What a server says to an order.
 pub type Verdict = std::result::Result<Progress, OrderRefusal>;
@@ -189,13 +187,15 @@ impl Placing {
                 voters.push(context.me);
             }
             tracing::warn!(%scope, ?voters, "forcing a new epoch on a seam");
+            let next = charter.forced_epoch(context.state, scope, self.seed)?;
             let (mut placement, mut writes) = (overview.placement.clone(), Vec::new());
             if scope == context.topology.root {
-                placement.topology.version += FORCED_VERSION_LEAP;
+                // Each version takes a decision, so this is past any that an overruled epoch can reach.
+                placement.topology.version = next.0;
                 writes.push((PLACEMENT_KEY.to_owned(), codec::encode(&placement).into()));
             }
             let terms = (voters, placement.topology.version);
-            seams.emit(charter.force((context.state, scope), terms, self.seed, writes)?);
+            seams.emit(charter.force((context.state, scope), terms, next, writes)?);
         }
         Ok(Ok(Progress::Submitted))
     }

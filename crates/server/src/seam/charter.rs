@@ -67,18 +67,21 @@ impl Charter {
         self.overruled.iter().map(late).sum()
     }
 
+    /// The epoch that forcing would begin. `nonce` must be random, so that two servers which force at once begin
+    /// different ones, of which one wins.
+    pub(crate) fn forced_epoch(&self, state: &State, scope: Scope, nonce: u64) -> Result<Epoch> {
+        Ok(Epoch(state.mark(scope, self.writer)? + FORCED_LEAP + nonce % FORCED_LEAP))
+    }
+
     /// The group that ends this epoch without its voters' consent, and also makes `writes`.
-    ///
-    /// `nonce` must be random, so that two servers which force at once found different epochs, of which one wins.
     pub(crate) fn force(
         &self,
         (state, scope): (&State, Scope),
         (voters, topology_version): (Vec<ServerId>, u64),
-        nonce: u64,
+        Epoch(sequence): Epoch,
         mut writes: Vec<(String, Bytes)>,
     ) -> Result<Group> {
         let last = Dot { writer: self.writer, sequence: state.mark(scope, self.writer)? };
-        let sequence = last.sequence + FORCED_LEAP + nonce % FORCED_LEAP;
         let writer = WriterId::of_forced_seam(scope, sequence);
         let overruled = self.overruled.iter().copied().chain([last]).collect();
         let charter = Self { epoch: Epoch(sequence), voters, topology_version, writer, overruled };

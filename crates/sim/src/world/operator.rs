@@ -120,10 +120,11 @@ impl World {
         };
         let scopes = || overview.charters.keys().copied();
         for scope in scopes().filter(|&scope| may_force && overview.leader(scope).is_none()) {
-            // Only a dead voter excuses a seam.
-            let has_dead_voter = overview.voters(scope).iter().any(|voter| self.hosts[voter].is_gone);
+            // Only a dead voter excuses a seam, or a sole one: it has nobody to recover a damaged log from.
+            let voters = overview.voters(scope);
+            let is_excused = voters.len() == 1 || voters.iter().any(|voter| self.hosts[voter].is_gone);
             let host = self.servers().into_iter().find(|&server| overview.serves(server, scope));
-            if let Some(host) = host.filter(|_| has_dead_voter) {
+            if let Some(host) = host.filter(|_| is_excused) {
                 self.give_order(host, &Order::ForceSeam(scope, overview.charters[&scope].epoch));
             }
         }
