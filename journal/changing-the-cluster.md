@@ -13,8 +13,8 @@ Only the option that was chosen was built. The other two were reasoned about.
 - *A final decision, then a new group.* Chosen. A seam's books are rows, so there is no state to transfer, and each group keeps the fixed three that the rule was checked for.
 
 Its price is an election at each handover. In the simulator, with faults under way, the time from a new charter to its first leader had a median of 679 ms
-(206 handovers, seeds 0 to 299). Most of that was waiting out the lease of a leader that a new group has never had. Without that wait it was 155 ms (273 handovers), and with the muster described
-below it is 196 ms (222). The 90th percentile went from 1,436 ms to 722.
+(206 handovers, seeds 0 to 299). Most of that was waiting out the lease of a leader that a new group has never had. Without that wait it was 155 ms (273 handovers), and the
+90th percentile went from 1,436 ms to 407. That was before founding took a sync of its own (seed 10, below).
 
 It also has a window: a new group needs all three of its voters to begin. So a seam is handed over only when all three are there, and if one dies in just that moment,
 the seam pauses as it would after one death and one restart.
@@ -45,11 +45,11 @@ against its loans. That also stops the units that they lent from being granted a
   each was cut short by the next. Timeouts now stretch with every term that ends without a leader.
 - `force-seam` picked its host from a view in which a server that had just been killed was still present, and waited for that one. It now takes whichever host answers.
 - Seed 10: two voters began a new epoch without the third, and then one of them lost its disk. The third, with nothing on disk yet, looked like a second loss, and the
-  seam stayed paused. I had taken the charter as reason enough to found. Now nobody begins until all three have a blank memory on disk.
+  seam stayed paused. I had taken the charter as reason enough to found. Now a voter syncs a blank memory before it helps to.
 - Seed 4601: a far server below the floor was told where its peer's log began, but that moved by a file at every tick, so it dropped and copied the root for ever. It is now
-  told how far the log is going to be pruned.
+  sent to the floor.
 - Seeds 12593 and 14345: two servers forced the root at once. Each raised the placement's version by a fixed million, so the loser could get ahead of the winner, and no
   guard held again. The version now leaps to the forced epoch's own number.
 
-**Not mended.** Two seeds in 20,000 have a far server with pages of a few hundred bytes that pulls more slowly than the others write. In one it is left below the floor again
-and again (9203), and in the other it was still pulling when the run compared the replicas (5791).
+Two seeds in 20,000 had a far server with pages of a few hundred bytes that pulled too slowly. In one it was left below the floor again and again (9203), and in the other
+it was still pulling when the run compared the replicas (5791). Nothing here addresses the first.
