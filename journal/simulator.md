@@ -37,6 +37,8 @@ takeover (seed 1629), was never traced: the code changed under it, and it has no
 - That any failing seed shows a mutant to be caught. The first mutant of the upload wait was "caught" by a stall that the
   surgery itself had caused, and several others by a seed that failed anyway. Each mutant now names the violations that count,
   and its seed must pass with the rule in place.
+- That random faults would show the seam's rules to be needed. Without the restart rule, or without placing a decision after its
+  returns, 4,000 seeds broke no safety rule. Two scripted plots (`world/plots.rs`) now catch them, at seeds 4 and 488.
 - That a kept seed keeps its bug. Any change to a message's timing sends a seed down another path, so the list is a weak guard, and
   the mutants and the sheer number of seeds are the strong ones.
 
