@@ -92,15 +92,18 @@ fn replay(seed: u64, verbose: u8) -> Summary {
     Summary::of(outcome)
 }
 
-/// Goes through the seeds in small lots, so that the failure it finds is the lowest.
+/// Goes through the seeds in lots, so that the failure it finds is the lowest. The first lots are tiny, since a
+/// run that never goes quiet is slow.
 fn first_failure(from: u64, count: u64, rules: &[Rule]) -> ExitCode {
-    let (end, lot) = (from.saturating_add(count), 8 * rayon::current_num_threads());
-    let failure = (from..end).step_by(lot).find_map(|first| {
-        let outcomes = (first..end.min(first + lot as u64)).into_par_iter().map(seamline_sim::run);
-        outcomes.find_first(|outcome| {
-            outcome.violation.as_ref().is_some_and(|violation| rules.contains(&violation.rule))
-        })
-    });
+    let breaks = |outcome: &Outcome| {
+        outcome.violation.as_ref().is_some_and(|violation| rules.contains(&violation.rule))
+    };
+    let (mut done, mut failure) = (0, None);
+    while done < count && failure.is_none() {
+        let lot = done.clamp(1, 8 * rayon::current_num_threads() as u64).min(count - done);
+        failure = (from + done..from + done + lot).into_par_iter().map(seamline_sim::run).find_first(breaks);
+        done += lot;
+    }
     failure.iter().for_each(report);
     if failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
