@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{GROUP_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use crate::rights::{RIGHT_PREFIX, Return};
+use crate::rights::{REFUND_PREFIX, RIGHT_PREFIX, Return};
 use crate::{Dot, Scope, Topology, Units, codec, key};
 
 /// Edits, in any scopes, that every replica shows all at once.
@@ -101,7 +101,7 @@ impl Group {
 /// The device runs this before it saves, and the server runs it again on upload. Because it is the same
 /// function, an honest device never saves a group that is refused later.
 pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<usize, InvalidGroup> {
-    for edit in edits {
+    for (index, edit) in edits.iter().enumerate() {
         if !(1..=KEY_BYTES_MAX).contains(&edit.key.len()) {
             return Err(InvalidGroup::KeyLength(edit.key.len()));
         }
@@ -111,7 +111,7 @@ pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<u
         if matches!(&edit.op, Op::Write { value, .. } if value.len() > VALUE_BYTES_MAX) {
             return Err(InvalidGroup::ValueTooLarge(edit.key.clone()));
         }
-        if !device_may_make(edit, home) {
+        if !device_may_make(edit, edits.get(index + 1), home) {
             return Err(InvalidGroup::Reserved(edit.key.clone()));
         }
     }
@@ -121,12 +121,28 @@ pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<u
     }
 }
 
-fn device_may_make(edit: &Edit, home: Scope) -> bool {
+fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
     match &edit.op {
         Op::Spend(_) | Op::HandBack(_) => edit.scope == home && edit.key.starts_with(RIGHT_PREFIX),
         Op::Write { value, .. } if key::is_system(&edit.key) => {
-            codec::decode::<Return>(value).is_ok_and(|notice| notice.key() == edit.key)
+            codec::decode::<Return>(value).is_ok_and(|notice| {
+                if edit.key.starts_with(REFUND_PREFIX) {
+                    notice.refund_key() == edit.key && !notice.closes
+                } else {
+                    notice.key() == edit.key && is_holders_word(&notice, next)
+                }
+            })
         }
         Op::Write { .. } | Op::Remove { .. } | Op::Add(_) => !key::is_system(&edit.key),
+    }
+}
+
+/// Only a right's holder can use it, which a server checks. So a return that comes with such a use is the holder's.
+/// And since it frees just what is handed back, selling those units afterwards raises the alarm.
+fn is_holders_word(notice: &Return, next: Option<&Edit>) -> bool {
+    match next.filter(|next| next.key == notice.grant.right_key()).map(|next| &next.op) {
+        Some(Op::HandBack(units)) => notice.units == *units,
+        Some(Op::Spend(_)) => notice.units.is_empty(),
+        _ => notice.units.is_empty() && !notice.closes,
     }
 }

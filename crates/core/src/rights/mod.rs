@@ -9,6 +9,7 @@
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
 //! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
+//! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`] |
 //! | `$stocked/<device>/<request>` | the items | the seam | the outcome of that [`StockRequest`] |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
@@ -20,5 +21,5 @@ mod stock;
 
 pub use claim::{Claim, ClaimId, Refusal, Want};
 pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, Terms};
-pub use right::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
+pub use right::{Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

@@ -10,6 +10,8 @@ use crate::{DeviceId, Edit, HolderId, Op, Row, Scope, Units, codec};
 pub const RIGHT_PREFIX: &str = "$right/";
 /// What the key of every [`Return`] starts with.
 pub const RETURN_PREFIX: &str = "$return/";
+/// What it starts with if the return is a refund, which no seam has checked yet.
+pub const REFUND_PREFIX: &str = "$return/refund/";
 
 /// Names one handing-out of units by a seam.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +60,9 @@ pub struct Spend {
 ///
 /// It names their grant, and the seam frees only what is still out on that grant. So a repeated or
 /// concurrent return frees a unit once, and cannot take it from whoever has bought it since.
+///
+/// A seam takes the word of the grant's holder, and of the seam of that holder's home. Any other device can only
+/// ask, with a *refund*, which frees no unit that the holder has not sold.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Return {
     /// The grant.
@@ -110,7 +115,17 @@ impl Return {
         format!("{RETURN_PREFIX}{:x}/{:08x}", self.grant.number, u32::from_le_bytes([a, b, c, d]))
     }
 
-    /// The edit that delivers it.
+    /// Its key as a refund.
+    pub fn refund_key(&self) -> String {
+        self.key().replacen(RETURN_PREFIX, REFUND_PREFIX, 1)
+    }
+
+    /// The edit that delivers it as a refund.
+    pub fn refund_edit(&self) -> Edit {
+        Edit { key: self.refund_key(), ..self.edit() }
+    }
+
+    /// The edit that delivers it as the holder's word. The group's next edit must be the holder's use of the right.
     pub fn edit(&self) -> Edit {
         let op = Op::Write { replaces: Vec::new(), value: codec::encode(self).into() };
         Edit { scope: self.grant.scope, key: self.key(), op }

@@ -94,7 +94,7 @@ impl<'a> Transaction<'a> {
     /// Puts sold units back on sale, whichever device sold them. However often a spend is refunded, and by
     /// however many devices, its units are freed once.
     pub fn refund(&mut self, spend: &Spend) {
-        self.push(Return::new(spend.grant.clone(), spend.units.clone(), false).edit());
+        self.push(Return::new(spend.grant.clone(), spend.units.clone(), false).refund_edit());
     }
 
     /// Leaves a memo on this device alone, saved with the group or not at all. It is how a device that writes

@@ -10,6 +10,7 @@ mod decrees;
 mod frozen;
 mod policy;
 mod recalls;
+mod refunds;
 mod returns;
 mod seating;
 mod stock;

@@ -1,10 +1,10 @@
 //! Taking units back: the only way in which a unit that was granted becomes free again.
 //!
 //! A return frees what it names *and* is still out on its grant. A freed unit is never out on that grant
-//! again, so acting on a return twice, or on two that overlap, frees each unit once. A device can write any
-//! return at all; one that matches no loan is just removed.
+//! again, so acting on a return twice, or on two that overlap, frees each unit once. One that matches no
+//! loan is just removed.
 
-use seamline_core::rights::{Grant, Loan, Return};
+use seamline_core::rights::{Grant, Loan, REFUND_PREFIX, Return};
 use seamline_core::{Op, codec};
 
 use super::Draft;
@@ -22,27 +22,31 @@ impl Draft<'_> {
             if let Ok(notice) = codec::decode::<Return>(&version.value)
                 && is_item_name(&notice.grant.item)
             {
-                self.take_return(&notice);
+                if key.starts_with(REFUND_PREFIX) {
+                    self.take_refund(notice);
+                } else {
+                    self.take_return(&notice);
+                }
             }
         }
         self.edit(self.scope(), key.to_owned(), Op::Remove { replaces: row.dots() });
     }
 
-    fn take_return(&mut self, notice: &Return) {
+    /// A grant's loan, and whether it is open.
+    pub(super) fn loan(&self, grant: &Grant) -> Option<(Loan, bool)> {
+        let find = |key: String| self.read::<Loan>(&key).filter(|loan| loan.grant == *grant);
+        let open = find(Loan::open_key(&grant.item, grant.holder, grant.claim));
+        open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)))
+    }
+
+    pub(super) fn take_return(&mut self, notice: &Return) {
         let is_from_before_a_restore = self.restoration().came_after(&notice.grant);
         if is_from_before_a_restore && !notice.sold.is_empty() {
             self.take_late_sale(notice);
         }
         let Grant { item: name, holder, claim, .. } = &notice.grant;
         let (open_key, closed_key) = (Loan::open_key(name, *holder, *claim), Loan::closed_key(&notice.grant));
-        let find = |key| self.read::<Loan>(key).filter(|loan| loan.grant == notice.grant);
-        let (mut loan, was_open) = match find(&open_key) {
-            Some(loan) => (loan, true),
-            None => match find(&closed_key) {
-                Some(loan) => (loan, false),
-                None => return,
-            },
-        };
+        let Some((mut loan, was_open)) = self.loan(&notice.grant) else { return };
         let freed = &notice.units & &loan.out;
         if freed.is_empty() && !(was_open && notice.closes) {
             return;

@@ -342,3 +342,26 @@ proptest! {
         seam.audit();
     }
 }
+
+impl Seam {
+    /// Merges an edit as some device's, and has the seam act on it if it is a return.
+    fn upload(&mut self, Edit { key, op, .. }: Edit) {
+        self.counter += 1;
+        let dot = Dot { writer: WriterId::of_run(OPERATOR, RunId(self.counter)), sequence: 1 };
+        self.cut.entry(key.clone()).or_default().merge(dot, &op);
+        if key.starts_with(RETURN_PREFIX) {
+            self.decide(|draft| draft.take_returns(&key));
+        }
+    }
+}
+
+#[test]
+fn a_refund_frees_only_what_was_sold() {
+    let mut seam = Seam::with(Supply::Count(3));
+    seam.claim(1, &claim(1, Want::Count(3)));
+    let Right { grant, units, .. } = seam.right(1);
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units.lowest(1)) });
+    seam.upload(Return::new(grant, units.clone(), false).refund_edit());
+    assert_eq!(seam.values::<Item>(ITEM_PREFIX)[0].free, units.lowest(1));
+    seam.audit();
+}

@@ -1,0 +1,34 @@
+//! Refunds: any device may ask that units go back on sale, but only those that were sold do.
+//!
+//! Freeing a unit that its holder can still sell would sell it twice. Only the holder's home knows what is sold, so
+//! a lender that is not that home passes the refund on, and gets back a plain return. A refund comes after the sale
+//! that it refunds, and so does each of those decisions: whichever seam checks it has the sale in its cut.
+
+use seamline_core::codec;
+use seamline_core::rights::{Return, Right};
+
+use super::Draft;
+
+impl Draft<'_> {
+    pub(super) fn take_refund(&mut self, refund: Return) {
+        let row = self.cut.row(&refund.grant.right_key());
+        if Right::from_row(&row).is_some_and(|(right, _)| right.grant == refund.grant) {
+            let sold = row.usage.map(|usage| &refund.units & &usage.spent).unwrap_or_default();
+            self.vouch_for(&Return { units: sold, ..refund });
+        } else if let Some((loan, _)) = self.loan(&refund.grant)
+            && loan.home != self.scope()
+            && !(&refund.units & &loan.out).is_empty()
+        {
+            self.put(loan.home, refund.refund_key(), Some(codec::encode(&refund).into()));
+        }
+    }
+
+    fn vouch_for(&mut self, notice: &Return) {
+        let edit = notice.edit();
+        if edit.scope == self.scope() {
+            self.take_return(notice);
+        } else if !notice.units.is_empty() {
+            self.edit(edit.scope, edit.key, edit.op);
+        }
+    }
+}
