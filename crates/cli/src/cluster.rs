@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use seamline_core::{Incarnation, Scope, ServerId, ServerInfo, Topology};
+use seamline_core::{Incarnation, Permissions, Role, Roles, Scope, ServerId, ServerInfo, Topology};
 use seamline_link::Authority;
 use seamline_server::{FOUNDING_VERSION, Tuning};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct Config {
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "scope")]
     pub scopes: Vec<ScopeEntry>,
+    #[serde(default, rename = "role", skip_serializing_if = "BTreeMap::is_empty")]
+    pub roles: BTreeMap<Role, Permissions>,
     /// The values of [`Tuning`] that differ from the defaults.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub tuning: toml::Table,
@@ -84,12 +86,15 @@ impl Config {
         for ScopeEntry { name, hosts } in &self.scopes {
             ensure!(scopes.insert(*name, hosts.clone()).is_none(), "two scopes have the name {name}");
         }
+        let mut roles = Roles::default();
+        self.roles.iter().try_for_each(|(&role, permissions)| roles.define(role, permissions.clone()))?;
         let topology = Topology {
             incarnation: self.incarnation.unwrap_or_default(),
             version: self.version.unwrap_or(FOUNDING_VERSION),
             root: self.root,
             servers,
             scopes,
+            roles,
         };
         topology.check()?;
         Ok(topology)
@@ -98,12 +103,13 @@ impl Config {
 
 impl From<&Topology> for Config {
     fn from(topology: &Topology) -> Self {
-        let Topology { incarnation, version, root, servers, scopes } = topology.clone();
+        let Topology { incarnation, version, root, servers, scopes, roles } = topology.clone();
+        let roles = roles.defined().map(|(role, permissions)| (role, permissions.clone())).collect();
         let server = |(id, ServerInfo { address, region })| ServerEntry { id, address, region };
         let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();
         let servers = servers.into_iter().map(server).collect();
         let incarnation = Some(incarnation).filter(Incarnation::is_restored);
-        Self { incarnation, version: Some(version), root, servers, scopes, tuning: toml::Table::new() }
+        Self { incarnation, version: Some(version), root, servers, scopes, roles, tuning: toml::Table::new() }
     }
 }
 

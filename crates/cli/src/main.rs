@@ -32,7 +32,7 @@ enum Command {
     Init(init::Arguments),
     /// Run one server
     Server(server::Arguments),
-    /// Show a running cluster, or change its servers and scopes
+    /// Show a running cluster, or change its servers, scopes, roles and devices
     Cluster(change::Arguments),
     /// Write the whole of a running cluster to a file
     Backup(backup::Arguments),

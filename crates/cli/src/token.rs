@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use seamline_core::{Role, Scope};
 
 use crate::cluster::ClusterDirectory;
@@ -26,8 +25,8 @@ pub struct Arguments {
     /// How many tokens to make
     #[arg(long, value_name = "N", default_value_t = 1)]
     count: u32,
-    /// What the device may do. An operator may also create items and change their stock
-    #[arg(long, default_value = "member", value_parser = role_parser())]
+    /// What the device may do: member, operator (who may also change stock), or one of the cluster's own roles
+    #[arg(long, default_value = "member")]
     role: Role,
     /// For how many days an unused token is good
     #[arg(long, value_name = "N", default_value_t = 30)]
@@ -44,9 +43,4 @@ pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Argum
         writeln!(output, "{}", authority.token(&topology, &name, home, role, expires)?)?;
     }
     Ok(())
-}
-
-fn role_parser() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["member", "operator"])
-        .map(|name| if name == "operator" { Role::Operator } else { Role::Member })
 }

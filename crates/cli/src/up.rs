@@ -128,6 +128,7 @@ pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
     let servers =
         servers.map(|(id, address)| ServerEntry { id, address: address.to_string(), region: String::new() });
     Ok(Config {
+        roles: Default::default(),
         incarnation: None,
         version: None,
         tuning: toml::Table::new(),

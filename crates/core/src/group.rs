@@ -127,7 +127,7 @@ fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
         Op::Write { value, .. } if key::is_system(&edit.key) => {
             codec::decode::<Return>(value).is_ok_and(|notice| {
                 if edit.key.starts_with(REFUND_PREFIX) {
-                    notice.refund_key() == edit.key && !notice.closes
+                    notice.refund_key() == edit.key && !notice.closes && notice.sold.is_empty()
                 } else {
                     notice.key() == edit.key && is_holders_word(&notice, next)
                 }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::Scope;
+use crate::{Role, Scope};
 
 /// A server's number in the cluster's configuration.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +39,11 @@ impl WriterId {
         Self(fingerprint(&[b"run", &device.0.to_le_bytes(), &run.0.to_le_bytes()]))
     }
 
+    /// The writer of what a server puts into one of its lanes on its own account.
+    pub fn of_lane(lane: LaneId) -> Self {
+        Self(fingerprint(&[b"lane", &lane.server.0.to_le_bytes(), &lane.nonce.to_le_bytes()]))
+    }
+
     /// The writer of a seam's decisions.
     pub fn of_seam(scope: Scope) -> Self {
         Self(fingerprint(&[b"seam", scope.as_str().as_bytes()]))
@@ -51,9 +56,15 @@ impl WriterId {
 }
 
 impl HolderId {
+    /// All the lives of one device begin alike, so that its rights lie together whichever life it claims to be.
+    pub(crate) const DEVICE_BYTES: usize = 5;
+
     /// The holder for one life of a device.
     pub fn of_life(device: DeviceId, life: LifeId) -> Self {
-        Self(fingerprint(&[b"life", &device.0.to_le_bytes(), &life.0.to_le_bytes()]))
+        let mut bytes = fingerprint(&[b"life", &device.0.to_le_bytes(), &life.0.to_le_bytes()]);
+        bytes[..Self::DEVICE_BYTES]
+            .copy_from_slice(&fingerprint(&[b"device", &device.0.to_le_bytes()])[..Self::DEVICE_BYTES]);
+        Self(bytes)
     }
 }
 
@@ -91,16 +102,6 @@ pub struct Position {
     pub number: u64,
 }
 
-/// What a device is allowed to do.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// Reads, writes, claims and spends.
-    Member,
-    /// May also create items and change their stock.
-    Operator,
-}
-
 /// What a device's certificate says of it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -112,6 +113,15 @@ pub struct Identity {
     pub home: Scope,
     /// What it may do.
     pub role: Role,
+}
+
+/// What a device's certificate says of itself. Only servers look at it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// When it was signed, by the clock of the server that did.
+    pub issued_unix_s: u64,
+    /// The edition of its role that the device enrolled under. It can have known no earlier one.
+    pub edition: usize,
 }
 
 fn write_hex(bytes: &[u8; 10], f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -152,6 +162,14 @@ impl fmt::Display for ServerId {
 impl fmt::Display for DeviceId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl std::str::FromStr for DeviceId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
     }
 }
 

@@ -30,6 +30,11 @@ pub const READS_MAX: usize = 64;
 pub const READ_TARGETS_MAX: usize = 1024;
 /// How many claims a device may have under way.
 pub const CLAIMS_MAX: usize = 1024;
+/// How many claims a second a server takes from one device, unless its role says otherwise. It is far above any
+/// till's need, so that a web shop's one device fits too.
+pub const CLAIMS_PER_S_DEFAULT: u32 = 10_000;
+/// How many connections a device may have to one server. One more ends the oldest, which is most likely dead.
+pub const CONNECTIONS_MAX: usize = 4;
 /// How many changes one stock request may carry.
 pub const STOCK_CHANGES_MAX: usize = 2000;
 /// The most seats in one item. A larger venue is one item per section.

@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::rights::{Claim, ClaimId, Refusal, StockError, StockRequest};
-use crate::{Dot, Edit, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
+use crate::{Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
 
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,21 @@ pub enum ToDevice {
     Heartbeat,
     /// The last message: the device should try another host.
     Goodbye(Goodbye),
+    /// In place of `Welcome`: the server takes uploads and gives receipts, but sends no cuts and takes nothing else.
+    Barred(Bar),
+    /// A fresh certificate for the same key, to connect with from now on.
+    Certificate(Bytes),
+}
+
+/// Why a device may only deliver its outbox.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Bar {
+    #[error("this device was revoked, and what it uploads is quarantined: ask an operator to reinstate it")]
+    Revoked,
+    #[error("this device's certificate has expired, so it can only upload: ask an operator to reinstate it")]
+    Expired,
 }
 
 /// Pairs an answer with its request.
@@ -211,6 +226,8 @@ pub enum ReadError {
     UnknownScope(Scope),
     #[error("no host of scope {0} answered: try again later")]
     Unavailable(Scope),
+    #[error(transparent)]
+    Forbidden(Forbidden),
 }
 
 /// Why a server ends a connection.
@@ -229,4 +246,10 @@ pub enum Goodbye {
     OtherIncarnation,
     #[error("the server rejected a message: {0}")]
     Rejected(String),
+    #[error("an operator has changed what this device may do")]
+    TermsChanged,
+    #[error("this device has too many newer connections to the server")]
+    Replaced,
+    #[error("this device was revoked for good, and its uploads are discarded: enrol it afresh")]
+    Discarded,
 }

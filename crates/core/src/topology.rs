@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Scope, ServerId};
+use crate::{Identity, Incarnation, Permit, Roles, Scope, ServerId};
 
 /// How many servers host a scope and vote in its seam, unless the whole cluster is smaller.
 const HOSTS_PER_SCOPE: usize = 3;
@@ -22,6 +22,8 @@ pub struct Topology {
     pub servers: BTreeMap<ServerId, ServerInfo>,
     /// Every scope, the root included, with its seam's voters. Except for the root, they are also its hosts.
     pub scopes: BTreeMap<Scope, Vec<ServerId>>,
+    /// What devices may do. It is here so that a device is welcomed only by a server that knows all that it does.
+    pub roles: Roles,
 }
 
 /// Where a server is.
@@ -102,6 +104,11 @@ impl Topology {
     /// whichever server it fails over to, wherever scopes are moved.
     pub fn can_watch(&self, home: Scope, scope: Scope) -> bool {
         scope == home || scope == self.root
+    }
+
+    /// What a device may do now.
+    pub fn permit<'a>(&'a self, identity: &'a Identity) -> Permit<'a> {
+        Permit { identity, root: self.root, permissions: self.roles.current(identity.role) }
     }
 
     /// Whether two servers are in one region.

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use seamline_core::codec::Malformed;
 use seamline_core::limits::SHAPES_MAX;
-use seamline_core::protocol::ReadError;
+use seamline_core::protocol::{Bar, ReadError};
 use seamline_core::rights::StockError;
-use seamline_core::{InvalidGroup, Scope};
+use seamline_core::{Forbidden, InvalidGroup, Scope};
 
 use crate::{Kind, StorageError};
 
@@ -29,6 +29,10 @@ pub enum Error {
     CounterRemoved(String),
     #[error(transparent)]
     InvalidGroup(#[from] InvalidGroup),
+    #[error(transparent)]
+    Forbidden(#[from] Forbidden),
+    #[error(transparent)]
+    Barred(Bar),
     #[error("{0}")]
     InvalidArgument(String),
     #[error("this needs a server, and the device cannot reach one: try again when it is online")]

@@ -46,11 +46,11 @@ pub use replica::{
 };
 pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
 pub use rows::{Changes, Entry, Kind, QueryId, QueryStep, Transaction, View};
-pub use seamline_core::protocol::{Read, ReadError};
+pub use seamline_core::protocol::{Bar, Read, ReadError};
 pub use seamline_core::rights::{Grant, Refusal, SeatMap, Spend, StockChange, StockError, Supply, Want};
 pub use seamline_core::{
-    Bytes, DeviceId, Dot, HolderId, Identity, InvalidGroup, Role, Row, Scope, ServerId, Shape, Units,
-    WriterId,
+    Bytes, DeviceId, Dot, Forbidden, HolderId, Identity, InvalidGroup, Role, Row, Scope, ServerId, Shape,
+    Units, WriterId,
 };
 pub use seamline_link::{Proxy, Token};
 pub use shell::{

@@ -82,6 +82,7 @@ pub(crate) enum Table {
     Life = b'i',
     Outbox = b'j',
     Memos = b'm',
+    Certificate = b'z',
 }
 
 impl Table {

@@ -23,6 +23,7 @@ async fn enrolled(directory: &Path) -> Device {
     let info = ServerInfo { address: listener.local_addr().unwrap().to_string(), region: String::new() };
     let topology = Topology {
         incarnation: Incarnation::FIRST,
+        roles: Default::default(),
         version: 1,
         root,
         servers: [(server, info)].into(),

@@ -7,12 +7,15 @@ use std::fmt;
 use std::time::SystemTime;
 
 use pem::{EncodeConfig, LineEnding, Pem};
-use rcgen::{CertificateParams, Issuer, KeyPair, PublicKeyData};
-use seamline_core::{DeviceId, Identity, Incarnation, Role, Scope, ServerId, Topology};
+use rcgen::{CertificateParams, Issuer, KeyPair, PublicKeyData, SubjectPublicKeyInfo};
+use seamline_core::{DeviceId, Identity, Incarnation, Pass, Role, Scope, ServerId, Topology};
 use sha2::{Digest, Sha256};
 
 use crate::credentials::generate_key;
-use crate::{Caller, Credentials, InvalidCredentials, InvalidToken, Token, certificate};
+use crate::{
+    Caller, Credentials, DeviceCertificate, InvalidCredentials, InvalidToken, Token, certificate,
+    unix_seconds,
+};
 
 const CERTIFICATE: &str = "CERTIFICATE";
 const KEY: &str = "PRIVATE KEY";
@@ -127,6 +130,13 @@ impl ServerIdentity {
     /// Which incarnation of the cluster it belongs to.
     pub fn incarnation(&self) -> Incarnation {
         self.incarnation
+    }
+
+    /// Signs a device's certificate afresh, as of `now`.
+    pub fn renew(&self, old: &DeviceCertificate, now: SystemTime) -> Option<Vec<u8>> {
+        let key = SubjectPublicKeyInfo::from_der(&old.public_key).ok()?;
+        let pass = Pass { issued_unix_s: unix_seconds(now), ..old.pass };
+        Some(self.device_issuer.sign(&certificate::for_device(&old.identity, pass), &key))
     }
 
     /// What it dials its peers with.

@@ -11,14 +11,14 @@ use rcgen::{
     KeyUsagePurpose, NameConstraints, SanType,
 };
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, Incarnation, ServerId, codec};
+use seamline_core::{Identity, Incarnation, Pass, ServerId, codec};
 use webpki::EndEntityCert;
 
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
 const SERVER_DOMAIN: &str = "server.seamline.invalid";
 const DEVICE_DOMAIN: &str = "device.seamline.invalid";
 const OPERATOR_NAME: &str = "operator.seamline.invalid";
-/// A device's certificate carries its encoded [`Identity`] in a URI that starts with this.
+/// A device's certificate carries its encoded [`Identity`] and [`Pass`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
 /// A server's carries its [`Incarnation`] in one that starts with this.
 const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
@@ -29,11 +29,21 @@ pub enum Caller {
     /// A server of this cluster.
     Server(ServerId),
     /// An enrolled device.
-    Device(Identity),
+    Device(Box<DeviceCertificate>),
     /// Whoever has the cluster's authority, and so may change the cluster.
     Operator,
     /// Someone with no certificate, who may only ask to enrol.
     Stranger,
+}
+
+/// What a device's certificate says.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DeviceCertificate {
+    /// Who the device is.
+    pub identity: Identity,
+    /// When the certificate was signed, and under what terms.
+    pub pass: Pass,
+    pub(crate) public_key: Vec<u8>,
 }
 
 impl Caller {
@@ -50,7 +60,9 @@ impl Caller {
             return Some(Self::Operator);
         }
         let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(IDENTITY_URI_PREFIX))?;
-        codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok().map(Self::Device)
+        let (identity, pass) = codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?;
+        let public_key = certificate.subject_public_key_info().to_vec();
+        Some(Self::Device(Box::new(DeviceCertificate { identity, pass, public_key })))
     }
 }
 
@@ -91,9 +103,10 @@ pub(crate) fn for_operator() -> CertificateParams {
     for_holder(OPERATOR_NAME.to_owned())
 }
 
-pub(crate) fn for_device(identity: &Identity) -> CertificateParams {
+pub(crate) fn for_device(identity: &Identity, pass: Pass) -> CertificateParams {
     let mut params = for_holder(format!("{}.{DEVICE_DOMAIN}", identity.device));
-    let uri = format!("{IDENTITY_URI_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(codec::encode(identity)));
+    let uri =
+        format!("{IDENTITY_URI_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&(identity, pass))));
     params.subject_alt_names.push(SanType::URI(uri.try_into().expect("base64 is ASCII")));
     params
 }

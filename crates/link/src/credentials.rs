@@ -48,9 +48,21 @@ impl Credentials {
     /// The device that these belong to; none if they are not a device's.
     pub fn identity(&self) -> Option<Identity> {
         match self.holder()? {
-            Caller::Device(identity) => Some(identity),
+            Caller::Device(certificate) => Some(certificate.identity),
             Caller::Server(_) | Caller::Operator | Caller::Stranger => None,
         }
+    }
+
+    /// The same key with a renewed certificate; none if that is not for the same device and key.
+    pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
+        let (Caller::Device(old), Caller::Device(new)) =
+            (self.holder()?, Caller::named_by(&certificate.into())?)
+        else {
+            return None;
+        };
+        let mut renewed = self.clone();
+        renewed.chain[0] = certificate.to_vec();
+        ((old.identity, old.public_key) == (new.identity, new.public_key)).then_some(renewed)
     }
 
     pub(crate) fn holder(&self) -> Option<Caller> {

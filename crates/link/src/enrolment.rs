@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::SubjectPublicKeyInfo;
 use seamline_core::rights::Enrolment;
-use seamline_core::{ServerId, Topology};
+use seamline_core::{Pass, ServerId, Topology};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
-use crate::{Token, certificate};
+use crate::{Token, certificate, unix_seconds};
 
 /// All that a caller without a certificate can make a server read.
 const REQUEST_BYTES_MAX: usize = 8 << 10;
@@ -111,29 +111,31 @@ async fn ask(dialer: &Dialer, host: ServerId, address: &str, request: &Request) 
 }
 
 /// The server's end of an enrolment, once the token has proved good. Whether it is unused is still open.
-pub struct Application {
+pub struct Application<'a> {
     enrolment: Enrolment,
-    chain: Vec<Vec<u8>>,
+    key: SubjectPublicKeyInfo,
+    server: &'a ServerIdentity,
+    now: SystemTime,
     sender: Sender<Answer>,
 }
 
 /// The cluster's verdict on an [`Application`]: the layout for the new device, or why it may not join.
 pub type Admission = Result<Topology, EnrolRefusal>;
 
-impl Application {
+impl<'a> Application<'a> {
     /// Reads and checks a [`crate::Caller::Stranger`]'s request. A bad one is refused here.
     pub async fn receive(
         link: Link,
-        identity: &ServerIdentity,
+        server: &'a ServerIdentity,
         now: SystemTime,
     ) -> Result<Self, EnrolRefusal> {
         let (mut sender, mut receiver) = link.split::<Answer, Request>(REQUEST_BYTES_MAX);
         let examined = match timeout(MESSAGE_TIMEOUT, receiver.receive()).await {
-            Ok(Ok(request)) => examine(&request, identity, now),
+            Ok(Ok(request)) => examine(&request, server, now),
             _ => Err(EnrolRefusal::Malformed),
         };
         match examined {
-            Ok((enrolment, chain)) => Ok(Self { enrolment, chain, sender }),
+            Ok((enrolment, key)) => Ok(Self { enrolment, key, server, now, sender }),
             Err(refusal) => {
                 sender.send(&Err(refusal)).await.ok();
                 Err(refusal)
@@ -148,8 +150,16 @@ impl Application {
 
     /// Gives the device its certificate, or the refusal.
     pub async fn answer(mut self, admission: Admission) -> Result<(), LinkError> {
-        self.sender.queue(&admission.map(|topology| (self.chain, topology)));
+        let answer = admission.map(|topology| (self.chain(&topology), topology));
+        self.sender.queue(&answer);
         timeout(MESSAGE_TIMEOUT, self.sender.close()).await?
+    }
+
+    fn chain(&self, topology: &Topology) -> Vec<Vec<u8>> {
+        let (identity, issuer) = (&self.enrolment.identity, &self.server.device_issuer);
+        let pass =
+            Pass { issued_unix_s: unix_seconds(self.now), edition: topology.roles.edition(identity.role) };
+        vec![issuer.sign(&certificate::for_device(identity, pass), &self.key), issuer.certificate.clone()]
     }
 }
 
@@ -157,7 +167,7 @@ fn examine(
     Request { token, public_key }: &Request,
     server: &ServerIdentity,
     now: SystemTime,
-) -> Result<(Enrolment, Vec<Vec<u8>>), EnrolRefusal> {
+) -> Result<(Enrolment, SubjectPublicKeyInfo), EnrolRefusal> {
     if !token.is_signed_by(&server.credentials().root) {
         return Err(EnrolRefusal::Forged);
     }
@@ -165,8 +175,5 @@ fn examine(
         return Err(EnrolRefusal::Expired);
     }
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
-    let issuer = &server.device_issuer;
-    let chain =
-        vec![issuer.sign(&certificate::for_device(token.identity()), &key), issuer.certificate.clone()];
-    Ok((Enrolment { identity: token.identity().clone(), key_hash: Sha256::digest(public_key).into() }, chain))
+    Ok((Enrolment { identity: token.identity().clone(), key_hash: Sha256::digest(public_key).into() }, key))
 }

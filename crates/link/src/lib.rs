@@ -24,11 +24,11 @@ mod tls;
 mod token;
 
 pub use authority::{Authority, ServerIdentity};
-pub use certificate::Caller;
+pub use certificate::{Caller, DeviceCertificate};
 pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
 pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, enrol};
 pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};
 pub use proxy::{InvalidProxy, Proxy};
 pub use tls::{Acceptor, Dialer, PROTOCOL};
-pub use token::{InvalidToken, Token};
+pub use token::{InvalidToken, Token, unix_seconds};

@@ -30,6 +30,7 @@ impl Cluster {
         let root = "tour".parse().unwrap();
         let topology = Topology {
             incarnation: Incarnation::FIRST,
+            roles: Default::default(),
             version: 1,
             root,
             servers: [(SERVER, info)].into(),
@@ -82,7 +83,8 @@ async fn callers_are_known_by_their_certificates() {
     let token: Token = cluster.token().to_string().parse().unwrap();
     let device = cluster.enrol(&token, SystemTime::now()).await.unwrap().credentials;
     assert_eq!(device.identity().as_ref(), Some(token.identity()));
-    assert_eq!(cluster.caller_with(&device).await.unwrap(), Caller::Device(token.identity().clone()));
+    let caller = cluster.caller_with(&device).await.unwrap();
+    assert!(matches!(caller, Caller::Device(certificate) if certificate.identity == *token.identity()));
 
     let peer = cluster.authority.server_identity(ServerId(7), Incarnation::FIRST);
     assert_eq!(cluster.caller_with(peer.credentials()).await.unwrap(), Caller::Server(ServerId(7)));

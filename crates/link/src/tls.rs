@@ -2,6 +2,7 @@
 //!
 //! No clock takes part. Handhelds boot in 1970 and servers drift, and neither may cut a device off from
 //! its outbox's only way out. So certificates are always checked as of one fixed date, on which all are valid.
+//! Whether a device's is too old is for its session to judge, which can still take its outbox.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +44,7 @@ impl TimeProvider for FixedDate {
 #[derive(Clone)]
 pub struct Dialer {
     connector: TlsConnector,
+    credentials: Option<Arc<Credentials>>,
     proxy: Option<Proxy>,
 }
 
@@ -74,7 +76,16 @@ impl Dialer {
         };
         config.alpn_protocols = vec![PROTOCOL.into()];
         config.resumption = Resumption::disabled();
-        Ok(Self { connector: Arc::new(config).into(), proxy })
+        Ok(Self {
+            connector: Arc::new(config).into(),
+            credentials: credentials.cloned().map(Arc::new),
+            proxy,
+        })
+    }
+
+    /// The same dialer with a renewed certificate; none if that is not for this device and key.
+    pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
+        Self::new(&self.credentials.as_ref()?.renewed(certificate)?, self.proxy.clone()).ok()
     }
 
     /// Connects to `address`, and checks that `server` is who answers.

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rcgen::{KeyPair, SigningKey};
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, Scope, ServerId, Topology, codec};
+use seamline_core::{Identity, Role, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
@@ -47,6 +47,8 @@ pub enum InvalidToken {
     UnknownScope(Scope),
     #[error("a device's name must have 1 to {NAME_BYTES_MAX} bytes")]
     NameLength,
+    #[error("the cluster has no role named {0}: define it with `seamline cluster set-roles`")]
+    UnknownRole(Role),
 }
 
 impl Token {
@@ -59,6 +61,9 @@ impl Token {
     ) -> Result<Self, InvalidToken> {
         if !(1..=NAME_BYTES_MAX).contains(&identity.name.len()) {
             return Err(InvalidToken::NameLength);
+        }
+        if topology.roles.editions(identity.role).is_empty() {
+            return Err(InvalidToken::UnknownRole(identity.role));
         }
         let hosts: Vec<_> = topology
             .voters(identity.home)
@@ -106,7 +111,8 @@ impl Terms {
     }
 }
 
-fn unix_seconds(time: SystemTime) -> u64 {
+/// A date, as tokens and certificates give it.
+pub fn unix_seconds(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 

@@ -8,7 +8,7 @@ use crate::disk::Volume;
 use crate::lanes::Frontier;
 use crate::placement::Atlas;
 use crate::state::State;
-use crate::{Counters, PeerMessage};
+use crate::{Counters, PeerMessage, Presented};
 
 /// The shell's number for one connection from a device. Never reused while the server runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,7 +18,7 @@ pub struct SessionId(pub u64);
 #[derive(Debug)]
 pub enum Event {
     /// A device has connected and proved who it is.
-    Connected(SessionId, Identity),
+    Connected(SessionId, Identity, Presented),
     /// A connected device has said something. One session's messages come in order, with no gaps.
     Device(SessionId, ToServer),
     /// A device's connection has ended.
@@ -39,6 +39,8 @@ pub enum Action {
     Device(SessionId, ToDevice),
     /// End a connection, once what was sent before has gone out. The server has already forgotten it.
     Close(SessionId),
+    /// Sign the device's certificate afresh, and send it that.
+    Renew(SessionId),
     /// Whether a new device may have its certificate.
     Enrolled(SessionId, Result<(), EnrolError>),
     /// Send this to another server, or drop it.

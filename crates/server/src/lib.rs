@@ -9,9 +9,11 @@
 //! 3. `state` merges it into rows,
 //! 4. `cuts` sends those rows to the devices that watch them.
 //!
-//! Beside that path, `seam` hands out the rights that limited sales need, and `placement` changes the cluster.
-//! `shell` makes a real process of it, with `storage`, `net` and `admin` doing the I/O.
+//! Beside that path, `seam` hands out the rights that limited sales need, `access` says what each device may
+//! do, and `placement` changes the cluster. `shell` makes a real process of it,
+//! with `storage`, `net` and `admin` doing the I/O.
 
+mod access;
 mod backup;
 mod cuts;
 pub mod disk;
@@ -38,6 +40,10 @@ pub mod shell;
 #[cfg(feature = "shell")]
 mod storage;
 
+pub use access::{
+    AccessOrder, AccessRefusal, DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Ruling,
+    Rulings,
+};
 pub use backup::{BackupAnswer, BackupRequest};
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;

@@ -16,8 +16,8 @@ use crate::seam::Seams;
 use crate::sessions::Sessions;
 use crate::state::State;
 use crate::{
-    Action, BackupAnswer, BackupRequest, Condition, Event, Order, Overview, SessionId, Settings, Status,
-    Tuning, Verdict,
+    Action, BackupAnswer, BackupRequest, Condition, DeviceAnswer, DeviceCall, DeviceRefusal, Event, Order,
+    Overview, SessionId, Settings, Status, Tuning, Verdict,
 };
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
@@ -66,14 +66,15 @@ impl Server {
         let seams = Seams::open(&settings, &atlas, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
         let keeping = Keeping::new(&state, topology.root, tuning.clone(), now)?;
-        let lanes = Lanes::open(LaneId { server: id, nonce: seed }, disk.lanes, &state, tuning.clone(), now)?;
+        let lane = LaneId { server: id, nonce: seed };
+        let lanes = Lanes::open(lane, disk.lanes, &state, tuning.clone(), now)?;
         let mut server = Self {
             id,
             kept: atlas.kept_by(id),
             atlas,
             state,
             lanes,
-            sessions: Sessions::new(&tuning),
+            sessions: Sessions::new(lane, &tuning),
             seams,
             output: Output::default(),
             tick_at: now,
@@ -95,9 +96,9 @@ impl Server {
         let refusal = self.refusal();
         let context = context!(self, now);
         match event {
-            Event::Connected(session, identity) => {
+            Event::Connected(session, identity, presented) => {
                 match refusal.filter(|_| context.topology.is_host(self.id, identity.home)) {
-                    None => self.sessions.on_connected(session, identity, context),
+                    None => self.sessions.on_connected(session, identity, presented, context),
                     Some(reason) => self.sessions.dismiss(session, reason, context),
                 }
             }
@@ -175,6 +176,15 @@ impl Server {
         self.backups.answer((session, request), &mut self.lanes, self.tuning.page_bytes, context!(self, now))
     }
 
+    /// Answers an operator's call about the devices of one home. Call [`Self::poll`] afterwards.
+    pub fn devices(&mut self, home: Scope, call: DeviceCall, now: Moment) -> Result<DeviceAnswer> {
+        if self.refusal().is_some() {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)));
+        }
+        let context = context!(self, now);
+        call.answer(home, self.sessions.clerk(), context)
+    }
+
     /// Follows any later placement or charter that is in another server's atlas, or else in the latest cut.
     fn learn(&mut self, heard: Option<Atlas>, now: Moment) -> Result<()> {
         let version = self.topology().version;
@@ -189,6 +199,9 @@ impl Server {
         }
         if self.topology().version != version {
             self.sessions.on_topology(context!(self, now));
+        }
+        if has_changed {
+            self.sessions.review_terms(context!(self, now));
         }
         Ok(())
     }

@@ -118,6 +118,12 @@ pub struct Counters {
     pub pulls: u64,
     /// Claims that devices sent.
     pub claims: u64,
+    /// Those that were refused for their device's role or rate.
+    pub screened_claims: u64,
+    /// Groups that only an earlier edition of their device's role allowed.
+    pub outdated_groups: u64,
+    /// Groups of revoked devices that were put into quarantine.
+    pub quarantined_groups: u64,
     /// Requests forwarded to seams, each time that they were sent.
     pub seam_requests: u64,
     /// Decisions proposed as a seam's leader. Each is one Raft entry.

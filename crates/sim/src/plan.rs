@@ -94,6 +94,7 @@ impl Plan {
         Self {
             topology: Topology {
                 incarnation: Incarnation::FIRST,
+                roles: Default::default(),
                 version: 1,
                 root: scope("root"),
                 servers: (1..=6).map(server).collect(),
@@ -140,6 +141,7 @@ fn draw_topology(servers: u16, dice: &mut Dice) -> Topology {
         |name: &&str| (scope(name), dice.shuffled(servers.keys().copied()).into_iter().take(3).collect());
     Topology {
         incarnation: Incarnation::FIRST,
+        roles: Default::default(),
         version: 1,
         root: scope("root"),
         scopes: names.map(place).collect(),

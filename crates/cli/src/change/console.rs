@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_ok;
-use seamline_core::{Scope, ServerId, ServerInfo, Topology};
+use seamline_core::{Dot, Scope, ServerId, ServerInfo, Topology};
 use seamline_link::{Dialer, LinkError, Proxy, Receiver, Sender};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{Order, Overview, Progress, Verdict};
+use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Verdict};
 use tokio::time::{sleep, timeout};
 
 use super::view;
@@ -59,7 +59,43 @@ impl<'a> Console<'a> {
 
     /// Gives all further orders to a server that has a scope.
     pub fn turn_to_host_of(&mut self, scope: Scope) {
-        (self.switchboard.scope, self.switchboard.line) = (scope, None);
+        self.switchboard.scope = scope;
+        self.switchboard.line.take_if(|line| !self.overview.serves(line.server, scope));
+    }
+
+    /// Asks a host about the devices of one home.
+    pub async fn ask_home(&mut self, home: Scope, call: DeviceCall) -> Result<DeviceAnswer> {
+        self.turn_to_host_of(home);
+        (_, self.overview) = self.switchboard.ask(&Order::Show).await?;
+        let line = self.switchboard.line.as_mut().expect("an answer leaves its line open");
+        match line.ask(&OperatorCall::Devices(home, call)).await? {
+            OperatorAnswer::Devices(DeviceAnswer::Refused(refusal)) => Err(refusal.into()),
+            OperatorAnswer::Devices(answer) => Ok(answer),
+            _ => bail!("server {} did not answer the call", line.server),
+        }
+    }
+
+    /// Asks about the devices of every home that has a host to answer.
+    pub async fn ask_every_home(&mut self, call: DeviceCall) -> Result<Vec<DeviceAnswer>> {
+        let mut answers = Vec::new();
+        for home in self.overview.placement.topology.scopes.keys().copied().collect::<Vec<_>>() {
+            if self.overview.present.keys().any(|&server| self.overview.serves(server, home)) {
+                answers.push(self.ask_home(home, call).await?);
+            } else {
+                eprintln!("No host of {home} is serving, so its devices are left out.");
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Has a run's quarantined groups merged, up to this one.
+    pub async fn until_accepted(&mut self, home: Scope, through: Dot) -> Result<()> {
+        while self.ask_home(home, DeviceCall::Accept(through)).await?
+            != DeviceAnswer::Accept(Progress::Agreed)
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Repeats an order until the cluster has agreed it.
@@ -92,6 +128,16 @@ impl<'a> Console<'a> {
             (_, self.overview) = self.switchboard.ask(&Order::Show).await?;
         }
         Ok(())
+    }
+}
+
+impl Line {
+    async fn ask(&mut self, call: &OperatorCall) -> Result<OperatorAnswer> {
+        let exchange = async {
+            self.orders.send(call).await?;
+            self.answers.receive().await
+        };
+        Ok(timeout(ANSWER_TIMEOUT, exchange).await??)
     }
 }
 
@@ -139,11 +185,8 @@ impl Switchboard<'_> {
 
     /// Fails unless the server is a member that serves the scope, and knows all that the directory does.
     async fn exchange(&self, line: &mut Line, order: &Order) -> Result<(Verdict, Overview)> {
-        let exchange = async {
-            line.orders.send(&OperatorCall::Order(order.clone())).await?;
-            line.answers.receive().await
-        };
-        let OperatorAnswer::Order(verdict, overview) = timeout(ANSWER_TIMEOUT, exchange).await?? else {
+        let OperatorAnswer::Order(verdict, overview) = line.ask(&OperatorCall::Order(order.clone())).await?
+        else {
             bail!("server {} did not answer the order", line.server);
         };
         ensure!(

@@ -4,6 +4,8 @@
 //! needs no more help, so a command may be interrupted, and run again to go on watching.
 
 mod console;
+mod devices;
+mod quarantine;
 mod view;
 
 use std::path::PathBuf;
@@ -100,6 +102,8 @@ enum Change {
         #[arg(long)]
         accept_selling_twice: bool,
     },
+    #[command(flatten)]
+    Devices(devices::Command),
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -157,6 +161,10 @@ async fn agree(
             console.turn_to_host_of(scope);
             Order::ForceSeam(scope, epoch)
         }
+        Change::Devices(command) => match devices::order_for(command, console).await? {
+            Some(order) => order,
+            None => return Ok(None),
+        },
     };
     console.until_agreed(&order).await?;
     if let Order::AddServer(id, _) = order {

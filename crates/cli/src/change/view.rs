@@ -34,6 +34,7 @@ pub fn progress(overview: &Overview, order: &Order) -> String {
         Order::AddServer(server, _) => return format!("server {server}: {}", server_state(overview, server)),
         Order::Drain(server, _) => overview.duties(server),
         Order::AddScope(scope, _) | Order::Move(scope, _) | Order::ForceSeam(scope, _) => vec![scope],
+        Order::Access(_) => return "agreed, and on its way to every server".to_owned(),
         _ => Vec::new(),
     };
     let lines: Vec<_> =

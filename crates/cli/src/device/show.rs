@@ -59,6 +59,7 @@ pub fn status(status: &Status) -> Value {
     json!({
         "server": status.server,
         "synced": status.is_synced(),
+        "barred": status.barred,
         "waiting_for": status.waiting_for.map(|what| what.to_string()),
         "outbox_groups": status.outbox_groups,
         "oldest_ms": status.outbox_age.map(|age| age.as_millis()),

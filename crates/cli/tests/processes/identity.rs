@@ -1,10 +1,13 @@
 //! Only the cluster's own servers and enrolled devices get in, each as what it is.
 
 use std::fs;
+use std::time::Duration;
 
 use seamline_core::protocol::ToServer;
 use seamline_core::{Bytes, ServerId, Topology, codec};
 use seamline_link::{Credentials, DeviceKey, Dialer, EnrolError, EnrolRefusal, LinkError, ServerIdentity};
+use seamline_server::shell::OperatorCall;
+use seamline_server::{AccessOrder, Order};
 
 use crate::harness::*;
 
@@ -90,4 +93,46 @@ async fn a_devices_certificate_cannot_run_a_server() {
 
     let mut posing = cluster.command("server", "--config cluster.toml --identity posing.pem --data posing");
     assert_fails(&mut posing, "does not name a server").await;
+}
+
+#[tokio::test]
+async fn an_expired_token_is_refused() {
+    let cluster = Cluster::start(3).await;
+    let mut command = cluster.command("token", "--cluster . --home north --name till --days 0");
+    let verdict =
+        RawDevice::enrol(&output_of(&mut command).await.parse().unwrap(), &DeviceKey::generate()).await;
+    assert!(matches!(verdict, Err(EnrolError::Refused(EnrolRefusal::Expired))), "{verdict:?}");
+    assert_eq!(cluster.order("devices --json").await, "");
+}
+
+#[tokio::test]
+async fn a_device_cannot_pose_as_another() {
+    let cluster = Cluster::start(3).await;
+    let mut parts = Vec::new();
+    for name in ["thief", "admin"] {
+        let enrolled = RawDevice::enrol(&cluster.token(name, north()).await, &DeviceKey::generate()).await;
+        parts.push(codec::decode::<Parts>(&codec::encode(&enrolled.unwrap().credentials)).unwrap());
+    }
+    let [(root, mut chain, key), (_, victims_chain, _)] = parts.try_into().unwrap();
+    let dialer = |chain| Dialer::new(&codec::decode(&codec::encode(&(&root, chain, &key))).unwrap(), None);
+    // The other's certificate is no use without its key, with which the handshake is signed.
+    assert!(dialer(victims_chain.clone()).is_err());
+
+    // So the thief writes the other's identity into its own.
+    let place =
+        |certificate: &[u8]| certificate.windows(18).position(|it| it == b"seamline:device:1:").unwrap();
+    let (from, to) = (place(&victims_chain[0]), place(&chain[0]));
+    chain[0][to..to + 36].copy_from_slice(&victims_chain[0][from..from + 36]);
+    let address = cluster.address(1).to_string();
+    let (_sender, mut receiver) =
+        dialer(chain).unwrap().connect::<(), ()>(ServerId(1), &address).await.unwrap();
+    assert!(matches!(in_time("a refusal", receiver.receive()).await, Err(LinkError::Refused)));
+}
+
+#[tokio::test]
+async fn a_device_cannot_give_an_operators_orders() {
+    let cluster = Cluster::start(3).await;
+    let order = OperatorCall::Order(Order::Access(AccessOrder::CertificateLife(Duration::ZERO)));
+    RawDevice::join_as(&cluster, north(), "operator").await.rejection_of(&cluster, &order).await;
+    assert!(cluster.order("show").await.starts_with("Placement 1."));
 }

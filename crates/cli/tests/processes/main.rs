@@ -12,5 +12,7 @@ mod placement;
 mod races;
 mod replication;
 mod restoring;
+mod revocation;
+mod roles;
 mod selling;
 mod up;

@@ -217,3 +217,20 @@ async fn a_backup_that_is_damaged_or_cut_short_is_refused() {
         assert_eq!(fs::read_dir(cluster.path("new")).unwrap().count(), 0);
     }
 }
+
+#[tokio::test]
+async fn a_restore_lets_no_revoked_device_back_in() {
+    let mut cluster = Cluster::start(3).await;
+    let (stolen, honest) = (cluster.device("stolen", north()).await, cluster.device("honest", north()).await);
+    cluster.order("revoke stolen").await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    receipt(&bump(&stolen, north(), "sold").await).await;
+    bump(&honest, north(), "sold").await;
+    in_time("a cut", honest.sync()).await.unwrap();
+    assert_eq!(count(&honest, north(), "sold"), 1);
+    cluster.order("reinstate stolen").await;
+    until_count(&honest, north(), "sold", 2).await;
+}

@@ -66,4 +66,8 @@ pub enum Refusal {
     UnknownItem,
     #[error("no such seat")]
     UnknownSeat,
+    #[error("this device's role may not sell that item")]
+    NotAllowed,
+    #[error("this device would hold more than its role allows: hand some back")]
+    HoldsTooMany,
 }

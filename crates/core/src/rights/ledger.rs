@@ -122,8 +122,11 @@ impl Loan {
 }
 
 impl Enrolment {
+    /// What the key of every enrolment starts with.
+    pub const PREFIX: &str = "$device/";
+
     /// The key of a device's enrolment, in its home.
     pub fn key(device: DeviceId) -> String {
-        format!("$device/{device}")
+        format!("{}{device}", Self::PREFIX)
     }
 }

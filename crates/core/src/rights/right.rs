@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ClaimId;
 use crate::id::fingerprint;
-use crate::{DeviceId, Edit, HolderId, Op, Row, Scope, Units, codec};
+use crate::{DeviceId, Edit, HolderId, LifeId, Op, Row, Scope, Units, codec};
 
 /// What the key of every [`Right`] starts with.
 pub const RIGHT_PREFIX: &str = "$right/";
@@ -84,9 +84,19 @@ impl Grant {
 }
 
 impl Right {
+    /// The length of [`Self::prefix_of_device`].
+    pub const DEVICE_PREFIX_BYTES: usize = RIGHT_PREFIX.len() + 2 * HolderId::DEVICE_BYTES;
+
     /// The prefix of all of one holder's rights.
     pub fn prefix(holder: HolderId) -> String {
         format!("{RIGHT_PREFIX}{holder}/")
+    }
+
+    /// The prefix of the rights of all of one device's lives.
+    pub fn prefix_of_device(device: DeviceId) -> String {
+        let mut prefix = Self::prefix(HolderId::of_life(device, LifeId(0)));
+        prefix.truncate(Self::DEVICE_PREFIX_BYTES);
+        prefix
     }
 
     /// The right in a row, and the units of it that are neither spent nor handed back.

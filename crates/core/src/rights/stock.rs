@@ -46,7 +46,7 @@ pub enum Supply {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
 pub enum StockError {
-    #[error("only a device enrolled as an operator may change stock")]
+    #[error("this device's role may not change stock: use one enrolled as an operator")]
     NotAnOperator,
     #[error("the cluster has no scope named {0}")]
     UnknownScope(Scope),

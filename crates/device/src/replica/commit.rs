@@ -4,7 +4,7 @@
 //! outside the replica and covers all that was written before it began, so concurrent commits share it. Only
 //! when it ends are those groups saved, and only saved groups are uploaded.
 
-use seamline_core::{Dot, Edit, Moment, Op, check_edits};
+use seamline_core::{Dot, Edit, Moment, Op};
 
 use super::outbox::Queued;
 use super::{DISK_RETRY_INTERVAL, GroupNumber, Output, Replica, Signal, SyncFailure, Witness};
@@ -95,7 +95,7 @@ impl<S: Storage> Replica<S> {
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         let (value, (edits, _)) = self.draft(transaction)?;
-        check_edits(&edits, self.identity.home, &self.topology).map_err(Error::from)?;
+        self.check_group(&edits)?;
         Ok(value)
     }
 
@@ -175,7 +175,7 @@ impl<S: Storage> Replica<S> {
         if edits.is_empty() {
             return Ok(Committed { value, dot: None, number: self.outbox.last });
         }
-        check_edits(&edits, self.identity.home, &self.topology)?;
+        self.check_group(&edits)?;
         let mut life = self.life;
         if is_final || edits.iter().any(|edit| matches!(edit.op, Op::Spend(_) | Op::HandBack(_))) {
             life = life.advanced();

@@ -6,7 +6,7 @@ use std::fmt::Display;
 
 use rand::Rng;
 use seamline_core::limits::{READ_TARGETS_MAX, STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
-use seamline_core::protocol::{Hello, Read, ReadError, RequestId, ToDevice, ToServer, Upload};
+use seamline_core::protocol::{Bar, Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{Moment, Scope, Topology, codec};
 
@@ -25,6 +25,9 @@ impl<S: Storage> Replica<S> {
     pub fn connected(&mut self, now: Moment, connection: ConnectionId) {
         let server = self.dialer.connected(connection, &mut self.outputs).filter(|_| self.stopped.is_none());
         let Some(server) = server else { return self.outputs.push(Output::Close(connection)) };
+        if let Err(error) = self.drop_forbidden_shapes() {
+            self.last_error = Some(error.to_string());
+        }
         let mut session = Session::new(now, connection, server);
         let runs;
         (runs, session.last_named) = self.outbox.runs_for_hello(self.life.run());
@@ -77,6 +80,8 @@ impl<S: Storage> Replica<S> {
                 format!("a detached read takes at most {READ_TARGETS_MAX} keys and prefixes: split it");
             return Err(Error::InvalidArgument(reason));
         }
+        self.check_not_barred()?;
+        self.permit().check_read(&read)?;
         let id = RequestId(self.random.random());
         self.requests.add(now, id, ToServer::Read(id, read)).map(|()| id)
     }
@@ -89,6 +94,7 @@ impl<S: Storage> Replica<S> {
         changes: Vec<(String, StockChange)>,
         dry_run: bool,
     ) -> Result<RequestId, Error> {
+        self.check_not_barred()?;
         let id = RequestId(self.random.random());
         let request = StockRequest { id, scope, changes, dry_run };
         if request.changes.len() > STOCK_CHANGES_MAX || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
@@ -113,7 +119,7 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn is_welcome(&self) -> bool {
-        self.session.as_ref().is_some_and(Session::is_welcome)
+        self.session.as_ref().is_some_and(Session::is_served)
     }
 
     /// Whether the view has caught up with the current server.
@@ -164,6 +170,8 @@ impl<S: Storage> Replica<S> {
             self.requests.take_due(now).into_iter().for_each(|request| self.send(now, request));
             let applied = self.session.as_mut().and_then(|session| session.take_applied(now));
             applied.into_iter().for_each(|count| self.send(now, ToServer::Applied(count)));
+        } else if let Err(error) = self.deliver_while_barred(now) {
+            return self.stop(now, error.to_string());
         }
         if self.session.as_ref().is_some_and(|session| session.heartbeat_at() <= now) {
             self.send(now, ToServer::Heartbeat);
@@ -174,10 +182,11 @@ impl<S: Storage> Replica<S> {
         let Some(session) = self.session.take() else { return };
         self.last_error = Some(format!("left server {}: {reason}", session.server));
         self.outputs.push(Output::Close(session.connection));
-        if session.is_welcome() {
+        if session.is_served() {
             self.outputs.push(Output::Event(Event::Server(None)));
         }
-        self.dialer.left(now, session.server, session.welcomed_at.map(|at| now - at));
+        let served = session.welcomed_at.filter(|_| session.is_served()).map(|at| now - at);
+        self.dialer.left(now, session.server, served);
         self.requests.connection_lost(now);
         self.till.connection_lost();
     }
@@ -201,7 +210,7 @@ impl<S: Storage> Replica<S> {
         match message {
             ToDevice::Waiting | ToDevice::Heartbeat => {}
             ToDevice::Welcome => {
-                session.welcomed_at = Some(now);
+                (session.welcomed_at, self.bar) = (Some(now), None);
                 self.outputs.push(Output::Event(Event::Server(Some(session.server))));
             }
             ToDevice::Topology(topology) => self.take_topology(now, topology)?,
@@ -225,7 +234,15 @@ impl<S: Storage> Replica<S> {
             ToDevice::Refused(refusals) => {
                 refusals.into_iter().for_each(|(claim, reason)| self.till.claim_refused(now, claim, reason));
             }
-            ToDevice::Goodbye(goodbye) => self.leave(now, goodbye),
+            ToDevice::Barred(bar) => {
+                (session.welcomed_at, session.bar, self.bar) = (Some(now), Some(bar), Some(bar));
+                self.last_error = Some(bar.to_string());
+            }
+            ToDevice::Certificate(certificate) => self.store_certificate(&certificate)?,
+            ToDevice::Goodbye(goodbye) => {
+                self.bar = if goodbye == Goodbye::Discarded { Some(Bar::Revoked) } else { self.bar };
+                self.leave(now, goodbye);
+            }
         }
         Ok(())
     }
@@ -263,7 +280,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Fills the window with saved groups, in order.
-    fn upload(&mut self, now: Moment) -> Result<(), Error> {
+    pub(super) fn upload(&mut self, now: Moment) -> Result<(), Error> {
         let Some(session) = &mut self.session else { return Ok(()) };
         let last = session.last_named.map_or(self.durability.saved, |last| last.min(self.durability.saved));
         let mut uploads: Vec<Upload> = Vec::new();

@@ -41,6 +41,7 @@ impl<S: Storage> Replica<S> {
                 "of Seamline's own keys, only {ITEM_PREFIX} can be watched: fetch the others"
             )));
         }
+        self.permit().check_watch(shape.scope, &shape.prefix)?;
         if watched.is_none() && self.shapes.iter().len() >= SHAPES_MAX {
             return Err(Error::TooManyShapes);
         }

@@ -11,6 +11,7 @@
 //! | `incarnation` | following a cluster that was restored from a backup |
 //! | `limited` | transactions that need rights, and getting and returning those |
 //! | `pending` | such transactions that could not be answered yet |
+//! | `permission` | keeping within its role, and being revoked or expired |
 //! | `status` | why it isn't synced |
 
 mod commit;
@@ -22,6 +23,7 @@ mod limited;
 mod outbox;
 mod output;
 mod pending;
+mod permission;
 mod status;
 
 use std::mem;
@@ -29,7 +31,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use seamline_core::protocol::Bookmark;
+use seamline_core::protocol::{Bar, Bookmark};
 use seamline_core::rights::Right;
 use seamline_core::{HolderId, Identity, LifeId, Moment, RunId, Shape, Topology, WriterId};
 
@@ -93,6 +95,8 @@ pub struct Replica<S> {
 
     dialer: Dialer,
     session: Option<Session>,
+    /// What the last server to answer held against it.
+    bar: Option<Bar>,
     patience: Patience,
     requests: Requests,
 
@@ -136,6 +140,7 @@ impl<S: Storage> Replica<S> {
             received: outbox.covered,
             dialer: Dialer::new(now, random.random(), &identity, &topology),
             session: None,
+            bar: None,
             patience: Patience::default(),
             requests: Requests::default(),
             till: Till::new(life.first_claim()),

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use seamline_core::protocol::Bar;
 use seamline_core::{Moment, ServerId};
 
 use super::{GroupNumber, Replica, outbox::Queued};
@@ -30,6 +31,8 @@ pub struct Status {
     pub last_error: Option<String>,
     /// Whether this run found the database to be a restored copy, and so gave up the rights in it.
     pub restored: bool,
+    /// Set if a server has said in this run that the device is revoked or expired, and none has welcomed it since.
+    pub barred: Option<Bar>,
 }
 
 /// What a device is waiting for.
@@ -37,6 +40,8 @@ pub struct Status {
 pub enum WaitingFor {
     /// To be opened again, since it has stopped.
     Reopening,
+    /// An operator, since it is revoked or its certificate has expired.
+    Reinstatement,
     /// Any host of its home.
     Connection,
     /// Its server, to catch up with what the device has already seen.
@@ -62,6 +67,7 @@ impl fmt::Display for WaitingFor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Reopening => "the device to be opened again",
+            Self::Reinstatement => "an operator to reinstate this device",
             Self::Connection => "a connection to a server",
             Self::Welcome => "the server to catch up with this device",
             Self::Disk => "this device's disk",
@@ -80,11 +86,7 @@ impl<S: Storage> Replica<S> {
         let age =
             |group: Queued| Duration::from_millis(self.unix_ms(now).saturating_sub(group.committed_unix_ms));
         Status {
-            server: self
-                .session
-                .as_ref()
-                .filter(|session| session.is_welcome())
-                .map(|session| session.server),
+            server: self.session.as_ref().filter(|session| session.is_served()).map(|session| session.server),
             waiting_for: self.waiting_for(),
             outbox_groups: self.outbox.last.0 - self.outbox.covered.0,
             outbox_bytes: self.outbox.bytes,
@@ -93,6 +95,7 @@ impl<S: Storage> Replica<S> {
             pending: self.pendings.len(),
             last_error: self.stopped.clone().or_else(|| self.last_error.clone()),
             restored: self.restored,
+            barred: self.bar,
         }
     }
 
@@ -105,6 +108,7 @@ impl<S: Storage> Replica<S> {
         let reasons = [
             (self.stopped.is_some(), WaitingFor::Reopening),
             (!self.durability.has_begun(), WaitingFor::Disk),
+            (self.bar.is_some(), WaitingFor::Reinstatement),
             (self.session.is_none(), WaitingFor::Connection),
             (!self.is_welcome(), WaitingFor::Welcome),
             (self.received < self.durability.saved, WaitingFor::Receipt),

@@ -103,7 +103,12 @@ impl Driver {
         let (replica, now) = (state.replica.as_mut()?, shared.now());
         match input {
             Some(Input::Connected(connection)) => replica.connected(now, connection),
-            Some(Input::Message(connection, message)) => replica.receive(now, connection, message),
+            Some(Input::Message(connection, message)) => {
+                if let ToDevice::Certificate(certificate) = &message {
+                    self.dialer = self.dialer.renewed(certificate).unwrap_or_else(|| self.dialer.clone());
+                }
+                replica.receive(now, connection, message);
+            }
             Some(Input::Disconnected(connection, reason)) => self.end(replica, connection, &reason),
             Some(Input::Synced(result)) => replica.synced(now, result),
             None => {}

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use seamline_core::Moment;
+use seamline_core::{Bytes, Moment};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Proxy, Token, enrol};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -78,6 +78,8 @@ impl Device {
                 enrolled
             }
         };
+        let renewal: Option<Bytes> = storage::load(&database, &Table::Certificate.key())?;
+        let credentials = renewal.and_then(|renewal| credentials.renewed(&renewal)).unwrap_or(credentials);
         let damaged = |what: String| Error::from(StorageError::Damaged(what));
         let dialer = Dialer::new(&credentials, proxy).map_err(|error| damaged(error.to_string()))?;
         let identity =

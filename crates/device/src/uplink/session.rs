@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_core::limits::{
     CUT_WINDOW, DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS,
 };
-use seamline_core::protocol::{ShapeId, ToServer};
+use seamline_core::protocol::{Bar, ShapeId, ToServer};
 use seamline_core::{Dot, Moment, ServerId};
 
 use super::ConnectionId;
@@ -20,6 +20,8 @@ pub(crate) struct Session {
     pub connection: ConnectionId,
     pub server: ServerId,
     pub welcomed_at: Option<Moment>,
+    /// Set if the server takes only uploads.
+    pub bar: Option<Bar>,
     pub heard_at: Moment,
     /// Whether a cut has come, so that the view is up to date.
     pub has_cut: bool,
@@ -59,6 +61,7 @@ impl Session {
             connection,
             server,
             welcomed_at: None,
+            bar: None,
             heard_at: now,
             has_cut: false,
             applied: 0,
@@ -78,6 +81,11 @@ impl Session {
 
     pub fn is_welcome(&self) -> bool {
         self.welcomed_at.is_some()
+    }
+
+    /// Whether it is welcome to do more than upload.
+    pub fn is_served(&self) -> bool {
+        self.is_welcome() && self.bar.is_none()
     }
 
     pub fn send(&mut self, now: Moment, message: ToServer) -> Output {

@@ -9,15 +9,16 @@ use std::path::Path;
 
 use bytes::Bytes;
 use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Loan};
-use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId};
+use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId, codec};
 
 use super::file::{BackupError, Label, Piece, Reader, damaged};
 use super::genesis;
 use crate::Tuning;
 use crate::disk::Result;
+use crate::disk::Volume;
 use crate::keeping::{FLOOR_KEY, Floor};
 use crate::lanes::{Frontier, Step};
-use crate::placement::PLACEMENT_KEY;
+use crate::placement::{Atlas, PLACEMENT_KEY, Placement};
 use crate::seam::decide::{Book, Decree, Draft, decided_value};
 use crate::seam::{CHARTER_KEY, with_rows};
 use crate::state::{Stage, State};
@@ -81,25 +82,41 @@ impl Backup {
         if let Some(scope) = missing.or((topology.root != old.root).then_some(old.root)) {
             return Err(BackupError::MissingScope(scope));
         }
-        let mut items = 0;
+        let (placement, mut items) = (self.placement(topology)?, 0);
         for &scope in topology.scopes.keys() {
             if !self.state.hosts(scope) {
                 self.state.start_scope(scope, Stage::Hosted)?;
             }
             let sequence = self.state.mark(scope, WriterId::of_seam(scope))?;
             let sequence = sequence.max(topology.incarnation.first_sequence());
-            items += Rebirth { state: &mut self.state, scope, sequence }.run(topology)?;
+            items += Rebirth { state: &mut self.state, scope, sequence }.run(&placement)?;
         }
         self.state.apply(first_step(topology))?;
         for &server in topology.servers.keys() {
-            self.equip(server, topology, directory_of(server).as_ref())?;
+            self.equip(server, &placement, directory_of(server).as_ref())?;
         }
         Ok(items)
     }
 
-    fn equip(&self, server: ServerId, topology: &Topology, directory: &Path) -> Result<()> {
-        let (mut state, sync) = open_state(directory)?;
+    /// The configuration is the whole truth about the servers. But a restore must not let a revoked device back
+    /// in, nor forget the editions of a role that devices have committed under.
+    fn placement(&self, topology: &Topology) -> Result<Placement> {
+        let founding = Placement::seed(topology.clone());
+        let mut placement = founding.clone();
+        if let Some(value) = decided_value(&self.state.row(topology.root, PLACEMENT_KEY)?) {
+            placement.rulings = codec::decode::<Placement>(value).map_err(Volume::State.damaged())?.rulings;
+        }
+        placement.topology.roles = self.label.topology.roles.followed_by(&topology.roles);
+        placement.topology.version += u64::from(placement != founding);
+        Ok(placement)
+    }
+
+    fn equip(&self, server: ServerId, placement: &Placement, directory: &Path) -> Result<()> {
+        let ((mut state, sync), topology) = (open_state(directory)?, &placement.topology);
         state.apply(first_step(topology))?;
+        if placement.row_value().is_some() {
+            state.store_atlas(&Atlas { placement: placement.clone(), charters: placement.births.clone() })?;
+        }
         for &scope in topology.scopes.keys().filter(|&&scope| topology.is_host(server, scope)) {
             let snapshot = self.state.snapshot(scope).expect("every scope was loaded");
             state.start_scope(scope, Stage::Hosted)?;
@@ -134,7 +151,8 @@ struct Rebirth<'a> {
 
 impl Rebirth<'_> {
     /// Returns how many items it froze.
-    fn run(mut self, topology: &Topology) -> Result<u64> {
+    fn run(mut self, placement: &Placement) -> Result<u64> {
+        let topology = &placement.topology;
         let write = |draft: &mut Draft, writes| draft.decree(Decree { guards: Vec::new(), writes });
         // The new configuration is the whole truth about the servers, and the old lanes are gone.
         self.decide(|draft, _| {
@@ -162,6 +180,7 @@ impl Rebirth<'_> {
             if is_root {
                 let rows = Floor::first_rows(genesis(topology.incarnation), topology.version);
                 write(draft, rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
+                write(draft, vec![(PLACEMENT_KEY.to_owned(), placement.row_value())]);
             }
             Ok(())
         })?;

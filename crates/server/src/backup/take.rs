@@ -143,7 +143,7 @@ impl Line {
         match timeout(PATIENCE, exchange).await {
             Ok(Ok(OperatorAnswer::Backup(BackupAnswer(answer)))) => Ok(answer),
             Ok(Err(error)) => Err(self.failed(&error.to_string())),
-            Ok(Ok(OperatorAnswer::Order(..))) | Err(_) => Err(self.failed("it did not answer")),
+            Ok(Ok(_)) | Err(_) => Err(self.failed("it did not answer")),
         }
     }
 

@@ -152,6 +152,7 @@ mod tests {
         let info = |id| ServerInfo { address: format!("host:{id}"), region: String::new() };
         let topology = Topology {
             incarnation: Incarnation::FIRST,
+            roles: Default::default(),
             version: 1,
             root: tour,
             servers: (1..=4).map(|id| (ServerId(id), info(id))).collect(),

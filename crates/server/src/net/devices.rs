@@ -4,20 +4,21 @@
 //! resumes from its last cut when it calls again.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use seamline_core::Identity;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Goodbye, ToDevice, ToServer};
 use seamline_link::{
-    Admission, Application, EnrolRefusal, Link, LinkError, Receiver, Sender, ServerIdentity,
+    Admission, Application, DeviceCertificate, EnrolRefusal, Link, LinkError, Receiver, Sender,
+    ServerIdentity, unix_seconds,
 };
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::outlet;
 use crate::shell::{Inbox, Input};
-use crate::{Event, SessionId};
+use crate::{Event, Presented, SessionId};
 
 /// The state machine keeps only a few messages in flight to a device, so this is a backstop.
 const QUEUED_BYTES_MAX: usize = FRAME_BYTES_MAX;
@@ -28,20 +29,34 @@ const ENROL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where a session's answers go. Dropping it ends the session.
 pub(crate) enum Reply {
-    Device(mpsc::Sender<ToDevice>),
+    Device(mpsc::Sender<ToDevice>, Renewal),
     Newcomer(oneshot::Sender<Admission>),
 }
 
-pub(super) async fn serve(session: SessionId, identity: Identity, link: Link, inbox: &Inbox) {
-    let device = identity.device;
+/// What it takes to sign one device's certificate afresh.
+pub(crate) struct Renewal {
+    pub issuer: Arc<ServerIdentity>,
+    pub certificate: Box<DeviceCertificate>,
+}
+
+impl Renewal {
+    pub fn sign(&self) -> Option<ToDevice> {
+        Some(ToDevice::Certificate(self.issuer.renew(&self.certificate, today())?.into()))
+    }
+}
+
+#[allow(clippy::disallowed_methods, reason = "tokens and certificates expire by the date")]
+fn today() -> SystemTime {
+    SystemTime::now()
+}
+
+pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, inbox: &Inbox) {
+    let DeviceCertificate { identity, pass, .. } = &*renewal.certificate;
+    let (device, presented) = (identity.device, Presented { pass: *pass, unix_s: unix_seconds(today()) });
+    let event = Event::Connected(session, identity.clone(), presented);
     let (mut sender, mut receiver) = link.split(UPLOAD_FRAME_BYTES_MAX);
     let (reply, channel) = outlet::channel();
-    inbox
-        .post_from_caller(
-            Input::Opened(session, Reply::Device(reply), Event::Connected(session, identity)),
-            0,
-        )
-        .await;
+    inbox.post_from_caller(Input::Opened(session, Reply::Device(reply, renewal), event), 0).await;
     let outcome = tokio::select! {
         outcome = write(channel, &mut sender) => outcome,
         Err(error) = read(session, &mut receiver, inbox) => Err(error),
@@ -87,8 +102,7 @@ async fn write(
 }
 
 pub(super) async fn enrol(session: SessionId, link: Link, identity: &ServerIdentity, inbox: &Inbox) {
-    #[allow(clippy::disallowed_methods, reason = "a token's expiry is a date")]
-    let application = match Application::receive(link, identity, SystemTime::now()).await {
+    let application = match Application::receive(link, identity, today()).await {
         Ok(application) => application,
         Err(refusal) => return tracing::info!(%refusal, "refused to enrol a caller"),
     };

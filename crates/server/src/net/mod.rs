@@ -43,7 +43,7 @@ pub(crate) fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
 
 /// Takes incoming connections, and hands each to the code for its kind of caller.
 pub(crate) struct Reception {
-    pub identity: ServerIdentity,
+    pub identity: Arc<ServerIdentity>,
     pub acceptor: Acceptor,
     /// Handshakes get a thread to themselves, so that a flood of them cannot slow established connections.
     pub handshakes: Handle,
@@ -82,9 +82,10 @@ impl Reception {
         };
         match caller {
             Caller::Stranger => devices::enrol(session, link, &self.identity, &self.inbox).await,
-            Caller::Device(identity) => {
+            Caller::Device(certificate) => {
                 drop(place);
-                devices::serve(session, identity, link, &self.inbox).await;
+                let renewal = devices::Renewal { issuer: self.identity.clone(), certificate };
+                devices::serve(session, renewal, link, &self.inbox).await;
             }
             Caller::Operator => {
                 drop(place);

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use seamline_core::Scope;
 use seamline_link::Link;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::shell::{Inbox, Input};
-use crate::{BackupAnswer, BackupRequest, Order, Overview, SessionId, Verdict};
+use crate::{BackupAnswer, BackupRequest, DeviceAnswer, DeviceCall, Order, Overview, SessionId, Verdict};
 
 /// The largest call names a position in every lane that there has ever been.
 const CALL_BYTES_MAX: usize = 4 << 20;
@@ -21,6 +22,8 @@ pub enum OperatorCall {
     Order(Order),
     /// See [`crate::Server::back_up`].
     Backup(BackupRequest),
+    /// See [`crate::Server::devices`].
+    Devices(Scope, DeviceCall),
 }
 
 /// The answer to the [`OperatorCall`] of the same name.
@@ -29,6 +32,7 @@ pub enum OperatorCall {
 pub enum OperatorAnswer {
     Order(Verdict, Overview),
     Backup(BackupAnswer),
+    Devices(DeviceAnswer),
 }
 
 pub(super) async fn serve(session: SessionId, link: Link, inbox: &Inbox) {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Overview, Placement};
 use crate::seam::{Charter, Epoch};
+use crate::{AccessOrder, AccessRefusal};
 
 /// A change to the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub enum Order {
     ReplaceAfter(Option<Duration>),
     /// Ends this epoch of a seam without its voters' consent. It must be given to a host of the scope.
     ForceSeam(Scope, Epoch),
+    /// Changes what devices may do.
+    Access(AccessOrder),
 }
 
 /// How far an order has come.
@@ -69,6 +72,8 @@ pub enum OrderRefusal {
     NotAHost(ServerId, Scope),
     #[error("{0}")]
     Unworkable(String),
+    #[error(transparent)]
+    Access(#[from] AccessRefusal),
 }
 
 impl Order {
@@ -81,6 +86,7 @@ impl Order {
             Self::Drain(server, _) => overview.duties(server).is_empty(),
             Self::AddScope(scope, _) | Self::Move(scope, _) => overview.is_settled(scope),
             Self::ForceSeam(scope, _) => overview.leader(scope).is_some(),
+            Self::Access(_) => overview.present.values().all(|standing| standing.version >= topology.version),
         }
     }
 
@@ -99,6 +105,7 @@ impl Order {
             Self::AddScope(scope, hosts) => add_scope(&mut next, *scope, hosts, overview)?,
             Self::Move(scope, hosts) => move_scope(&mut next, *scope, hosts, overview)?,
             Self::ReplaceAfter(delay) => next.replace_after = *delay,
+            Self::Access(order) => order.apply(&mut next)?,
         }
         next.topology.check().map_err(|error| OrderRefusal::Unworkable(error.to_string()))?;
         Ok(next)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use seamline_core::{Bytes, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::Rulings;
 use crate::seam::Charter;
 
 /// The root's row that holds the placement. It is absent until the first change.
@@ -32,6 +33,8 @@ pub struct Placement {
     pub removed: BTreeMap<ServerId, String>,
     /// How long a host may be silent before its scopes are moved off it. None leaves that to a person.
     pub replace_after: Option<Duration>,
+    /// Which devices are revoked, and when certificates expire.
+    pub rulings: Rulings,
 }
 
 impl Placement {
@@ -48,8 +51,16 @@ impl Placement {
             topology.version = 0;
             births.clear();
         }
-        let (moves, draining, removed) = Default::default();
-        Self { topology, births, moves, draining, removed, replace_after: Some(REPLACE_AFTER_DEFAULT) }
+        let (moves, draining, removed, rulings) = Default::default();
+        Self {
+            topology,
+            births,
+            moves,
+            draining,
+            removed,
+            rulings,
+            replace_after: Some(REPLACE_AFTER_DEFAULT),
+        }
     }
 
     /// The value that [`PLACEMENT_KEY`] has while this placement holds.

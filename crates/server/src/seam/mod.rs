@@ -30,7 +30,7 @@ use seamline_core::protocol::{RequestId, ToDevice};
 use seamline_core::rights::{
     Claim, ClaimId, Enrolment, RETURN_PREFIX, Refusal, Return, StockError, StockRequest,
 };
-use seamline_core::{Group, Identity, Moment, Role, Scope, ServerId, codec};
+use seamline_core::{Group, Identity, Moment, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
 
 use self::decide::{Claimant, Decree};
@@ -158,7 +158,7 @@ impl Seams {
     ) {
         let id = request.id;
         let error = match self.desk(request.scope, context) {
-            _ if identity.role != Role::Operator => StockError::NotAnOperator,
+            _ if !context.topology.permit(identity).permissions.change_stock => StockError::NotAnOperator,
             None => StockError::UnknownScope(request.scope),
             Some(desk) => {
                 let request = Request::Stock(identity.device, request);

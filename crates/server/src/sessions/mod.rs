@@ -4,6 +4,7 @@
 //! the device uploads therefore enters the lane after its causes, and every cut that it is sent is a step
 //! forward. Until then that device waits alone: nothing of it is in any lane, so nothing can queue behind it.
 
+mod admission;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,10 +13,11 @@ use std::time::Duration;
 use seamline_core::limits::{
     DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READ_TARGETS_MAX, READS_MAX, RUNS_MAX,
 };
-use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Watched};
-use seamline_core::{Group, HolderId, Identity, Moment, Position, ServerId, WriterId, codec};
+use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer, Watched};
+use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, ServerId, codec};
 
 use self::uploads::Uploads;
+use crate::access::{Allowances, Clerk, Terms};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
 use crate::event::Context;
@@ -33,10 +35,12 @@ pub(crate) struct Sessions {
     uploads: Uploads,
     cuts: Cuts,
     reads: Reads,
+    allowances: Allowances,
 }
 
 struct Session {
     identity: Identity,
+    terms: Terms,
     phase: Phase,
     heard_at: Moment,
     told_at: Moment,
@@ -48,6 +52,8 @@ enum Phase {
     Waiting(Box<Hello>),
     /// With the holder that its claims are for.
     Open(HolderId),
+    /// Revoked or expired: it only uploads.
+    Barred,
 }
 
 /// What can go wrong with a device's message.
@@ -69,6 +75,12 @@ impl From<String> for Trouble {
     }
 }
 
+impl From<Forbidden> for Trouble {
+    fn from(error: Forbidden) -> Self {
+        Self::Rejected(error.to_string())
+    }
+}
+
 impl From<&str> for Trouble {
     fn from(reason: &str) -> Self {
         Self::Rejected(reason.into())
@@ -76,11 +88,12 @@ impl From<&str> for Trouble {
 }
 
 impl Sessions {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new(lane: LaneId, tuning: &Tuning) -> Self {
         Self {
             sessions: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            uploads: Uploads::default(),
+            uploads: Uploads::new(Clerk::new(lane)),
+            allowances: Allowances::default(),
             cuts: Cuts::new(tuning.clone()),
             reads: Reads::new(tuning.page_bytes),
         }
@@ -94,14 +107,13 @@ impl Sessions {
         self.sessions.contains_key(&id)
     }
 
-    pub fn on_connected(&mut self, id: SessionId, identity: Identity, context: &mut Context) {
-        let now = context.now;
-        self.sessions.insert(id, Session { identity, phase: Phase::Connected, heard_at: now, told_at: now });
-        self.dismiss_if_homeless(id, context);
+    pub fn clerk(&mut self) -> &mut Clerk {
+        &mut self.uploads.clerk
     }
 
     /// Sends away the devices that this server can no longer serve, now that it hosts less.
     pub fn dismiss_homeless(&mut self, context: &mut Context) {
+        self.allowances.forget_holdings();
         let ids: Vec<_> = self.sessions.keys().copied().collect();
         ids.into_iter().for_each(|id| self.dismiss_if_homeless(id, context));
     }
@@ -125,7 +137,9 @@ impl Sessions {
     }
 
     pub fn forget(&mut self, id: SessionId) {
-        self.sessions.remove(&id);
+        if let Some(session) = self.sessions.remove(&id) {
+            self.allowances.close(session.identity.device, id);
+        }
         self.waiting.remove(&id);
         self.uploads.close(id);
         self.cuts.close(id);
@@ -197,10 +211,12 @@ impl Sessions {
                 return Err("a device must wait for its welcome".into());
             }
             (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
-            (Phase::Open(_), ToServer::Upload(upload)) => {
-                self.uploads.admit(id, &session.identity, upload, context)?
+            (Phase::Open(_) | Phase::Barred, ToServer::Upload(upload)) => {
+                self.uploads.admit(id, (&session.identity, &session.terms), upload, context)?
             }
+            (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
+                context.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
                 self.cuts.watch(
                     id,
                     Watched { id: shape_id, shape, interval, held: false, staged: None },
@@ -217,10 +233,16 @@ impl Sessions {
                 if under_way >= READS_MAX || read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX {
                     return Err("too many detached reads, or too many keys in one".into());
                 }
-                self.reads.start((id, request), read, &mut self.cuts, context)?;
+                match context.topology.permit(&session.identity).check_read(&read) {
+                    Ok(()) => self.reads.start((id, request), read, &mut self.cuts, context)?,
+                    Err(error) => {
+                        context.tell_device(id, ToDevice::Read(request, Err(ReadError::Forbidden(error))))
+                    }
+                }
             }
             (&Phase::Open(holder), ToServer::Claims(claims)) => {
                 let Identity { device, home, .. } = session.identity;
+                let claims = self.allowances.screen((id, &session.identity, holder), claims, context)?;
                 seams.on_claims(id, Claimant { device, holder, home }, claims, context)?;
             }
             (Phase::Open(_), ToServer::Stock(request)) => {
@@ -253,10 +275,8 @@ impl Sessions {
         if hello.topology_version < context.topology.version {
             context.tell_device(id, ToDevice::Topology(context.topology.clone()));
         }
-        context.tell_device(id, ToDevice::Welcome);
-        let Identity { device, home, .. } = session.identity;
-        let writers: Vec<_> = hello.runs.iter().map(|&run| WriterId::of_run(device, run)).collect();
-        self.uploads.open(id, &writers);
+        let home = session.identity.home;
+        let Some(writers) = self.answer_hello(id, &hello, context)? else { return Ok(()) };
         self.cuts.open(id, home, writers, context)?;
         for watched in hello.shapes {
             self.cuts.watch(id, watched, hello.shown.as_ref(), context)?;
@@ -283,6 +303,7 @@ impl Sessions {
 
     pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {
         self.uploads.on_cut(context);
+        self.allowances.on_cut(applied);
         self.cuts.on_cut(applied, context);
         self.open_waiting(context)
     }
@@ -308,10 +329,13 @@ impl Sessions {
     /// Notes what is going out, since any message does for a heartbeat.
     pub fn on_sent(&mut self, actions: &[Action], now: Moment) {
         for action in actions {
-            if let Action::Device(id, _) = action
+            if let Action::Device(id, message) = action
                 && let Some(session) = self.sessions.get_mut(id)
             {
                 session.told_at = now;
+                if let (ToDevice::Refused(refused), Phase::Open(holder)) = (message, &session.phase) {
+                    self.allowances.on_refused(session.identity.device, *holder, refused);
+                }
             }
         }
     }
@@ -319,7 +343,10 @@ impl Sessions {
     pub fn tick(&mut self, context: &mut Context) -> disk::Result<()> {
         let now = context.now;
         let mut silent = Vec::new();
-        for (&id, session) in &self.sessions {
+        for (&id, session) in &mut self.sessions {
+            if matches!(session.phase, Phase::Open(_)) && session.terms.take_renewal(context) {
+                context.output.actions.push(Action::Renew(id));
+            }
             if now - session.heard_at > SILENCE_MAX {
                 silent.push(id);
             } else if now - session.told_at + TICK_INTERVAL > HEARTBEAT_INTERVAL {
@@ -332,6 +359,7 @@ impl Sessions {
             context.output.actions.push(Action::Close(id));
         }
         self.cuts.tick(now);
+        self.allowances.tick(now);
         self.open_waiting(context)
     }
 }

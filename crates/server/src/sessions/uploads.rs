@@ -12,13 +12,14 @@ use seamline_core::{Dot, Edit, Group, Identity, Op, Position, WriterId, check_ed
 
 use super::Trouble;
 use crate::SessionId;
+use crate::access::{Clerk, Custody, Terms};
 use crate::event::Context;
 
 /// How many groups a device with a backlog gets into a batch at each turn.
 const GROUPS_PER_TURN: usize = 8;
 
-#[derive(Default)]
 pub(super) struct Uploads {
+    pub clerk: Clerk,
     queues: BTreeMap<SessionId, Queue>,
     /// Sessions with groups to seal: those that had none until just now, and the rest.
     fresh: VecDeque<SessionId>,
@@ -36,6 +37,8 @@ struct Queue {
     /// Uploaded and not yet given a receipt.
     window_groups: usize,
     window_bytes: usize,
+    /// Set if the device is revoked. Its groups then wait here already wrapped for quarantine.
+    custody: Option<Custody>,
 }
 
 /// A receipt that is owed, and how much of the window it frees.
@@ -47,9 +50,14 @@ struct Owed {
 }
 
 impl Uploads {
-    pub fn open(&mut self, session: SessionId, writers: &[WriterId]) {
+    pub fn new(clerk: Clerk) -> Self {
+        let (queues, fresh, backlogged, taken, sealed) = Default::default();
+        Self { clerk, queues, fresh, backlogged, taken, sealed }
+    }
+
+    pub fn open(&mut self, session: SessionId, writers: &[WriterId], custody: Option<Custody>) {
         let admitted = writers.iter().map(|&writer| (writer, 0)).collect();
-        self.queues.insert(session, Queue { admitted, ..Queue::default() });
+        self.queues.insert(session, Queue { admitted, custody, ..Queue::default() });
     }
 
     /// Drops what is not yet sealed. The device still has it.
@@ -60,7 +68,7 @@ impl Uploads {
     pub fn admit(
         &mut self,
         session: SessionId,
-        identity: &Identity,
+        (identity, terms): (&Identity, &Terms),
         upload: Upload,
         context: &mut Context,
     ) -> Result<(), Trouble> {
@@ -82,8 +90,9 @@ impl Uploads {
         counters.uploaded_metadata_bytes += codec::encoded_len(&(upload.run, upload.first)) as u64;
 
         let mut groups = Vec::with_capacity(upload.groups.len());
-        for (edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
+        for (mut edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
             let bytes = check_edits(&edits, home, context.topology).map_err(|error| error.to_string())?;
+            terms.check_group(identity, &edits, context)?;
             edits.iter().try_for_each(|edit| check_use(edit, identity, context))?;
             context.output.counters.uploaded_metadata_bytes +=
                 edits.iter().map(Edit::metadata_bytes).sum::<u64>();
@@ -92,7 +101,12 @@ impl Uploads {
                 return Err("too much was uploaded without waiting for receipts".into());
             }
             *admitted = sequence.max(*admitted);
-            groups.push((Group { dot: Dot { writer, sequence }, home, edits }, bytes));
+            let dot = Dot { writer, sequence };
+            if let Some(custody) = &queue.custody {
+                edits = custody.wrap(identity, dot, &edits, context.state)?;
+                context.output.counters.quarantined_groups += u64::from(!edits.is_empty());
+            }
+            groups.push((Group { dot, home, edits }, bytes));
         }
         if queue.groups.is_empty() && !groups.is_empty() {
             let is_fresh = queue.window_groups <= GROUPS_PER_TURN;
@@ -103,7 +117,7 @@ impl Uploads {
     }
 
     pub fn has_groups(&self) -> bool {
-        !self.fresh.is_empty() || !self.backlogged.is_empty()
+        !self.fresh.is_empty() || !self.backlogged.is_empty() || !self.clerk.accepted.is_empty()
     }
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
@@ -118,10 +132,19 @@ impl Uploads {
             let turn_bytes = turn.iter().map(|(_, bytes)| bytes).sum();
             self.taken.push(Owed { session, dot: last.dot, groups: turn.len(), bytes: turn_bytes });
             bytes += turn_bytes;
-            groups.extend(turn.into_iter().map(|(group, _)| group));
+            for (group, _) in turn {
+                let dot = if queue.custody.is_some() { self.clerk.next_dot() } else { group.dot };
+                groups.push(Group { dot, ..group });
+            }
             if !queue.groups.is_empty() {
                 self.backlogged.push_back(session);
             }
+        }
+        while bytes < bytes_max
+            && let Some(group) = self.clerk.accepted.pop_front()
+        {
+            bytes += codec::encoded_len(&group);
+            groups.push(group);
         }
         groups
     }
@@ -151,10 +174,11 @@ impl Uploads {
 /// Using them *twice* is not refused. Both sales have been made, so both are kept, and an alarm is raised.
 fn check_use(edit: &Edit, identity: &Identity, context: &Context) -> Result<(), Trouble> {
     let (Op::Spend(units) | Op::HandBack(units)) = &edit.op else { return Ok(()) };
+    let is_under_own_prefix = || edit.key.starts_with(&Right::prefix_of_device(identity.device));
     match context.state.system_value::<Right>(edit.scope, &edit.key)? {
         Some(right) if right.device == identity.device && units.is_subset(&right.units) => Ok(()),
         // It was granted after the backup. The sale was confirmed, and is kept.
-        None if context.topology.incarnation.is_restored() => Ok(()),
+        None if context.topology.incarnation.is_restored() && is_under_own_prefix() => Ok(()),
         _ => Err(format!("these units of {} were never granted to this device", edit.key).into()),
     }
 }

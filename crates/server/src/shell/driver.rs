@@ -89,6 +89,9 @@ impl Driver<'_> {
             Input::Operator(session, OperatorCall::Backup(request), reply) => {
                 reply.send(OperatorAnswer::Backup(self.server.back_up(session, request, now)?)).ok();
             }
+            Input::Operator(_, OperatorCall::Devices(home, call), reply) => {
+                reply.send(OperatorAnswer::Devices(self.server.devices(home, call, now)?)).ok();
+            }
             Input::Stop(outcome) => outcome?,
         }
         Ok(())
@@ -98,6 +101,7 @@ impl Driver<'_> {
         match action {
             Action::Device(session, message) => self.tell_device(session, message),
             Action::Close(session) => drop(self.replies.remove(&session)),
+            Action::Renew(session) => self.renew(session),
             Action::Enrolled(session, verdict) => self.tell_newcomer(session, verdict),
             Action::Peer(peer, message) => self.peers.send(peer, message),
             // If its thread has ended, the failure that ended it is already in the inbox.
@@ -107,10 +111,18 @@ impl Driver<'_> {
 
     /// A device never misses one message and gets the next: if its channel is full, its session ends.
     fn tell_device(&mut self, session: SessionId, message: ToDevice) {
-        if let Some(Reply::Device(channel)) = self.replies.get(&session)
+        if let Some(Reply::Device(channel, _)) = self.replies.get(&session)
             && channel.try_send(message).is_err()
         {
             self.replies.remove(&session);
+        }
+    }
+
+    fn renew(&mut self, session: SessionId) {
+        if let Some(Reply::Device(_, renewal)) = self.replies.get(&session)
+            && let Some(certificate) = renewal.sign()
+        {
+            self.tell_device(session, certificate);
         }
     }
 

@@ -122,8 +122,12 @@ pub fn run(
     let (inbox, inputs) = inbox::open();
     let (handshakes, network) = (start_runtime("handshakes", 1)?, start_runtime("network", NETWORK_THREADS)?);
     let _within_network = network.enter();
-    let reception =
-        Reception { identity, acceptor, handshakes: handshakes.handle().clone(), inbox: inbox.clone() };
+    let reception = Reception {
+        identity: identity.into(),
+        acceptor,
+        handshakes: handshakes.handle().clone(),
+        inbox: inbox.clone(),
+    };
     network.spawn(reception.run(net::listen(socket)?));
     if let Some(socket) = admin_socket {
         network.spawn(admin::serve(net::listen(socket)?, inbox.clone()));

@@ -136,7 +136,7 @@ impl Recovery {
 
 /// Tells a device why its session ends. A newcomer needs no telling: it tries another host.
 pub(super) fn send_away(reply: &Reply) {
-    if let Reply::Device(channel) = reply {
+    if let Reply::Device(channel, _) = reply {
         channel.try_send(ToDevice::Goodbye(Goodbye::Disk)).ok();
     }
 }

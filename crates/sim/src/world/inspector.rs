@@ -38,7 +38,7 @@ impl World {
             topology_version: self.plan.topology.version,
         };
         let events = [
-            Event::Connected(SESSION, identity),
+            Event::Connected(SESSION, identity, Default::default()),
             Event::Device(SESSION, ToServer::Hello(hello)),
             Event::Device(SESSION, ToServer::Read(RequestId(0), read)),
         ];

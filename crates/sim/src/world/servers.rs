@@ -266,7 +266,9 @@ impl World {
                     Happening::ServerSynced { server: id, incarnation: machine.incarnation, volume },
                 );
             }
-            Action::Enrolled(..) => unreachable!("simulated devices are born enrolled"),
+            Action::Enrolled(..) | Action::Renew(_) => {
+                unreachable!("simulated devices are born with fresh certificates")
+            }
         }
         Ok(())
     }

@@ -102,7 +102,10 @@ impl World {
         let (device, connection, server) = (*device, *connection, *server);
         match (to, packet) {
             (End::Server, Packet::Open) => {
-                self.tell_server(server, Event::Connected(session, self.handhelds[device].identity.clone()));
+                self.tell_server(
+                    server,
+                    Event::Connected(session, self.handhelds[device].identity.clone(), Default::default()),
+                );
                 self.send_packet(id, End::Device, Packet::Open);
             }
             (End::Server, Packet::Frame(frame)) => {

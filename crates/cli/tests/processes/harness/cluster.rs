@@ -40,9 +40,14 @@ impl Cluster {
 
     /// The same, with these lines in its `[tuning]` table.
     pub async fn start_tuned(server_count: u16, tuning: &str) -> Self {
+        Self::start_with(server_count, &format!("[tuning]\n{tuning}")).await
+    }
+
+    /// The same, with more tables in its configuration.
+    pub async fn start_with(server_count: u16, tables: &str) -> Self {
         let mut cluster = Self::configure(server_count).await;
         let config = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
-        fs::write(cluster.path("cluster.toml"), format!("{config}\n[tuning]\n{tuning}\n")).unwrap();
+        fs::write(cluster.path("cluster.toml"), format!("{config}\n{tables}\n")).unwrap();
         for server in 1..=server_count {
             cluster.spawn(server, cluster.server_command(server).arg("--found"));
         }
@@ -168,8 +173,17 @@ impl Cluster {
         }
     }
 
+    /// Runs `seamline cluster`, and returns what it printed.
+    pub async fn order(&self, arguments: &str) -> String {
+        output_of(&mut self.command("cluster", &format!("--cluster . {arguments}"))).await
+    }
+
     pub async fn token(&self, name: &str, home: Scope) -> Token {
-        let arguments = format!("--cluster . --home {home} --name {name}");
+        self.token_as(name, home, "member").await
+    }
+
+    pub async fn token_as(&self, name: &str, home: Scope, role: &str) -> Token {
+        let arguments = format!("--cluster . --home {home} --name {name} --role {role}");
         output_of(&mut self.command("token", &arguments)).await.parse().unwrap()
     }
 
@@ -180,8 +194,12 @@ impl Cluster {
 
     /// The same, and it may change stock.
     pub async fn operator(&self, name: &str, home: Scope) -> Device {
-        let arguments = format!("--cluster . --home {home} --name {name} --role operator");
-        self.open_device(name, output_of(&mut self.command("token", &arguments)).await.parse().unwrap()).await
+        self.open_device(name, self.token_as(name, home, "operator").await).await
+    }
+
+    /// A new device of some role, which watches nothing yet.
+    pub async fn device_as(&self, name: &str, home: Scope, role: &str) -> Device {
+        self.bare_device(name, self.token_as(name, home, role).await).await
     }
 
     /// A new device that watches nothing yet.

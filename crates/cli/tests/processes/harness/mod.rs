@@ -17,9 +17,9 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::cluster::Cluster;
-pub use self::raw::{RawDevice, add};
+pub use self::raw::{RawDevice, RawSession, add};
 pub use self::staff::{Staff, assert_has, line, sale};
-pub use self::tills::{Tills, sell_shirt, stock_up};
+pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};
 
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
 /// Long enough for a machine that is busy with much else. No test measures speed.

@@ -1,6 +1,6 @@
 //! An enrolled device without the library, which can say what the library never would.
 
-use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Upload};
+use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, ToServer, Upload};
 use seamline_core::{Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
@@ -23,7 +23,12 @@ pub fn add(scope: Scope, key: &str) -> Edit {
 
 impl RawDevice {
     pub async fn join(cluster: &Cluster, home: Scope) -> Self {
-        let enrolled = Self::enrol(&cluster.token("raw", home).await, &DeviceKey::generate()).await.unwrap();
+        Self::join_as(cluster, home, "member").await
+    }
+
+    pub async fn join_as(cluster: &Cluster, home: Scope, role: &str) -> Self {
+        let token = cluster.token_as("raw", home, role).await;
+        let enrolled = Self::enrol(&token, &DeviceKey::generate()).await.unwrap();
         Self(Dialer::new(&enrolled.credentials, None).unwrap())
     }
 
@@ -48,6 +53,13 @@ impl RawDevice {
 
     /// A session that the server has welcomed. On a busy machine, a server may be out of touch for a moment.
     pub async fn welcomed(&self, cluster: &Cluster, server: u16) -> RawSession<ToServer> {
+        let (session, bar) = self.greeted(cluster, server).await;
+        assert_eq!(bar, None);
+        session
+    }
+
+    /// The same, or one in which it may only upload.
+    pub async fn greeted(&self, cluster: &Cluster, server: u16) -> (RawSession<ToServer>, Option<Bar>) {
         let hello = Hello {
             shown: None,
             shapes: Vec::new(),
@@ -60,8 +72,13 @@ impl RawDevice {
             loop {
                 let mut session = self.connect(cluster, server).await;
                 session.sender.send(&ToServer::Hello(hello.clone())).await.unwrap();
-                if session.until(|message| *message == ToDevice::Welcome).await.is_ok() {
-                    return session;
+                match session
+                    .until(|message| matches!(message, ToDevice::Welcome | ToDevice::Barred(_)))
+                    .await
+                {
+                    Ok(ToDevice::Barred(bar)) => return (session, Some(bar)),
+                    Ok(_) => return (session, None),
+                    Err(_) => {}
                 }
             }
         })
@@ -73,10 +90,10 @@ impl RawDevice {
         let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![edits] });
         in_time("a verdict on a group", async {
             loop {
-                let mut session = self.welcomed(cluster, server).await;
+                let (mut session, _) = self.greeted(cluster, server).await;
                 session.sender.send(&upload).await.unwrap();
                 match session.until(|message| matches!(message, ToDevice::Receipt(_))).await {
-                    Ok(()) => return Ok(()),
+                    Ok(_) => return Ok(()),
                     Err(Goodbye::Rejected(reason)) => return Err(reason),
                     Err(_) => {}
                 }
@@ -100,16 +117,24 @@ impl RawDevice {
     }
 }
 
+impl RawSession<ToServer> {
+    /// Sends a message, and returns the first answer that is wanted.
+    pub async fn ask(&mut self, message: ToServer, is_wanted: impl Fn(&ToDevice) -> bool) -> ToDevice {
+        self.sender.send(&message).await.unwrap();
+        in_time("an answer", self.until(is_wanted)).await.unwrap()
+    }
+}
+
 impl<Sent> RawSession<Sent> {
     pub async fn goodbye(&mut self) -> Goodbye {
         in_time("a goodbye", self.until(|_| false)).await.unwrap_err()
     }
 
-    async fn until(&mut self, is_wanted: impl Fn(&ToDevice) -> bool) -> Result<(), Goodbye> {
+    async fn until(&mut self, is_wanted: impl Fn(&ToDevice) -> bool) -> Result<ToDevice, Goodbye> {
         loop {
             match self.receiver.receive().await.expect("a server says why before it hangs up") {
                 ToDevice::Goodbye(reason) => return Err(reason),
-                message if is_wanted(&message) => return Ok(()),
+                message if is_wanted(&message) => return Ok(message),
                 _ => {}
             }
         }

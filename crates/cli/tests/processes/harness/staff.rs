@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::handheld::Handheld;
-use super::{Cluster, in_time, output_of};
+use super::{Cluster, in_time};
 
 /// One device process. It is an operator, and watches its stall's orders and its site's gate list.
 pub struct Staff {
@@ -44,13 +44,17 @@ fn has(actual: &Value, expected: &Value) -> bool {
 }
 
 impl Staff {
-    pub async fn join(cluster: &Cluster, name: &str, home: Scope) -> Self {
-        let arguments = format!("--cluster . --home {home} --name {name} --role operator");
-        let token = output_of(&mut cluster.command("token", &arguments)).await;
+    /// Joins, and watches nothing.
+    pub async fn join_as(cluster: &Cluster, name: &str, home: Scope, role: &str) -> Self {
+        let token = cluster.token_as(name, home, role).await.to_string();
         let mut command = cluster.device_command(name);
         let handheld =
-            in_time("enrolment", Handheld::start(command.args(["--token", token.trim()]))).await.unwrap();
-        let mut staff = Self { name: name.to_owned(), handheld };
+            in_time("enrolment", Handheld::start(command.args(["--token", &token]))).await.unwrap();
+        Self { name: name.to_owned(), handheld }
+    }
+
+    pub async fn join(cluster: &Cluster, name: &str, home: Scope) -> Self {
+        let mut staff = Self::join_as(cluster, name, home, "operator").await;
         staff.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main" })).await;
         staff.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
         staff

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use seamline_core::Scope;
-use seamline_device::{Basket, Commit, Device, Error, Need, Outcome, Supply};
+use seamline_device::{Basket, Commit, Device, Error, Need, Outcome, Spend, Supply};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -31,6 +31,20 @@ pub struct Tills {
 pub async fn stock_up(operator: &Device, scope: Scope) {
     eventually("shirts", async || operator.create_item(scope, ITEM, Supply::Count(STOCK)).await.is_ok())
         .await;
+}
+
+pub async fn hold_shirts(till: &Device, scope: Scope, count: u64) {
+    let hold = async || till.hold(Need::count(scope, ITEM, count), Duration::from_secs(5)).await.unwrap();
+    eventually("shirts to hold", async || hold().await.is_ok()).await;
+}
+
+/// Sells a shirt that the device holds.
+pub async fn sell_held_shirt(till: &Device, scope: Scope) -> Commit<Spend> {
+    let outcome = till.spend(Basket::new([Need::count(scope, ITEM, 1)]), |tx, spends| {
+        tx.add(till.home(), "sold", 1).map(|()| spends[0][0].clone())
+    });
+    let Outcome::Confirmed(sale) = outcome.await.unwrap() else { panic!("{till:?} holds no shirt") };
+    sale
 }
 
 /// Sells a shirt, and gives back any that came with it, so that each sale needs the seam.

@@ -1,0 +1,153 @@
+//! The `seamline cluster` commands that are about devices: roles, revocation and quarantine.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use seamline_core::{DeviceId, Identity, Permissions, Role};
+use seamline_link::unix_seconds;
+use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::console::Console;
+use super::quarantine;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the enrolled devices. Other commands take a device by its id or its name
+    Devices {
+        /// For programs
+        #[arg(long)]
+        json: bool,
+    },
+    /// Define or change the roles in a file's [role.NAME] tables. Other roles stay as they are
+    SetRoles { file: PathBuf },
+    /// Stop a device from reading and claiming, and quarantine whatever it uploads
+    Revoke { device: String },
+    /// Let a revoked or expired device in again. Its outbox is then merged, quarantined or not
+    Reinstate { device: String },
+    /// List what revoked devices have uploaded, or show one device's groups
+    Quarantine {
+        device: Option<String>,
+        /// For programs
+        #[arg(long)]
+        json: bool,
+    },
+    /// Merge what a revoked device has in quarantine. It stays revoked
+    Accept {
+        device: String,
+        /// The last group to merge, as `quarantine DEVICE` names it. Without it, all that have arrived
+        #[arg(long, value_name = "GROUP")]
+        through: Option<String>,
+    },
+    /// Never merge what a revoked device has in quarantine, and shut it out for good. Its units are not sold again
+    Discard { device: String },
+    /// Set how long a device may stay away before its certificate expires. At first, 365 days
+    CertificateLife {
+        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+        seconds: u64,
+    },
+}
+
+/// Any file with roles in it will do, such as a copy of the cluster's configuration.
+#[derive(Deserialize)]
+struct RolesFile {
+    role: BTreeMap<Role, Permissions>,
+}
+
+/// Carries out a command, or returns the order that does.
+pub async fn order_for(command: Command, console: &mut Console<'_>) -> Result<Option<Order>> {
+    let order = match command {
+        Command::Devices { json } => return list(console, json).await.map(|()| None),
+        Command::Quarantine { device: None, json } => {
+            return quarantine::list(console, json).await.map(|()| None);
+        }
+        Command::Quarantine { device: Some(name), json } => {
+            let device = find(console, &name).await?;
+            return quarantine::show(console, device, json).await.map(|()| None);
+        }
+        Command::Accept { device, through } => {
+            let device = find(console, &device).await?;
+            return quarantine::accept(console, device, through.as_deref()).await.map(|()| None);
+        }
+        Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
+        Command::Revoke { device } => AccessOrder::Rule(find(console, &device).await?, Ruling::Revoked),
+        Command::Discard { device } => AccessOrder::Rule(find(console, &device).await?, Ruling::Discarded),
+        Command::Reinstate { device } => AccessOrder::Rule(
+            find(console, &device).await?,
+            Ruling::Reinstated(unix_seconds(SystemTime::now())),
+        ),
+        Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
+    };
+    console.turn_to_host_of(console.overview().placement.topology.root);
+    for server in console.overview().absent.keys() {
+        println!("Server {server} is silent. It will go by this once it is back in touch.");
+    }
+    Ok(Some(Order::Access(order)))
+}
+
+fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
+    let read = || anyhow::Ok(toml::from_str::<RolesFile>(&fs::read_to_string(path)?)?);
+    Ok(read()
+        .with_context(|| format!("cannot use the roles in {}", path.display()))?
+        .role
+        .into_iter()
+        .collect())
+}
+
+async fn roster(console: &mut Console<'_>) -> Result<Vec<Identity>> {
+    let mut all = Vec::new();
+    for answer in console.ask_every_home(DeviceCall::Roster).await? {
+        let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };
+        all.extend(identities);
+    }
+    all.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
+    Ok(all)
+}
+
+/// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
+async fn find(console: &mut Console<'_>, name: &str) -> Result<DeviceId> {
+    let mut found = roster(console).await?;
+    found.retain(|identity| identity.name == name || identity.device.to_string() == name);
+    match (&found[..], name.parse::<DeviceId>()) {
+        ([identity], _) => Ok(identity.device),
+        ([], Ok(device)) if device.to_string() == name => {
+            eprintln!(
+                "No device is known to have enrolled as {device}. Check the id, unless it is a token's."
+            );
+            Ok(device)
+        }
+        ([], _) => bail!("no device is named {name:?}: see `seamline cluster devices`"),
+        _ => bail!("{} devices are named {name:?}: give an id from `seamline cluster devices`", found.len()),
+    }
+}
+
+async fn list(console: &mut Console<'_>, is_json: bool) -> Result<()> {
+    if !is_json {
+        println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
+    }
+    for Identity { device, name, home, role } in roster(console).await? {
+        let (standing, device) = (standing(console, device), device.to_string());
+        if is_json {
+            println!(
+                "{}",
+                json!({ "device": device, "name": name, "home": home, "role": role, "standing": standing })
+            );
+        } else {
+            println!("{device:<17} {name:<24} {home:<12} {role:<12} {standing}");
+        }
+    }
+    Ok(())
+}
+
+pub fn standing(console: &Console<'_>, device: DeviceId) -> &'static str {
+    match console.overview().placement.rulings.on(device) {
+        None => "enrolled",
+        Some(Ruling::Reinstated(_)) => "reinstated",
+        Some(Ruling::Revoked) => "revoked",
+        Some(Ruling::Discarded) => "discarded",
+    }
+}

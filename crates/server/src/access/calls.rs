@@ -1,0 +1,96 @@
+//! What an operator can ask a host about the devices of one home. A console can ask the same.
+
+use std::ops::ControlFlow;
+
+use seamline_core::rights::Enrolment;
+use seamline_core::{DeviceId, Dot, Group, Identity, Scope, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Clerk, QuarantinedRun, Ruling, quarantine};
+use crate::Progress;
+use crate::disk::Result;
+use crate::event::Context;
+
+/// How much of a quarantine is shown, or accepted, at a time.
+const PAGE_BYTES: usize = 512 << 10;
+
+/// A question about one home's devices, or an order that needs no agreement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceCall {
+    /// Which have enrolled?
+    Roster,
+    /// What do they have in quarantine?
+    Quarantine,
+    /// What is in a run's quarantined groups after this one?
+    Groups(Dot),
+    /// Merge a run's quarantined groups, up to this one. Repeat it until it is [`Progress::Agreed`].
+    Accept(Dot),
+}
+
+/// The answer to the [`DeviceCall`] of the same name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is documented with its call")]
+pub enum DeviceAnswer {
+    Roster(Vec<Identity>),
+    Quarantine(Vec<QuarantinedRun>),
+    Groups(Vec<Group>),
+    Accept(Progress),
+    /// To any call.
+    Refused(DeviceRefusal),
+}
+
+/// Why a [`DeviceCall`] was not carried out.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum DeviceRefusal {
+    #[error("the server does not serve scope {0}: ask one of its hosts")]
+    NotAHost(Scope),
+    #[error("what device {0} has in quarantine was discarded, which is final")]
+    Discarded(DeviceId),
+    #[error("device {0} has earlier groups in quarantine, which these may depend on: accept those first")]
+    OutOfOrder(DeviceId),
+}
+
+impl DeviceCall {
+    pub(crate) fn answer(self, home: Scope, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+        let state = context.state;
+        Ok(match self {
+            _ if !state.hosts(home) => DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)),
+            Self::Roster => DeviceAnswer::Roster(roster(home, context)?),
+            Self::Quarantine => DeviceAnswer::Quarantine(quarantine::runs(state, home)?),
+            Self::Groups(after) => DeviceAnswer::Groups(quarantine::groups(state, home, after, PAGE_BYTES)?),
+            Self::Accept(through) => accept(home, through, clerk, context)?,
+        })
+    }
+}
+
+fn roster(home: Scope, context: &Context) -> Result<Vec<Identity>> {
+    let mut identities = Vec::new();
+    context.state.scan(home, Enrolment::PREFIX, None, |stored| {
+        let enrolment = stored.decode()?.value().and_then(|value| codec::decode::<Enrolment>(value).ok());
+        identities.extend(enrolment.map(|enrolment| enrolment.identity));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(identities)
+}
+
+fn accept(home: Scope, through: Dot, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+    let merged = Dot { sequence: context.state.mark(home, through.writer)?, ..through };
+    if merged.sequence >= through.sequence {
+        return Ok(DeviceAnswer::Accept(Progress::Agreed));
+    }
+    let runs = quarantine::runs(context.state, home)?;
+    // Another host may have listed it before it came here.
+    if let Some(run) = runs.iter().find(|run| run.writer == through.writer) {
+        let device = run.identity.device;
+        if context.atlas.placement.rulings.on(device) == Some(Ruling::Discarded) {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::Discarded(device)));
+        } else if runs.iter().any(|earlier| Some(earlier.writer) == run.follows) {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::OutOfOrder(device)));
+        } else if clerk.accepted.is_empty() {
+            let groups = quarantine::groups(context.state, home, merged, PAGE_BYTES)?;
+            clerk.accepted.extend(groups.into_iter().filter(|group| group.dot.sequence <= through.sequence));
+        }
+    }
+    Ok(DeviceAnswer::Accept(Progress::Submitted))
+}

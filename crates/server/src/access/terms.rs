@@ -1,0 +1,97 @@
+//! The terms of one session: whether its device is barred, and which editions of its role count.
+//!
+//! A certificate's age is the only thing here that rests on a wall clock, and that is a server's. One that runs
+//! ahead bars a device at that server alone, which still takes its uploads. One that runs behind renews nothing.
+
+use std::time::Duration;
+
+use seamline_core::protocol::{Bar, Goodbye};
+use seamline_core::{Edit, Forbidden, Identity, Moment, Pass, Permit};
+
+use super::Ruling;
+use crate::Placement;
+use crate::event::Context;
+
+/// A certificate is renewed once this fraction of its life has passed, so a device that goes offline has the rest.
+const RENEWAL_DIVISOR: u32 = 10;
+
+/// A device's certificate, as its server found it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Presented {
+    /// What the certificate says of itself.
+    pub pass: Pass,
+    /// The server's date when the device connected.
+    pub unix_s: u64,
+}
+
+/// Fixed for as long as a session lasts. If an operator changes them, the session ends.
+pub(crate) struct Terms {
+    pub bar: Option<Bar>,
+    presented: Presented,
+    /// The edition of the device's role.
+    edition: usize,
+    /// How old the device's latest certificate was, and when.
+    age: (Duration, Moment),
+}
+
+impl Terms {
+    /// The terms for a device that has just connected, unless it is not let in at all.
+    pub fn new(identity: &Identity, presented: Presented, context: &Context) -> Result<Self, Goodbye> {
+        let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.pass.issued_unix_s));
+        Ok(Self {
+            bar: bar(identity, presented, &context.atlas.placement)?,
+            edition: context.topology.roles.edition(identity.role),
+            age: (age, context.now),
+            presented,
+        })
+    }
+
+    /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
+    pub fn still_hold(&self, identity: &Identity, context: &Context) -> bool {
+        let bar = bar(identity, self.presented, &context.atlas.placement);
+        (bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
+            && context.topology.roles.edition(identity.role) == self.edition
+    }
+
+    /// Whether to renew the device's certificate now. If so, it counts as renewed.
+    pub fn take_renewal(&mut self, context: &Context) -> bool {
+        let (age, known_at) = self.age;
+        let life = context.atlas.placement.rulings.certificate_life;
+        let is_due = self.bar.is_none() && age + (context.now - known_at) > life / RENEWAL_DIVISOR;
+        if is_due {
+            self.age = (Duration::ZERO, context.now);
+        }
+        is_due
+    }
+
+    /// Checks a group against every edition of the role that the device can have known when it committed it.
+    pub fn check_group(
+        &self,
+        identity: &Identity,
+        edits: &[Edit],
+        context: &mut Context,
+    ) -> Result<(), Forbidden> {
+        let current = context.topology.permit(identity);
+        current.check_group(edits).or_else(|forbidden| {
+            let mut known =
+                context.topology.roles.editions(identity.role).iter().skip(self.presented.pass.edition);
+            if !known.any(|permissions| Permit { permissions, ..current }.check_group(edits).is_ok()) {
+                return Err(forbidden);
+            }
+            tracing::debug!(device = %identity.device, %forbidden, "took a group under an earlier edition");
+            context.output.counters.outdated_groups += 1;
+            Ok(())
+        })
+    }
+}
+
+fn bar(identity: &Identity, presented: Presented, placement: &Placement) -> Result<Option<Bar>, Goodbye> {
+    let vouched_unix_s = match placement.rulings.on(identity.device) {
+        Some(Ruling::Discarded) => return Err(Goodbye::Discarded),
+        Some(Ruling::Revoked) => return Ok(Some(Bar::Revoked)),
+        Some(Ruling::Reinstated(unix_s)) => unix_s.max(presented.pass.issued_unix_s),
+        None => presented.pass.issued_unix_s,
+    };
+    let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
+    Ok((age > placement.rulings.certificate_life).then_some(Bar::Expired))
+}
