@@ -33,7 +33,7 @@ const STAGE_REST_MAX: Duration = Duration::from_millis(20);
 pub(super) struct Disk {
     pub log: SqliteLog,
     pub witness: WitnessFile,
-    pub _lock: File,
+    pub lock: File,
 }
 
 enum Input {
@@ -182,6 +182,13 @@ impl Drop for Driver {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.task.abort();
+    }
+}
+
+/// Closing the file is not enough: a child that the app is spawning just then shares the lock until it execs.
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
     }
 }
 

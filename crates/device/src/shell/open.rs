@@ -105,7 +105,7 @@ fn open_files(directory: &Path, witness_path: &Path) -> Result<(Sqlite, Disk, Op
     }
     let (database, log) = Sqlite::open(&directory.join("device.db"))?;
     let (file, witness) = WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
-    Ok((database, Disk { log, witness: file, _lock: lock }, witness))
+    Ok((database, Disk { log, witness: file, lock }, witness))
 }
 
 /// The database holds the device's private key.
