@@ -19,6 +19,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(30);
 /// A refusal may rest on a report that is a moment old, such as that of a server which has only just started.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+/// Of the servers that answer, one that can get nothing agreed is taken only if it is this much the quickest.
+const LEADERLESS_HANDICAP: Duration = Duration::from_secs(1);
 
 pub struct Console<'a> {
     switchboard: Switchboard<'a>,
@@ -113,6 +115,10 @@ impl<'a> Console<'a> {
                 }
                 _ => sleep(POLL_INTERVAL).await,
             }
+            // This server may be on the wrong side of a partition. But only one server should force a seam.
+            if !sees_the_roots_leader(&self.overview) && !matches!(order, Order::ForceSeam(..)) {
+                self.switchboard.line = None;
+            }
         }
     }
 
@@ -180,7 +186,11 @@ impl Switchboard<'_> {
         let connected = timeout(ANSWER_TIMEOUT, self.dialer.connect(server, &address)).await;
         let (orders, answers) = connected?.with_context(|| format!("server {server} at {address}"))?;
         let mut line = Line { server, orders, answers };
-        self.exchange(&mut line, &Order::Show).await.map(|_| line)
+        let (_, overview) = self.exchange(&mut line, &Order::Show).await?;
+        if !sees_the_roots_leader(&overview) {
+            sleep(LEADERLESS_HANDICAP).await;
+        }
+        Ok(line)
     }
 
     /// Fails unless the server is a member that serves the scope, and knows all that the directory does.
@@ -202,4 +212,8 @@ impl Switchboard<'_> {
         );
         Ok((verdict, overview))
     }
+}
+
+fn sees_the_roots_leader(overview: &Overview) -> bool {
+    overview.leader(overview.placement.topology.root).is_some()
 }
