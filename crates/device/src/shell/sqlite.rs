@@ -27,10 +27,13 @@ use crate::{Batch, Error, Record, Storage, StorageError};
 
 /// Covers the schema and the encoding of every record.
 const FORMAT_VERSION: u32 = 1;
-/// How much of recent batches is kept unfiled. Filing this much holds up a sale for about a millisecond.
-const RECENT_BYTES_MAX: usize = 48 << 10;
+/// How much of recent batches is kept unfiled. A gate's rows arrive at one place in the keys for each till of its
+/// site, so it takes thousands before they share pages. Filing them holds the device up for some 20 ms.
+const RECENT_BYTES_MAX: usize = 768 << 10;
+/// A larger batch is a page of a catch-up. Its rows are neighbours already, so it is filed at once.
+const SMALL_BATCH_BYTES_MAX: usize = 64 << 10;
 /// A log this long is copied into the database in the background.
-const CHECKPOINT_PAGES: i64 = 500;
+const CHECKPOINT_PAGES: i64 = 1000;
 /// How many changes go by between looks at the log's length.
 const CHECKPOINT_CHECK_CHANGES: usize = 256;
 
@@ -38,9 +41,10 @@ const CHECKPOINT_CHECK_CHANGES: usize = 256;
 /// The log is not cut shorter than that, because syncing a file that grows takes twice as long.
 /// The cache is small because the operating system has the same pages.
 const SETTINGS: &str = "
+    PRAGMA page_size = 2048;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
-    PRAGMA wal_autocheckpoint = 2000;
+    PRAGMA wal_autocheckpoint = 4000;
     PRAGMA journal_size_limit = 16777216;
     PRAGMA cache_size = -512;
 ";
@@ -195,7 +199,7 @@ impl Storage for Sqlite {
     }
 
     fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
-        if self.recent_bytes + batch.bytes() > RECENT_BYTES_MAX {
+        if self.recent_bytes > RECENT_BYTES_MAX || batch.bytes() > SMALL_BATCH_BYTES_MAX {
             self.file(batch)?;
         } else {
             let changes =
@@ -254,7 +258,7 @@ mod tests {
     use super::*;
 
     fn batches() -> impl Strategy<Value = Vec<(Batch, bool)>> {
-        let value = (any::<u8>(), prop_oneof![9 => 0..20usize, 1 => 0..30_000usize]);
+        let value = (any::<u8>(), prop_oneof![9 => 0..20usize, 1 => 0..80_000usize]);
         let change = (0..40u8, prop::option::of(value))
             .prop_map(|(key, value)| (vec![key], value.map(|(byte, length)| vec![byte; length])));
         let batch = prop::collection::vec(change, 0..6).prop_map(|changes| Batch { changes });
