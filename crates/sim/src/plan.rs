@@ -60,7 +60,7 @@ impl Plan {
             actions.extend(some_of(&Action::LIMITED, dice).into_iter().chain([Action::Sell; 3]));
         }
         let action_gap = if dice.percent(20) { dice.millis(500..=4000) } else { dice.millis(8..=250) };
-        Self {
+        let mut plan = Self {
             tuning: draw_tuning(dice),
             faults: some_of(&Fault::ALL, dice),
             first_shapes: dice.within(1..=5),
@@ -78,7 +78,12 @@ impl Plan {
             stock,
             actions,
             action_gap,
+        };
+        if dice.percent(35) {
+            plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
+            plan.actions.extend(some_of(&Action::LIMITED, dice).into_iter().chain([Action::Sell; 4]));
         }
+        plan
     }
 
     /// Six servers in two regions, each region with one site, and devices that do nothing by themselves.

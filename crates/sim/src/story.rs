@@ -5,12 +5,14 @@
 //! 3. **Standoff**, in some runs. All but two or so servers fail and stay down, and work must go on.
 //! 4. **Healing.** Faults and traffic end. Everything must arrive everywhere by itself, and then all must go quiet.
 //! 5. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
+//! 6. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use seamline_core::{Dot, ServerId, Shape};
+use seamline_core::rights::Refusal;
+use seamline_core::{Dot, ServerId, Shape, Units};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
@@ -74,6 +76,8 @@ fn tell(world: &mut World) -> Verdict {
     heal(world)?;
     audit(world, false)?;
     close(world)?;
+    audit(world, true)?;
+    sell_off(world)?;
     audit(world, true)?;
     world.servers().into_iter().for_each(|server| world.note_counters(server));
     Ok(())
@@ -201,6 +205,30 @@ fn close(world: &mut World) -> Verdict {
         world.with_app(device, |app| app.end_shift())?;
     }
     come_to_rest(world)
+}
+
+fn sell_off(world: &mut World) -> Verdict {
+    tracing::warn!("selling off");
+    let topology = world.plan.topology.clone();
+    let rows = |&scope| Ok((scope, world.inspect(topology.hosts(scope)[0], scope)?));
+    let scopes = topology.scopes.keys().map(rows).collect::<Verdict<_>>()?;
+    for (index, stock) in world.plan.stock.clone().iter().enumerate() {
+        let (account, devices) = (stock.account(&scopes)?, world.running_devices());
+        world.coverage.add("stock: slice topped up", account.topped_up_slices);
+        world.coverage.add("stock: slice gathered", account.gathered_slices);
+        let free: u64 = account.free.iter().map(Units::len).sum();
+        let none_left = if account.is_held { Refusal::HeldByOthers } else { Refusal::SoldOut };
+        for (count, due) in [(free, Ok(())), (1, Err(none_left))] {
+            let Some(device) = world.dice.pick(&devices).filter(|_| count > 0) else { continue };
+            world.with_app(device, |app| app.insist(index, count))?;
+            come_to_rest(world)?;
+            let answer = world.handhelds[device].run.as_ref().and_then(|run| run.insistent?.1);
+            Rule::NoLeak.require(answer == Some(due), || {
+                format!("{} had {free} units free, and a customer for {count} got {answer:?}", stock.item)
+            })?;
+        }
+    }
+    Ok(())
 }
 
 /// Waits until nothing is left to do, and no server has sealed a batch for a good while.

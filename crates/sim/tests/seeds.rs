@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use seamline_sim::{Coverage, run};
 
 /// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
-const RARE_PATHS: [&str; 19] = [
+const RARE_PATHS: [&str; 22] = [
     "change: scope added",
     "change: scope moved",
     "change: seam forced",
@@ -17,6 +17,7 @@ const RARE_PATHS: [&str; 19] = [
     "device: resumed a catch-up",
     "fault: server and device destroyed at a receipt",
     "fault: server rolled back",
+    "sale: from a site's slice",
     "sale: made offline",
     "sale: of a refunded unit",
     "sale: pending, then sold",
@@ -26,6 +27,8 @@ const RARE_PATHS: [&str; 19] = [
     "server: lane log files deleted",
     "server: lost or tore unsynced log records",
     "standoffs",
+    "stock: slice gathered",
+    "stock: slice topped up",
 ];
 
 fn assert_clean(seeds: Vec<u64>) -> Coverage {

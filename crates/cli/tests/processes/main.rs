@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod commands;
+mod dealing;
 mod disks;
 mod faults;
 mod harness;

@@ -120,6 +120,45 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stock_that_was_dealt_to_sites_is_frozen_too() {
+    let mut cluster = Cluster::start(3).await;
+    let (mut till, mut away) =
+        tokio::join!(Staff::join(&cluster, "till", north()), Staff::join(&cluster, "away", north()));
+    let create =
+        |item| json!({ "op": "create_items", "scope": "tour", "items": [{ "item": item, "count": 1000 }] });
+    let caps = |count| json!({ "scope": "tour", "item": "cap", "count": count, "price": 5 });
+    till.until(create("cap"), json!({})).await;
+    till.sell("before", &[caps(10)]).await;
+    till.sync().await;
+    back_up(&cluster).await;
+
+    let hold = json!({ "op": "hold", "scope": "tour", "item": "cap", "count": 3 });
+    away.until(hold, json!({ "outcome": "held" })).await;
+    away.go_offline(&cluster).await;
+    away.sell("late", &[caps(3)]).await;
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until_stock("tour", "cap", json!({ "free": 0, "held": 0, "sold": 10, "frozen": 990 })).await;
+    let again = json!({ "op": "sell", "sale": sale("again"), "lines": [caps(1)] });
+    office.until(again, json!({ "reason": "sold_out" })).await;
+
+    away.go_online(&cluster, &[2]).await;
+    office.ask(json!({ "op": "refund", "sale": sale("before") })).await;
+    office.until_stock("tour", "cap", json!({ "free": 0, "sold": 3, "frozen": 997 })).await;
+    office.ask(json!({ "op": "release", "scope": "tour", "item": "cap", "count": 997 })).await;
+    for (id, count) in [("first", 1), ("second", 1), ("rest", 995)] {
+        office.sell(id, &[caps(count)]).await;
+    }
+    office.until_stock("tour", "cap", json!({ "free": 0, "held": 0, "sold": 1000, "alarms": [] })).await;
+
+    office.until(create("scarf"), json!({})).await;
+    office.sell("scarves", &[json!({ "scope": "tour", "item": "scarf", "count": 1000, "price": 5 })]).await;
+    office.until_stock("tour", "scarf", json!({ "free": 0, "sold": 1000 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_under_load_is_one_cut_though_no_server_has_every_scope() {
     let mut cluster = Cluster::start_tuned(6, "page_bytes = 4096").await;
     let (northern, southern) = tokio::join!(cluster.device("one", north()), cluster.device("two", south()));

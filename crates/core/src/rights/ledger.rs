@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClaimId, Grant};
+use super::{ClaimId, Deal, Grant, Slice, Totals};
 use crate::{DeviceId, HolderId, Identity, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
@@ -12,7 +12,7 @@ pub const OPEN_PREFIX: &str = "$open/";
 /// What the key of every closed [`Loan`] starts with.
 pub const CLOSED_PREFIX: &str = "$closed/";
 
-/// An item's stock. Each unit of it is free, frozen, or out on exactly one [`Loan`].
+/// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
     /// How many units there are: all that were added, less those withdrawn.
@@ -37,6 +37,10 @@ pub struct Item {
     pub recalled: Lent,
     /// Whether a recall is under way, so that units may soon be free.
     pub recalling: bool,
+    /// For an item of the root, what has been dealt out to sites.
+    pub deal: Deal,
+    /// Present if this is a site's slice of an item of the root.
+    pub slice: Option<Box<Slice>>,
 }
 
 /// The units that are out on some of an item's loans.
@@ -94,6 +98,16 @@ impl Item {
     pub fn key(item: &str) -> String {
         format!("{ITEM_PREFIX}{item}")
     }
+
+    /// The sums over this seam's own open loans.
+    pub fn totals(&self) -> Totals {
+        Totals {
+            loans: self.open_loans,
+            open: self.open.count,
+            idle: self.idle.count,
+            recalled: self.recalled.count,
+        }
+    }
 }
 
 impl SeatMap {
@@ -115,9 +129,20 @@ impl Loan {
         format!("{OPEN_PREFIX}{item} {holder}/{:x}", claim.0)
     }
 
+    /// The prefix of an item's closed loans.
+    pub fn closed_prefix(item: &str) -> String {
+        format!("{CLOSED_PREFIX}{item} ")
+    }
+
     /// The key of a grant's loan once it is closed.
     pub fn closed_key(grant: &Grant) -> String {
-        format!("{CLOSED_PREFIX}{} {:x}", grant.item, grant.number)
+        let (name, number) = (grant.name_at_lender(), grant.number);
+        if grant.lender == grant.scope {
+            format!("{CLOSED_PREFIX}{name} {number:x}")
+        } else {
+            // A restore brings the loans of all sites together at the root.
+            format!("{CLOSED_PREFIX}{name} {}/{number:x}", grant.lender)
+        }
     }
 }
 

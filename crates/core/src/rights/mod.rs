@@ -11,15 +11,20 @@
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`] |
+//! | `$notice/<item> <scope>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>` | the items | the seam | the outcome of that [`StockRequest`] |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
+//!
+//! A site's [`Slice`] of one of the root's items counts here as an item of that site.
 
 mod claim;
 mod ledger;
 mod right;
+mod slice;
 mod stock;
 
 pub use claim::{Claim, ClaimId, Refusal, Want};
 pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, Terms};
 pub use right::{Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
+pub use slice::{Call, Deal, NOTICE_PREFIX, Notice, Reply, Slice, Totals};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ClaimId;
+use super::{ClaimId, Slice};
 use crate::id::fingerprint;
 use crate::{DeviceId, Edit, HolderId, LifeId, Op, Row, Scope, Units, codec};
 
@@ -16,10 +16,12 @@ pub const REFUND_PREFIX: &str = "$return/refund/";
 /// Names one handing-out of units by a seam.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Grant {
-    /// The scope whose seam made it.
+    /// The scope that owns the item.
     pub scope: Scope,
     /// The item.
     pub item: String,
+    /// The scope whose seam made it: the item's own, or a site that was dealt some.
+    pub lender: Scope,
     /// Never used twice by that seam, even if a late copy of the claim is granted afresh.
     pub number: u64,
     /// Who got it.
@@ -79,7 +81,12 @@ pub struct Return {
 impl Grant {
     /// The key of this grant's [`Right`], in its holder's home.
     pub fn right_key(&self) -> String {
-        format!("{RIGHT_PREFIX}{}/{}/{:x}", self.holder, self.scope, self.number)
+        format!("{RIGHT_PREFIX}{}/{}/{:x}", self.holder, self.lender, self.number)
+    }
+
+    /// The item's name in the lender's books.
+    pub fn name_at_lender(&self) -> String {
+        if self.lender == self.scope { self.item.clone() } else { Slice::name(self.scope, &self.item) }
     }
 }
 
@@ -119,7 +126,7 @@ impl Return {
         Self { grant, units: Units::default(), closes: false, sold }
     }
 
-    /// Its key, in the item's scope. Different returns have different keys, so none overwrites another.
+    /// Its key, in the lender's scope. Different returns have different keys, so none overwrites another.
     pub fn key(&self) -> String {
         let [a, b, c, d, ..] = fingerprint(&[&codec::encode(&(&self.units, self.closes, &self.sold))]);
         format!("{RETURN_PREFIX}{:x}/{:08x}", self.grant.number, u32::from_le_bytes([a, b, c, d]))
@@ -138,6 +145,6 @@ impl Return {
     /// The edit that delivers it as the holder's word. The group's next edit must be the holder's use of the right.
     pub fn edit(&self) -> Edit {
         let op = Op::Write { replaces: Vec::new(), value: codec::encode(self).into() };
-        Edit { scope: self.grant.scope, key: self.key(), op }
+        Edit { scope: self.grant.lender, key: self.key(), op }
     }
 }

@@ -10,6 +10,9 @@ use seamline_core::{Edit, Op, Scope, Units};
 
 use super::ItemId;
 
+/// A grant's lender and number.
+type GrantId = (Scope, u64);
+
 /// What a device can sell of one item with no network.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Holding {
@@ -25,8 +28,8 @@ pub struct Holding {
 
 #[derive(Debug, Default)]
 pub(crate) struct Holdings {
-    /// Each item's rights by grant number, so the oldest is used up first.
-    items: BTreeMap<ItemId, BTreeMap<u64, Held>>,
+    /// Each item's rights, so ordered that of each lender's the oldest is used up first.
+    items: BTreeMap<ItemId, BTreeMap<GrantId, Held>>,
     by_key: BTreeMap<String, Grant>,
     /// Rights that answer earlier claims than this are from a shift that has ended.
     pub shift_began: u64,
@@ -47,7 +50,7 @@ impl Holdings {
         self.by_key.insert(key.to_owned(), right.grant.clone());
         let rights = self.items.entry(item_of(&right.grant)).or_default();
         let reserved = earlier.as_ref().map(|held| &held.reserved & &left).unwrap_or_default();
-        let held = rights.entry(right.grant.number).or_insert(Held { right, left, reserved });
+        let held = rights.entry(id_of(&right.grant)).or_insert(Held { right, left, reserved });
         earlier.is_none().then_some(&held.right)
     }
 
@@ -70,7 +73,7 @@ impl Holdings {
     }
 
     pub fn list(&self) -> Vec<Holding> {
-        let holding = |((scope, item), rights): (&ItemId, &BTreeMap<u64, Held>)| Holding {
+        let holding = |((scope, item), rights): (&ItemId, &BTreeMap<GrantId, Held>)| Holding {
             scope: *scope,
             item: item.clone(),
             units: rights.values().flat_map(|held| held.left.ranges()).collect(),
@@ -160,17 +163,17 @@ impl Holdings {
     }
 
     fn get(&self, grant: &Grant) -> Option<&Held> {
-        self.items.get(&item_of(grant))?.get(&grant.number)
+        self.items.get(&item_of(grant))?.get(&id_of(grant))
     }
 
     fn get_mut(&mut self, grant: &Grant) -> Option<&mut Held> {
-        self.items.get_mut(&item_of(grant))?.get_mut(&grant.number)
+        self.items.get_mut(&item_of(grant))?.get_mut(&id_of(grant))
     }
 
     fn remove(&mut self, key: &str) -> Option<Held> {
         let grant = self.by_key.remove(key)?;
         let item = item_of(&grant);
-        let held = self.items.get_mut(&item)?.remove(&grant.number);
+        let held = self.items.get_mut(&item)?.remove(&id_of(&grant));
         if self.items[&item].is_empty() {
             self.items.remove(&item);
         }
@@ -224,6 +227,10 @@ impl Held {
             }
         }
     }
+}
+
+fn id_of(grant: &Grant) -> GrantId {
+    (grant.lender, grant.number)
 }
 
 pub(super) fn item_of(grant: &Grant) -> ItemId {

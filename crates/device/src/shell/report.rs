@@ -4,12 +4,14 @@
 //! on open loans; the matching rights, in their holders' homes, say how much of each loan is still unsold.
 //! Whatever is not free, held or frozen is sold. That subtraction is right only if an item and its loans are from
 //! one cut: a loan that was handed back between two pages would pass for sold. So they are checked against each other.
+//!
+//! An item of the root may also have been dealt out. Then each site's slice has rows of its own, in that site.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
-use seamline_core::rights::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX};
+use seamline_core::rights::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice};
 use seamline_core::{DeviceId, HolderId, Row, Scope, Units, codec};
 use serde::de::DeserializeOwned;
 
@@ -30,7 +32,7 @@ pub struct ItemReport {
     pub item: String,
     /// All that was added, less what was withdrawn.
     pub stock: u64,
-    /// How many units its seam can grant.
+    /// How many units a seam can grant: its own, or a site's that was dealt them.
     pub free: u64,
     /// How many are with devices, or on their way back. A silent device may have sold these.
     pub held: u64,
@@ -76,6 +78,25 @@ struct Ledger {
 }
 
 impl Ledger {
+    /// Counts all that is with sites as free, as it is until a site's own rows say otherwise.
+    fn pool_slices(&mut self) {
+        self.items.values_mut().for_each(|item| item.free = &item.free | &item.deal.away());
+    }
+
+    /// Adds what one site has lent from its slices.
+    fn join(&mut self, mut site: Self) {
+        for (name, Item { slice, free, .. }) in site.items {
+            let Some((_, whole)) = Slice::parse_name(&name) else { continue };
+            let Some(item) = self.items.get_mut(whole) else { continue };
+            item.free = &item.free - &(&slice.unwrap_or_default().units() - &free);
+            self.open
+                .entry(whole.to_owned())
+                .or_default()
+                .extend(site.open.remove(&name).unwrap_or_default());
+        }
+        self.closed.extend(site.closed);
+    }
+
     /// Whether an item's own totals disagree with its loans, which must then be from another cut.
     fn is_torn(&self, name: &str) -> bool {
         let (item, loans) = (&self.items[name], self.open.get(name).map_or(&[][..], Vec::as_slice));
@@ -88,18 +109,45 @@ impl Ledger {
 impl Device {
     /// Reports on one item. None if there is no such item.
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
-        let prefixes = vec![Loan::open_prefix(item), format!("{CLOSED_PREFIX}{item} ")];
-        let read = Read { scope, keys: vec![Item::key(item)], prefixes, after: None };
-        Ok(self.report(scope, self.read_ledger(read, |_| true).await?).await?.pop())
+        let read = |scope, name: &str| {
+            let prefixes = vec![Loan::open_prefix(name), Loan::closed_prefix(name)];
+            Read { scope, keys: vec![Item::key(name)], prefixes, after: None }
+        };
+        let ledger = self.read_with_slices((scope, item), read, |_| true).await?;
+        Ok(self.report(scope, ledger).await?.pop())
     }
 
     /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
     /// free. It reads the scope's items and loans in pages.
     pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
-        let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].map(String::from).into();
-        let read = Read { scope, keys: Vec::new(), prefixes, after: None };
-        let ledger = self.read_ledger(read, |item| !touched_only || item.free.len() != item.stock).await?;
+        let read = |scope, start: &str| {
+            let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].map(|prefix| format!("{prefix}{start}"));
+            Read { scope, keys: Vec::new(), prefixes: prefixes.into(), after: None }
+        };
+        let keep = |item: &Item| !touched_only || item.free.len() != item.stock;
+        let mut ledger = self.read_with_slices((scope, ""), read, keep).await?;
+        ledger.items.retain(|_, item| keep(item));
         self.report(scope, ledger).await
+    }
+
+    /// Reads some items of a scope, and then their slices at the sites. `read` selects the rows for a name.
+    async fn read_with_slices(
+        &self,
+        (scope, name): (Scope, &str),
+        read: impl Fn(Scope, &str) -> Read,
+        keep: impl Fn(&Item) -> bool,
+    ) -> Result<Ledger, Error> {
+        let mut ledger =
+            self.read_ledger(read(scope, name), |item| item.slice.is_none() && keep(item)).await?;
+        self.mend(scope, &mut ledger).await?;
+        ledger.pool_slices();
+        let sites: BTreeSet<_> = ledger.items.values().flat_map(|item| item.deal.sites()).collect();
+        for site in sites {
+            let mut slices = self.read_ledger(read(site, &Slice::name(scope, name)), &keep).await?;
+            self.mend(site, &mut slices).await?;
+            ledger.join(slices);
+        }
+        Ok(ledger)
     }
 
     async fn read_ledger(&self, read: Read, keep: impl Fn(&Item) -> bool) -> Result<Ledger, Error> {
@@ -112,7 +160,7 @@ impl Device {
                         .extend(decode::<Item>(&row).filter(&keep).map(|item| (name.to_owned(), item)));
                 } else if let Some(loan) = decode::<Loan>(&row) {
                     if key.starts_with(OPEN_PREFIX) {
-                        ledger.open.entry(loan.grant.item.clone()).or_default().push(loan);
+                        ledger.open.entry(loan.grant.name_at_lender()).or_default().push(loan);
                     } else {
                         ledger.closed.push(loan);
                     }
@@ -143,10 +191,10 @@ impl Device {
         Ok(())
     }
 
-    async fn report(&self, scope: Scope, mut ledger: Ledger) -> Result<Vec<ItemReport>, Error> {
-        self.mend(scope, &mut ledger).await?;
+    async fn report(&self, scope: Scope, ledger: Ledger) -> Result<Vec<ItemReport>, Error> {
         let open = ledger.open.into_values().flatten().map(|loan| (loan, true));
-        let loans: Vec<_> = open.chain(ledger.closed.into_iter().map(|loan| (loan, false))).collect();
+        let loans = open.chain(ledger.closed.into_iter().map(|loan| (loan, false)));
+        let loans: Vec<_> = loans.filter(|(loan, _)| loan.grant.scope == scope).collect();
         let (mut held, mut alarms) = self.tally(&loans).await?;
         let report = |(name, item): (String, Item)| {
             let take = |tally: &mut Tally| tally.remove(&name).unwrap_or_default().into_values();

@@ -330,6 +330,7 @@ impl Bench {
         let (holder, units) = (self.replica.holder(), Units::from(units));
         Right {
             grant: Grant {
+                lender: claim.scope,
                 scope: claim.scope,
                 item: claim.item.clone(),
                 number: self.grants,

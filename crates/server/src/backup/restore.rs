@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use bytes::Bytes;
-use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Loan};
+use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Item, Loan, NOTICE_PREFIX, Slice};
 use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId, codec};
 
 use super::file::{BackupError, Label, Piece, Reader, damaged};
@@ -83,13 +83,14 @@ impl Backup {
             return Err(BackupError::MissingScope(scope));
         }
         let (placement, mut items) = (self.placement(topology)?, 0);
-        for &scope in topology.scopes.keys() {
+        let sites = topology.scopes.keys().copied().filter(|&scope| scope != topology.root);
+        for scope in sites.chain([topology.root]) {
             if !self.state.hosts(scope) {
                 self.state.start_scope(scope, Stage::Hosted)?;
             }
             let sequence = self.state.mark(scope, WriterId::of_seam(scope))?;
             let sequence = sequence.max(topology.incarnation.first_sequence());
-            items += Rebirth { state: &mut self.state, scope, sequence }.run(&placement)?;
+            items += Rebirth { state: &mut self.state, topology, scope, sequence }.run(&placement)?;
         }
         self.state.apply(first_step(topology))?;
         for &server in topology.servers.keys() {
@@ -145,6 +146,7 @@ fn first_step(topology: &Topology) -> Step {
 /// One seam, making decisions with nobody to agree with.
 struct Rebirth<'a> {
     state: &'a mut State,
+    topology: &'a Topology,
     scope: Scope,
     sequence: u64,
 }
@@ -159,11 +161,13 @@ impl Rebirth<'_> {
             write(draft, [PLACEMENT_KEY, CHARTER_KEY].map(|key| (key.to_owned(), None)).into());
             Ok(())
         })?;
-        self.decide_each(FLOOR_KEY, |draft, _, key, _| {
-            write(draft, vec![(key.to_owned(), None)]);
-            Ok(())
-        })?;
-        // What a forced seam wrote is taken over, since this one will replace only its own versions.
+        for prefix in [FLOOR_KEY, NOTICE_PREFIX] {
+            self.decide_each(prefix, |draft, _, key, _| {
+                write(draft, vec![(key.to_owned(), None)]);
+                Ok(())
+            })?;
+        }
+        // What a forced seam or a site wrote is taken over, since this seam will replace only its own versions.
         let writer = WriterId::of_seam(self.scope);
         self.decide_each(CLOSED_PREFIX, |draft, _, key, row| {
             if row.versions.iter().any(|version| version.dot.writer != writer) {
@@ -171,9 +175,12 @@ impl Rebirth<'_> {
             }
             Ok(())
         })?;
-        let items = self.decide_each(ITEM_PREFIX, |draft, state, key, _| {
+        let freeze = |draft: &mut Draft, state: &State, key: &str, _: &Row| {
             draft.freeze(&key[ITEM_PREFIX.len()..], |loan| spent_of(loan, state))
-        })?;
+        };
+        // Slices go first, so that they are not counted as items.
+        self.decide_each(&Item::key(&Slice::name(topology.root, "")), freeze)?;
+        let items = self.decide_each(ITEM_PREFIX, freeze)?;
         let is_root = self.scope == topology.root;
         self.decide(|draft, _| {
             draft.note_restoration(topology.incarnation);
@@ -215,12 +222,14 @@ impl Rebirth<'_> {
 
     fn decide(&mut self, decide: impl FnOnce(&mut Draft, &State) -> Result<()>) -> Result<()> {
         let (state, mut book) = (&*self.state, Book::new(self.scope, self.sequence).taking_over());
-        let decision = with_rows(state, self.scope, |rows| {
+        let decision = with_rows(state, self.topology, self.scope, |rows| {
             let mut draft = book.draft(rows);
             decide(&mut draft, state).map(|()| draft.finish())
         })??;
         self.sequence = book.sequence();
-        self.state.replay(self.scope, decision.into_iter().collect(), Frontier::default())
+        let Some(group) = decision else { return Ok(()) };
+        let replay = |scope| self.state.replay(scope, vec![group.clone()], Frontier::default());
+        group.scopes().into_iter().try_for_each(replay)
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::rights::{RETURN_PREFIX, Refusal};
+use seamline_core::rights::{NOTICE_PREFIX, RETURN_PREFIX, Refusal};
 use seamline_core::{Group, Moment, Scope, ServerId, codec};
 
 use super::charter::{CHARTER_KEY, Charter};
@@ -48,7 +48,7 @@ struct Requests {
     /// Stock requests are large, and have a queue of their own so as not to hold up the tills.
     stock: Queue,
     others: Queue,
-    /// The keys of returns that are in the cut and have not been acted on.
+    /// The keys of returns and notices that are in the cut and have not been acted on.
     returns: BTreeSet<String>,
     is_anyone_waiting: bool,
     /// By item.
@@ -68,7 +68,7 @@ struct Queue {
     bytes: usize,
 }
 
-/// The customers who are waiting for one item's recall.
+/// The customers, and any withdrawals, that are waiting for one item's recall.
 struct RecallWait {
     ends_at: Moment,
     /// Oldest first, each with the time at which it is refused.
@@ -80,7 +80,8 @@ impl Leader {
     /// Takes over. `cut` must include every decision that was ever committed, the last being `sequence`.
     pub fn new(scope: Scope, charter: &Charter, term: u64, sequence: u64, cut: &dyn Rows) -> Self {
         let reign = (charter.epoch, term);
-        let returns = cut.scan(RETURN_PREFIX).into_iter().map(|(key, _)| key).collect();
+        let returns = [RETURN_PREFIX, NOTICE_PREFIX].iter().flat_map(|prefix| cut.scan(prefix));
+        let returns = returns.map(|(key, _)| key).collect();
         let requests = Requests { reign, settled: sequence, returns, ..Requests::default() };
         let book = Book::new(scope, sequence).kept_by(charter.writer);
         Self { book, requests, decided_at: None, has_handed_over: false }
@@ -107,7 +108,7 @@ impl Leader {
         }
     }
 
-    /// Notes that a return has come into the cut.
+    /// Notes that a return or a notice has come into the cut.
     pub fn take_return(&mut self, key: &str) {
         self.requests.returns.insert(key.to_owned());
     }
@@ -228,7 +229,15 @@ impl Requests {
                     Outcome::Refused(refusal) => return self.refuse(sender, claim.item, refusal),
                 }
             }
-            Request::Stock(operator, request) => Answer::Stock(draft.change_stock(operator, &request)),
+            Request::Stock(operator, request) => {
+                if now < until
+                    && let Some(item) = draft.gather_for(operator, &request)
+                {
+                    let waiting = (until, sender, Request::Stock(operator, request));
+                    return self.wait_for(&item, now).claims.push_back(waiting);
+                }
+                Answer::Stock(draft.change_stock(operator, &request))
+            }
             Request::Enrol(enrolment) => Answer::Enrolled(draft.enrol(&enrolment)),
             Request::Decree(decree) => {
                 self.unanswered.remove(&sender);

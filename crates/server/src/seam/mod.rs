@@ -7,6 +7,8 @@
 //! 2. the `leader`, which uses `decide` to make one decision of many requests;
 //! 3. `raft` puts the decision in order, and
 //! 4. the `voter` that leads emits it into its lane. The right reaches the device in a cut.
+//!
+//! A claim for one of the root's items goes that way at the device's home first, if a slice was dealt to it.
 
 mod charter;
 pub mod decide;
@@ -28,12 +30,13 @@ pub use message::Epoch;
 pub(crate) use message::SeamMessage;
 use seamline_core::protocol::{RequestId, ToDevice};
 use seamline_core::rights::{
-    Claim, ClaimId, Enrolment, RETURN_PREFIX, Refusal, Return, StockError, StockRequest,
+    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError,
+    StockRequest,
 };
 use seamline_core::{Group, Identity, Moment, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
 
-use self::decide::{Claimant, Decree};
+use self::decide::{Claimant, Decree, check_claim};
 use self::desk::{Desk, Hosted};
 use self::message::{Answer, Body, Request};
 use self::raft::{Memory, Recollection, StartId, TICK};
@@ -64,6 +67,8 @@ pub(crate) struct Seams {
 /// Who is waiting for an answer.
 enum Client {
     Claim(SessionId, ClaimId),
+    /// For a claim on a slice. It has the device's own claim, which goes to the root unless that one is granted.
+    Slice(SessionId, Claimant, Claim),
     Stock(SessionId, RequestId),
     Enrol(SessionId),
 }
@@ -133,17 +138,25 @@ impl Seams {
         claims: Vec<Claim>,
         context: &mut Context,
     ) -> Result<()> {
-        let now = context.now;
         context.output.counters.claims += claims.len() as u64;
         for claim in claims {
-            let (scope, client) = (claim.scope, Client::Claim(session, claim.id));
-            match self.desk(scope, context) {
-                Some(desk) => {
-                    with_cut(context, scope, |cut| desk.claim(now, client, claimant, claim, cut))?;
+            let desk = check_claim(&claim).and(self.desk(claim.scope, context).ok_or(Refusal::UnknownItem));
+            let desk = match desk {
+                Ok(desk) => desk,
+                Err(refusal) => {
+                    context.tell_device(session, ToDevice::Refused(vec![(claim.id, refusal)]));
+                    continue;
                 }
-                None => {
-                    context.tell_device(session, ToDevice::Refused(vec![(claim.id, Refusal::UnknownItem)]))
-                }
+            };
+            let is_for_slice = |cut: Option<Hosted<'_>>| {
+                cut.is_some_and(|cut| desk.is_for_slice(context.now, claimant, &claim, cut))
+            };
+            if claim.scope == context.topology.root && with_cut(context, claim.scope, is_for_slice)? {
+                let item = Slice::name(claim.scope, &claim.item);
+                let on_slice = Claim { scope: claimant.home, item, ..claim.clone() };
+                self.claim(Client::Slice(session, claimant, claim), claimant, on_slice, context)?;
+            } else {
+                self.claim(Client::Claim(session, claim.id), claimant, claim, context)?;
             }
         }
         Ok(())
@@ -213,16 +226,17 @@ impl Seams {
     }
 
     pub fn on_cut(&mut self, applied: &Applied, now: Moment) {
-        for (scope, keyed) in applied.rows.iter().filter(|(_, keyed)| keyed.0.starts_with(RETURN_PREFIX)) {
+        let is_for_seam = |key: &str| key.starts_with(RETURN_PREFIX) || key.starts_with(NOTICE_PREFIX);
+        for (scope, keyed) in applied.rows.iter().filter(|(_, keyed)| is_for_seam(&keyed.0)) {
             let (key, row) = &**keyed;
             let Some(value) = row.value() else { continue };
             if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
                 leader.take_return(key);
             }
             if let Some(desk) = self.desks.get_mut(scope)
-                && let Ok(notice) = codec::decode::<Return>(value)
+                && let Some(item) = replenished_item(key, value)
             {
-                desk.see_return(now, &notice);
+                desk.see_return(now, &item);
             }
         }
     }
@@ -240,7 +254,7 @@ impl Seams {
                 voter.tick(is_serving && context.state.hosts(scope), &mut self.post, context)?;
             }
         }
-        let mut due_at = self.tick_at;
+        let (mut due_at, mut passed_on) = (self.tick_at, Vec::new());
         for (&scope, desk) in self.desks.iter_mut().filter(|(_, desk)| !desk.is_idle()) {
             with_cut(context, scope, |cut| desk.advance(context.now, cut))?;
             let (leader, batches) = desk.take_requests();
@@ -250,7 +264,11 @@ impl Seams {
                     self.post.send(to, scope, Body::Requests(batch.clone()));
                 }
             }
-            reply(desk.take_replies(), &is_open, context);
+            passed_on.extend(reply(desk.take_replies(), &is_open, context));
+        }
+        for (session, claimant, claim) in passed_on {
+            self.claim(Client::Claim(session, claim.id), claimant, claim, context)?;
+            due_at = context.now;
         }
         self.deliver(context);
         for voter in self.voters.values_mut() {
@@ -305,6 +323,11 @@ impl Seams {
         was_local
     }
 
+    fn claim(&mut self, client: Client, claimant: Claimant, claim: Claim, context: &Context) -> Result<()> {
+        let Some(desk) = self.desk(claim.scope, context) else { return Ok(()) };
+        with_cut(context, claim.scope, |cut| desk.claim(context.now, client, claimant, claim, cut))
+    }
+
     fn desk(&mut self, scope: Scope, context: &Context) -> Option<&mut Desk<Client>> {
         let exists = context.topology.scopes.contains_key(&scope);
         exists.then(|| self.desks.entry(scope).or_insert_with(|| Desk::new(self.seed)))
@@ -317,10 +340,25 @@ fn with_cut<T>(context: &Context, scope: Scope, read: impl FnOnce(Option<Hosted<
         return Ok(read(None));
     };
     let mark = state.mark(scope, charter.writer)?;
-    with_rows(state, scope, |rows| read(Some(Hosted { rows, mark })))
+    with_rows(state, context.topology, scope, |rows| read(Some(Hosted { rows, mark })))
 }
 
-fn reply(replies: Vec<(Client, Option<Answer>)>, is_open: impl Fn(SessionId) -> bool, context: &mut Context) {
+/// The item of which a return or a notice may free something.
+fn replenished_item(key: &str, value: &[u8]) -> Option<String> {
+    if key.starts_with(NOTICE_PREFIX) {
+        return codec::decode::<Notice>(value).ok().map(|notice| notice.name);
+    }
+    let Return { grant, units, .. } = codec::decode(value).ok()?;
+    (!units.is_empty()).then(|| grant.name_at_lender())
+}
+
+/// Tells clients their answers, and returns the claims that slices did not meet.
+fn reply(
+    replies: Vec<(Client, Option<Answer>)>,
+    is_open: impl Fn(SessionId) -> bool,
+    context: &mut Context,
+) -> Vec<(SessionId, Claimant, Claim)> {
+    let mut passed_on = Vec::new();
     let mut refusals = BTreeMap::<SessionId, Vec<_>>::new();
     for reply in replies {
         match reply {
@@ -329,6 +367,11 @@ fn reply(replies: Vec<(Client, Option<Answer>)>, is_open: impl Fn(SessionId) -> 
             }
             (Client::Claim(session, id), None) => {
                 refusals.entry(session).or_default().push((id, Refusal::Unavailable));
+            }
+            (Client::Slice(session, claimant, claim), Some(Answer::Refused(_)) | None)
+                if is_open(session) =>
+            {
+                passed_on.push((session, claimant, claim));
             }
             (Client::Stock(session, id), Some(Answer::Stock(outcome))) if is_open(session) => {
                 context.tell_device(session, ToDevice::Stock(id, outcome));
@@ -344,4 +387,5 @@ fn reply(replies: Vec<(Client, Option<Answer>)>, is_open: impl Fn(SessionId) -> 
     for (session, refused) in refusals.into_iter().filter(|(session, _)| is_open(*session)) {
         context.tell_device(session, ToDevice::Refused(refused));
     }
+    passed_on
 }

@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use seamline_core::{Row, Scope, codec};
+use seamline_core::{Row, Scope, Topology, codec};
 
 use super::decide::Rows;
 use super::message::Epoch;
@@ -83,14 +83,20 @@ impl SeamLog {
 ///
 /// A failed read looks like an absent row to the borrower, and then fails the whole call. That stops the server
 /// before anything that was made of it can be written or sent.
-pub(crate) fn with_rows<T>(state: &State, scope: Scope, read: impl FnOnce(&dyn Rows) -> T) -> Result<T> {
-    let rows = CutRows { state, scope, failure: OnceCell::new() };
+pub(crate) fn with_rows<T>(
+    state: &State,
+    topology: &Topology,
+    scope: Scope,
+    read: impl FnOnce(&dyn Rows) -> T,
+) -> Result<T> {
+    let rows = CutRows { state, topology, scope, failure: OnceCell::new() };
     let value = read(&rows);
     rows.failure.into_inner().map_or(Ok(value), Err)
 }
 
 struct CutRows<'a> {
     state: &'a State,
+    topology: &'a Topology,
     scope: Scope,
     failure: OnceCell<DiskError>,
 }
@@ -116,5 +122,14 @@ impl Rows for CutRows<'_> {
             Ok(ControlFlow::Continue(()))
         }));
         rows
+    }
+
+    fn row_in(&self, scope: Scope, key: &str) -> Row {
+        if self.state.hosts(scope) { self.or_note(self.state.row(scope, key)) } else { Row::default() }
+    }
+
+    fn sites(&self) -> Vec<Scope> {
+        let root = self.topology.root;
+        self.topology.scopes.keys().copied().filter(|&scope| self.scope == root && scope != root).collect()
     }
 }

@@ -169,7 +169,7 @@ impl Fleet {
         let (right, units) = Right::from_row(row).unwrap();
         let notice = Return::new(right.grant, units, true);
         let (edit, now) = (notice.edit(), self.now());
-        self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, &notice));
+        self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, ITEM));
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
         self.leader.take_return(&edit.key);
         self.rows.entry(edit.key).or_default().merge(dot, &edit.op);

@@ -256,7 +256,7 @@ impl Voter {
                 return Ok(None);
             }
             tracing::info!(%scope, term, "leading the seam");
-            self.leader = Some(with_rows(context.state, scope, |rows| {
+            self.leader = Some(with_rows(context.state, context.topology, scope, |rows| {
                 Leader::new(scope, &self.charter, term, mark, rows)
             })?);
             for &server in context.topology.servers.keys() {
@@ -271,9 +271,9 @@ impl Voter {
             && in_flight.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_IN_FLIGHT_MAX;
         let decision = if let Some((voters, topology_version)) = self.successors.take() {
             let next = Charter { voters, topology_version, ..self.charter.clone() };
-            with_rows(context.state, scope, |rows| leader.hand_over(next, rows))?
+            with_rows(context.state, context.topology, scope, |rows| leader.hand_over(next, rows))?
         } else if has_room && leader.due_at().is_some_and(|at| at <= context.now) {
-            with_rows(context.state, scope, |rows| leader.decide(context.now, rows))?
+            with_rows(context.state, context.topology, scope, |rows| leader.decide(context.now, rows))?
         } else {
             None
         };

@@ -19,7 +19,7 @@ pub(crate) use history::Stamp;
 pub(crate) use kept::{Entries, Recount, ScopeSnapshot, Stage};
 pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;
-use seamline_core::rights::{CLOSED_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
+use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
 use seamline_core::{Position, Row, Scope, Topology, WriterId, codec, key};
 use serde::de::DeserializeOwned;
 
@@ -30,7 +30,7 @@ use crate::lanes::{Frontier, Step};
 use crate::placement::Atlas;
 
 /// The seam's own books come and go all the time. Nobody may watch them, so they leave no tombstones.
-pub(crate) const UNWATCHABLE_PREFIXES: [&str; 3] = [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX];
+pub(crate) const UNWATCHABLE_PREFIXES: [&str; 4] = [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX, NOTICE_PREFIX];
 
 pub(crate) struct State {
     store: Box<dyn Store>,

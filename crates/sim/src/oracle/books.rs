@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use seamline_core::rights::{
-    CLOSED_PREFIX, Grant, Item, Loan, OPEN_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Right, SeatMap, Supply,
+    CLOSED_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Right,
+    SeatMap, Slice, Supply,
 };
-use seamline_core::{Dot, HolderId, Row, Scope, Units, codec};
+use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
 use serde::de::DeserializeOwned;
 
 use super::sales::Sale;
@@ -31,6 +32,17 @@ pub(crate) struct Stock {
     possible: RangeInclusive<i64>,
 }
 
+/// One item's books, over all the seams that have some of it.
+pub(crate) struct Account {
+    stock: u64,
+    /// What each of them can grant.
+    pub free: Vec<Units>,
+    /// Whether any has an open loan.
+    pub is_held: bool,
+    pub topped_up_slices: u64,
+    pub gathered_slices: u64,
+}
+
 /// The holders that are still in use, and so can give back what they should not keep.
 pub(crate) struct Holders {
     pub living: BTreeSet<HolderId>,
@@ -47,7 +59,16 @@ impl Stock {
     pub fn draw(number: usize, scopes: &[Scope], dice: &mut Dice) -> Self {
         let is_seated = dice.percent(40);
         let created = if is_seated { SEATS_PER_ROW * dice.scale(1..=8) } else { dice.scale(2..=2000) };
-        let scope = dice.pick(scopes).expect("there is a root");
+        Self::new(number, dice.pick(scopes).expect("there is a root"), is_seated, created)
+    }
+
+    /// Enough of an item of the root for it to be dealt out, and little enough to be gathered again.
+    pub fn draw_dealt(number: usize, topology: &Topology, dice: &mut Dice) -> Self {
+        let sites = topology.scopes.len() as u64 - 1;
+        Self::new(number, topology.root, false, sites * dice.scale(12..=60))
+    }
+
+    fn new(number: usize, scope: Scope, is_seated: bool, created: u64) -> Self {
         Self {
             scope,
             item: format!("item-{number}"),
@@ -68,6 +89,28 @@ impl Stock {
         dice.shuffled(0..self.created).into_iter().take(count as usize).map(seat_label).collect()
     }
 
+    /// What the seams' rows say of the item: the root's, and those of the sites that it was dealt to.
+    pub fn account(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict<Account> {
+        let key = Item::key(&self.item);
+        let item: Item = decode(&key, scopes[&self.scope].get(&key))?;
+        let (mut free, mut is_held) = (vec![item.free], item.open.count > 0);
+        let (mut topped_up_slices, mut gathered_slices) = (0, 0);
+        for site in item.deal.sites() {
+            let (slice, key) = (item.deal.slice(site), Item::key(&Slice::name(self.scope, &self.item)));
+            topped_up_slices += u64::from(slice.call.sequence > 1 && !slice.is_gathered());
+            gathered_slices += u64::from(slice.is_gathered());
+            match scopes[&site].get(&key) {
+                None => free.push(slice.units()),
+                row => {
+                    let part: Item = decode(&key, row)?;
+                    is_held |= part.open.count > 0;
+                    free.push(part.free);
+                }
+            }
+        }
+        Ok(Account { stock: item.stock, free, is_held, topped_up_slices, gathered_slices })
+    }
+
     pub fn on_change_asked(&mut self, units: i64) {
         self.possible = self.possible.start() + units.min(0)..=self.possible.end() + units.max(0);
     }
@@ -85,7 +128,7 @@ pub(super) fn audit(
     holders: &Holders,
 ) -> Verdict {
     let everywhere = |prefix| scopes.values().flat_map(move |rows| with_prefix(rows, prefix));
-    if let Some((key, _)) = everywhere(RETURN_PREFIX).next() {
+    if let Some((key, _)) = everywhere(RETURN_PREFIX).chain(everywhere(NOTICE_PREFIX)).next() {
         return Err(Rule::NoLeak.broken(format!("the seam never acted on {key}")));
     }
     let loans = everywhere(OPEN_PREFIX)
@@ -94,8 +137,7 @@ pub(super) fn audit(
     let mut out: BTreeMap<_, _> =
         loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect::<Verdict<_>>()?;
     for stock in &sales.stock {
-        let key = Item::key(&stock.item);
-        audit_item(stock, &decode(&key, scopes[&stock.scope].get(&key))?, &out)?;
+        audit_item(stock, &stock.account(scopes)?, &out)?;
     }
     for sale in sales.made.iter().filter(|sale| sales.is_confirmed(sale) && !sale.is_refunded(is_kept)) {
         let is_out = sale
@@ -115,11 +157,12 @@ pub(super) fn audit(
     Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
 }
 
-/// Each unit is free, or out on exactly one loan.
-fn audit_item(stock: &Stock, item: &Item, out: &BTreeMap<Grant, Units>) -> Verdict {
+/// Each unit is free at exactly one seam, or out on exactly one loan.
+fn audit_item(stock: &Stock, item: &Account, out: &BTreeMap<Grant, Units>) -> Verdict {
     let name = &stock.item;
-    let mut found = item.free.clone();
-    for (_, units) in out.iter().filter(|(grant, _)| grant.item == *name) {
+    let mut found = Units::default();
+    let lent = out.iter().filter(|(grant, _)| grant.item == *name).map(|(_, units)| units);
+    for units in item.free.iter().chain(lent) {
         let twice = &found & units;
         Rule::NoOversell
             .require(twice.is_empty(), || format!("units {twice:?} of {name} are in two places"))?;

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use memory::Memory;
 use seamline_core::protocol::RequestId;
+use seamline_core::rights::Refusal;
 use seamline_core::{Dot, Moment, Shape};
 use seamline_device::{BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError};
 
@@ -56,6 +57,8 @@ pub(crate) struct Run {
     checked_writes: Option<u64>,
     /// How many requests have been answered with an error.
     pub failed_requests: u64,
+    /// The basket of a customer who will not walk away, and its answer once it has one.
+    pub insistent: Option<(BasketId, Option<Result<(), Refusal>>)>,
 }
 
 enum Request {
@@ -78,7 +81,7 @@ pub(crate) struct App<'a> {
 impl Run {
     pub fn new(replica: Replica<OpenMap>) -> Self {
         let (unsaved, baskets, requests, checked_writes, failed_requests) = Default::default();
-        Self { replica, unsaved, baskets, requests, checked_writes, failed_requests }
+        Self { replica, unsaved, baskets, requests, checked_writes, failed_requests, insistent: None }
     }
 
     /// Whether all that it has committed has been confirmed as saved.

@@ -44,11 +44,30 @@ impl App<'_> {
         Ok(())
     }
 
+    /// Asks for so many units of an item, for a customer who takes them if they can be had.
+    pub fn insist(&mut self, index: usize, count: u64) -> Verdict {
+        let stock = &self.oracle.sales.stock[index];
+        let needs = vec![Need::count(stock.scope, &stock.item, count)];
+        let outcome = self.run.replica.reserve(self.now, &needs, Duration::from_secs(4));
+        let Some(basket) = self.tolerate(outcome)? else { return Ok(()) };
+        self.run.baskets.insert(basket, Some(needs));
+        self.run.insistent = Some((basket, None));
+        Ok(())
+    }
+
     pub(super) fn on_decided(&mut self, basket: BasketId) -> Verdict {
         let needs = self.run.baskets.remove(&basket).flatten();
-        match (needs, self.run.replica.decision(basket)) {
+        let decision = self.run.replica.decision(basket);
+        let insistent = self.run.insistent.as_mut().filter(|(theirs, _)| *theirs == basket);
+        let insists = insistent.is_some();
+        if let Some((_, answer)) = insistent {
+            *answer = decision.map(|decision| decision.map_err(|refused| refused.reason));
+        }
+        match (needs, decision) {
             // Now and then the customer walks away.
-            (Some(needs), Some(Ok(()))) if self.dice.percent(95) => return self.confirm(basket, &needs),
+            (Some(needs), Some(Ok(()))) if insists || self.dice.percent(95) => {
+                return self.confirm(basket, &needs);
+            }
             (_, Some(Err(refused))) => self.coverage.note(match refused.reason {
                 Refusal::SoldOut | Refusal::SeatTaken => "sale: refused as sold",
                 Refusal::HeldByOthers => "sale: refused as held by others",
@@ -164,6 +183,8 @@ impl App<'_> {
         self.coverage.note(if is_offline { "sale: made offline" } else { "sale: made online" });
         self.coverage
             .add("sale: across two seams", u64::from(needs.iter().any(|need| need.scope != needs[0].scope)));
+        let is_dealt = spends.iter().flatten().any(|spend| spend.grant.lender != spend.grant.scope);
+        self.coverage.add("sale: from a site's slice", u64::from(is_dealt));
         tracing::info!(?spends, "sold");
         let (dot, oracle) = (committed.dot.expect("a sale is a group"), &mut *self.oracle);
         let resold = oracle.sales.sell(dot, needs, spends, &oracle.history, &mut self.memory.known.all)?;

@@ -23,6 +23,14 @@ pub trait Rows {
     fn row(&self, key: &str) -> Row;
     /// The rows under a prefix.
     fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
+    /// A row of another scope in the same cut; an empty one if that scope is not here.
+    fn row_in(&self, _scope: Scope, _key: &str) -> Row {
+        Row::default()
+    }
+    /// The scopes to which this one's stock may be dealt. Only the root has any.
+    fn sites(&self) -> Vec<Scope> {
+        Vec::new()
+    }
 }
 
 impl Rows for BTreeMap<String, Row> {
@@ -115,6 +123,7 @@ impl Draft<'_> {
     /// Closes the decision. If it changes nothing, there is none, and nothing to write to any disk.
     pub fn finish(mut self) -> Option<Group> {
         self.make_recalls();
+        self.changed_items.clone().iter().for_each(|name| self.give_back(name));
         for name in std::mem::take(&mut self.changed_items) {
             let item = self.items.remove(&name).expect("changed items are kept");
             self.write(Item::key(&name), &item);
@@ -141,7 +150,7 @@ impl Draft<'_> {
     pub fn item(&mut self, name: &str) -> Option<&Item> {
         if !self.items.contains_key(name) {
             let key = Item::key(name);
-            let mut item = self.read(&key)?;
+            let mut item = self.read(&key).or_else(|| self.open_slice(name))?;
             if !self.overruled_versions(&key).is_empty() {
                 self.audit(name, &mut item);
             }
@@ -175,6 +184,11 @@ impl Draft<'_> {
         self.book.scope
     }
 
+    /// The sequence number that this decision will have.
+    pub(super) fn sequence(&self) -> u64 {
+        self.book.sequence + 1
+    }
+
     /// The seating of an item, if it has seats.
     pub(super) fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
         self.item(name)?;
@@ -187,7 +201,7 @@ impl Draft<'_> {
     /// Unique without a counter of its own, because no two decisions share a sequence number.
     pub(super) fn next_grant_number(&mut self) -> u64 {
         self.grants = self.grants.checked_add(1).expect("a decision is full long before");
-        (self.book.sequence + 1) << u16::BITS | u64::from(self.grants)
+        self.sequence() << u16::BITS | u64::from(self.grants)
     }
 
     pub(super) fn value(&self, key: &str) -> Option<Bytes> {

@@ -1,9 +1,10 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
-use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Terms, Want};
+use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms, Want};
 use seamline_core::{DeviceId, HolderId, Scope, Units, codec};
 use serde::{Deserialize, Serialize};
 
+use super::dealing::Outlook;
 use super::recalls::Recall;
 use super::{Draft, Shelf, Verdict, policy};
 
@@ -38,10 +39,21 @@ impl Draft<'_> {
         if self.value(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_some() {
             return Outcome::Granted;
         }
+        self.ask_ahead(claim);
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
         match Shelf::judge(item, awaited, seating.as_deref(), claim) {
+            // A device that gets less than it asks for stops asking for a while, and the root may have it all.
+            Verdict::Grant(_)
+                if item.slice.is_some() && claim.for_later && !policy::can_fill(item, claim) =>
+            {
+                Outcome::Refused(Refusal::HeldByOthers)
+            }
             Verdict::Grant(wanted) => self.grant(claimant, claim, &wanted),
+            Verdict::Wait if claim.for_later => {
+                self.recall(&claim.item, Recall::default());
+                Outcome::Waiting
+            }
             Verdict::Wait => {
                 let named = match (&claim.want, &seating) {
                     (Want::Seats(labels), Some(seating)) => seating.units(labels),
@@ -66,24 +78,30 @@ impl Draft<'_> {
         }
         let Claimant { device, holder, home } = claimant;
         let number = self.next_grant_number();
-        let grant = Grant { scope: self.scope(), item: claim.item.clone(), number, holder, claim: claim.id };
+        let lender = self.scope();
+        let (scope, name) = Slice::parse_name(&claim.item).unwrap_or((lender, &claim.item));
+        let grant = Grant { scope, item: name.to_owned(), lender, number, holder, claim: claim.id };
         let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
+        let sites = self.cut.sites().len();
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
-        if let units @ 1.. = policy::early_recall_units(item)
+        if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
+            self.recall(&claim.item, Recall::default());
+        } else if let units @ 1.. = policy::early_recall_units(item)
             && !claim.for_later
         {
             self.recall(&claim.item, Recall { units, ..Recall::default() });
         }
+        self.top_up(&claim.item, home);
         self.write_loan_and_right(&loan);
         Outcome::Granted
     }
 
     pub(super) fn write_loan_and_right(&mut self, loan: &Loan) {
-        let Grant { item, holder, claim, .. } = &loan.grant;
+        let (item, Grant { holder, claim, .. }) = (&loan.grant.name_at_lender(), &loan.grant);
         self.write(Loan::open_key(item, *holder, *claim), loan);
         let right = Right {
             grant: loan.grant.clone(),

@@ -3,9 +3,12 @@
 //! The cluster went on selling after the backup, and all that is lost. So no unit that existed then can be trusted
 //! to be unsold: not one that was free, nor one that a device held, nor one that is refunded now, since it may have
 //! been refunded and sold again already. Each becomes *frozen*, and only an operator makes it free.
+//!
+//! Nor is it known what was dealt or given back since. So a restore ends every slice: the root freezes its units and
+//! takes over its loans, and the site passes on any return of those.
 
-use seamline_core::rights::{Grant, Item, Lent, Loan, Return, Terms};
-use seamline_core::{DeviceId, Incarnation, Units};
+use seamline_core::rights::{Deal, Grant, Item, Lent, Loan, Return, Slice, Terms};
+use seamline_core::{DeviceId, Incarnation, Scope, Units, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
@@ -39,7 +42,7 @@ impl Draft<'_> {
         self.write(RESTORATION_KEY.to_owned(), &Restoration { first_grant, first_unit });
     }
 
-    /// Closes an item's loans, and freezes all of it that is not known to be sold.
+    /// Closes an item's loans, and freezes all of it that is not known to be sold. The sites must go before the root.
     pub fn freeze(&mut self, name: &str, spent_of: impl Fn(&Loan) -> Result<Units>) -> Result<()> {
         let Some(item) = self.item(name).cloned() else { return Ok(()) };
         let mut frozen = &item.frozen | &item.free;
@@ -53,12 +56,31 @@ impl Draft<'_> {
                 self.write(Loan::closed_key(&loan.grant), &loan);
             }
         }
-        let (free, [open, idle, recalled]) = (Units::default(), <[Lent; 3]>::default());
+        if let Some((owner, _)) = Slice::parse_name(name) {
+            self.end_slice(name, owner);
+            return Ok(());
+        }
+        let away = item.deal.away();
+        if !away.is_empty() {
+            let sold = self.read_all::<Loan>(&Loan::closed_prefix(&Slice::name(self.scope(), name)));
+            frozen = &frozen | &(&away - &sold.iter().flat_map(|loan| loan.out.ranges()).collect());
+        }
+        let (free, deal, [open, idle, recalled]) =
+            (Units::default(), Deal::default(), <[Lent; 3]>::default());
         self.put_item(
             name,
-            Item { frozen, free, open_loans: 0, open, idle, recalled, recalling: false, ..item },
+            Item { frozen, free, deal, open_loans: 0, open, idle, recalled, recalling: false, ..item },
         );
         Ok(())
+    }
+
+    fn end_slice(&mut self, name: &str, owner: Scope) {
+        self.put(self.scope(), Item::key(name), None);
+        for loan in self.read_all::<Loan>(&Loan::closed_prefix(name)) {
+            let key = Loan::closed_key(&loan.grant);
+            self.put(self.scope(), key.clone(), None);
+            self.put(owner, key, Some(codec::encode(&loan).into()));
+        }
     }
 
     /// Counts as sold what a device sold before it heard of the restore, so that it cannot be released.

@@ -6,6 +6,7 @@
 mod audit;
 mod book;
 mod claims;
+mod dealing;
 mod decrees;
 mod frozen;
 mod policy;
@@ -13,6 +14,9 @@ mod recalls;
 mod refunds;
 mod returns;
 mod seating;
+#[cfg(test)]
+mod slice_tests;
+mod slices;
 mod stock;
 #[cfg(test)]
 mod tests;

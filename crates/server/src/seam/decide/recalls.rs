@@ -7,6 +7,7 @@ use seamline_core::rights::{Lent, Loan, Terms};
 
 use super::Draft;
 use super::claims::{count_in, count_out};
+use super::dealing::Outlook;
 
 /// About what recalling one loan adds to a decision. Counted beforehand, so that a decision takes few large recalls.
 const RECALL_BYTES: usize = 256;
@@ -22,10 +23,13 @@ pub(super) struct Recall {
 
 impl Draft<'_> {
     /// Notes loans to recall when the decision is closed. Finding them takes a scan, so it is done once for
-    /// all the claims that need it.
+    /// all the claims that need it. Any recall, even of no loans, also gathers the item's slices.
     pub(super) fn recall(&mut self, name: &str, more: Recall) {
-        let Some(Lent { count, seats }) = self.item(name).map(|item| &item.idle) else { return };
-        if more.units.min(*count) > 0 || more.seats.iter().any(|seat| seats.contains(seat)) {
+        let Some(item) = self.item(name) else { return };
+        let Lent { count, seats } = &item.idle;
+        let units = Outlook::of(item).share(more.units, *count);
+        let has_loans = units > 0 || more.seats.iter().any(|seat| seats.contains(seat));
+        if self.gather(name, more.units) || has_loans {
             let item = self.item_mut(name);
             item.recalling = true;
             let loans = item.open_loans as usize;
@@ -33,7 +37,7 @@ impl Draft<'_> {
                 self.bytes += loans * RECALL_BYTES;
             }
             let recall = self.recalls.entry(name.to_owned()).or_default();
-            *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(more.units) };
+            *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(units) };
         }
     }
 

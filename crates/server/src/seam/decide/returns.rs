@@ -4,22 +4,26 @@
 //! again, so acting on a return twice, or on two that overlap, frees each unit once. One that matches no
 //! loan is just removed.
 
-use seamline_core::rights::{Grant, Loan, REFUND_PREFIX, Return};
+use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, REFUND_PREFIX, Return};
 use seamline_core::{Op, codec};
 
 use super::Draft;
+use super::book::decode_own;
 use super::claims::{count_in, count_out};
+use super::dealing::Outlook;
 use super::stock::is_item_name;
 
 impl Draft<'_> {
-    /// Acts on every version of a return's row that is in the cut, and removes just those.
+    /// Acts on every version of a return's or a notice's row that is in the cut, and removes just those.
     pub fn take_returns(&mut self, key: &str) {
         let row = self.cut.row(key);
         if row.versions.is_empty() {
             return;
         }
         for version in &row.versions {
-            if let Ok(notice) = codec::decode::<Return>(&version.value)
+            if key.starts_with(NOTICE_PREFIX) {
+                self.take_notice(decode_own(&version.value));
+            } else if let Ok(notice) = codec::decode::<Return>(&version.value)
                 && is_item_name(&notice.grant.item)
             {
                 if key.starts_with(REFUND_PREFIX) {
@@ -35,16 +39,22 @@ impl Draft<'_> {
     /// A grant's loan, and whether it is open.
     pub(super) fn loan(&self, grant: &Grant) -> Option<(Loan, bool)> {
         let find = |key: String| self.read::<Loan>(&key).filter(|loan| loan.grant == *grant);
-        let open = find(Loan::open_key(&grant.item, grant.holder, grant.claim));
+        let open = find(Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim));
         open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)))
     }
 
     pub(super) fn take_return(&mut self, notice: &Return) {
         let is_from_before_a_restore = self.restoration().came_after(&notice.grant);
+        let is_lender = notice.grant.lender == self.scope();
+        if is_from_before_a_restore && is_lender && notice.grant.scope != self.scope() {
+            // The restore moved this slice's loans to the root.
+            return self.put(notice.grant.scope, notice.key(), Some(codec::encode(notice).into()));
+        }
         if is_from_before_a_restore && !notice.sold.is_empty() {
             self.take_late_sale(notice);
         }
-        let Grant { item: name, holder, claim, .. } = &notice.grant;
+        let Grant { item, holder, claim, .. } = &notice.grant;
+        let name = &if is_lender { notice.grant.name_at_lender() } else { item.clone() };
         let (open_key, closed_key) = (Loan::open_key(name, *holder, *claim), Loan::closed_key(&notice.grant));
         let Some((mut loan, was_open)) = self.loan(&notice.grant) else { return };
         let freed = &notice.units & &loan.out;
@@ -63,7 +73,7 @@ impl Draft<'_> {
         if is_open {
             count_in(item, &loan);
         }
-        item.recalling &= item.recalled.count > 0;
+        item.recalling &= Outlook::of(item).is_owed();
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
         if !loan.out.is_empty() {

@@ -7,6 +7,8 @@ use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest
 use seamline_core::{DeviceId, Units, codec};
 
 use super::Draft;
+use super::dealing::{Outlook, deal_evenly};
+use super::recalls::Recall;
 use super::seating::Seating;
 use super::verdict::Wanted;
 
@@ -63,10 +65,37 @@ pub(super) fn is_label(label: &str) -> bool {
     (1..=LABEL_BYTES_MAX).contains(&label.len())
 }
 
+fn done_key(operator: DeviceId, request: &StockRequest) -> String {
+    format!("$stocked/{operator}/{:x}", request.id.0)
+}
+
 impl Draft<'_> {
+    /// Gathers the slices of items from which a request withdraws more than is free here. Returns an item that the
+    /// request should wait for, if there is one.
+    pub fn gather_for(&mut self, operator: DeviceId, request: &StockRequest) -> Option<String> {
+        if self.value(&done_key(operator, request)).is_some() {
+            return None;
+        }
+        let (mut withdrawn, mut awaited) = (BTreeMap::<&str, u64>::new(), None);
+        for (name, change) in &request.changes {
+            let StockChange::Withdraw(want) = change else { continue };
+            let count = withdrawn.entry(name).or_default();
+            *count = count.saturating_add(want.count());
+            let is_short = |item: &Item| item.free.len() < *count && Outlook::gatherable(item) > 0;
+            if is_item_name(name) && self.item(name).is_some_and(is_short) {
+                self.recall(name, Recall::default());
+                awaited = Some(name.clone());
+                if self.is_full() {
+                    break;
+                }
+            }
+        }
+        awaited
+    }
+
     /// Makes all of a request's changes, once, or none of them.
     pub fn change_stock(&mut self, operator: DeviceId, request: &StockRequest) -> Result<(), StockError> {
-        let done_key = format!("$stocked/{operator}/{:x}", request.id.0);
+        let done_key = done_key(operator, request);
         if let Some(outcome) = self.read(&done_key) {
             return outcome;
         }
@@ -100,7 +129,11 @@ impl Draft<'_> {
             return Ok(());
         }
         for (name, staged) in staged {
-            let Some(staged) = staged.filter(|staged| staged.is_changed) else { continue };
+            let Some(mut staged) = staged.filter(|staged| staged.is_changed) else { continue };
+            // A withdrawal in the same request may have taken the first units.
+            if self.item(name).is_none() && staged.item.stock == staged.item.added {
+                deal_evenly(&mut staged.item, self.cut.sites());
+            }
             if staged.is_map_changed {
                 self.write(SeatMap::key(name), &staged.map);
             }

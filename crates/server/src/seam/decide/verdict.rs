@@ -5,6 +5,8 @@ use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Claim, Item, Lent, Refusal, Want};
 use serde::{Deserialize, Serialize};
 
+use super::dealing::Outlook;
+use super::policy;
 use super::seating::Seating;
 use super::stock::{is_item_name, is_label};
 
@@ -22,7 +24,7 @@ pub struct Shelf {
 pub enum Verdict {
     /// These free units are what it wants.
     Grant(Units),
-    /// It could be met if idle rights came back unsold.
+    /// It could be met if idle rights came back unsold, or slices from their sites.
     Wait,
     /// It cannot be met.
     Refuse(Refusal),
@@ -40,15 +42,17 @@ pub fn check_claim(claim: &Claim) -> Result<(), Refusal> {
 }
 
 impl Shelf {
-    /// The most units that a recall could still free.
+    /// The most units that a recall could still free. Nobody waits for a slice's: that is done at the root.
     pub fn recallable(item: &Item) -> u64 {
-        item.idle.count + if item.recalling { item.recalled.count } else { 0 }
+        let Outlook { lent, dealt, gathering } = Outlook::of(item);
+        let owed = if item.recalling { lent.recalled + gathering } else { 0 };
+        if item.slice.is_some() { 0 } else { lent.idle + dealt + owed }
     }
 
     /// Why a claim gets nothing of an item that has nothing free, as far as can be told without its seat map.
     pub fn none_free(item: &Item, want: &Want) -> Refusal {
         match want {
-            _ if item.open.count > 0 => Refusal::HeldByOthers,
+            _ if Outlook::of(item).held() > 0 => Refusal::HeldByOthers,
             Want::Seats(_) => Refusal::SeatTaken,
             Want::Count(_) | Want::Together(_) => Refusal::SoldOut,
         }
@@ -60,16 +64,19 @@ impl Shelf {
             Ok(wanted) => wanted,
             Err(refusal) => return Verdict::Refuse(refusal),
         };
+        let gatherable = Outlook::gatherable(item);
+        let could_gather = gatherable > 0 && item.free.len() + gatherable >= claim.want.count();
+        if claim.for_later && could_gather && !policy::can_fill(item, claim) {
+            return Verdict::Wait;
+        }
         if claim.want.count() == 0 && item.free.is_empty() {
             return Verdict::Refuse(Self::none_free(item, &Want::Count(1)));
         }
         if let Some(units) = wanted.among(&item.free) {
             return Verdict::Grant(units);
         }
-        let could_be_met_with = |loans: &[&Lent]| match &wanted {
-            Wanted::Any(count) => {
-                item.free.len() + loans.iter().map(|lent| lent.count).sum::<u64>() >= *count
-            }
+        let could_be_met_with = |more: u64, loans: &[&Lent]| match &wanted {
+            Wanted::Any(count) => item.free.len() + more >= *count,
             Wanted::These(units) => units
                 .iter()
                 .all(|unit| item.free.contains(unit) || loans.iter().any(|lent| lent.seats.contains(unit))),
@@ -79,9 +86,9 @@ impl Shelf {
         };
         let recallable: &[&Lent] = if item.recalling { &[&item.idle, &item.recalled] } else { &[&item.idle] };
         let is_unspoken_for = awaited < item.free.len() + Self::recallable(item);
-        if !claim.for_later && is_unspoken_for && could_be_met_with(recallable) {
+        if !claim.for_later && is_unspoken_for && could_be_met_with(Self::recallable(item), recallable) {
             Verdict::Wait
-        } else if could_be_met_with(&[&item.open]) {
+        } else if could_be_met_with(Outlook::of(item).held(), &[&item.open]) {
             Verdict::Refuse(Refusal::HeldByOthers)
         } else if matches!(wanted, Wanted::These(_)) {
             Verdict::Refuse(Refusal::SeatTaken)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use seamline_core::rights::{Claim, Item, Refusal, Want};
 use seamline_core::{Moment, codec};
 
-use crate::seam::decide::{Rows, Seatings, Shelf, Verdict};
+use crate::seam::decide::{Rows, Seatings, Shelf, Verdict, decided_value};
 use crate::seam::message::Ticket;
 
 /// A hint this old is checked, by letting one claim through.
@@ -71,12 +71,8 @@ impl Counter {
         let is_news =
             |hint: &Hint| hosted.is_none_or(|cut| cut.mark < hint.sequence || hint.shelf.awaited > 0);
         self.hint.take_if(|hint| now - hint.heard_at >= HINT_AGE_MAX || !is_news(hint));
-        if let Some(cut) = hosted.filter(|_| self.hint.is_none())
-            && self.stored.as_ref().is_none_or(|(mark, _)| *mark != cut.mark)
-        {
-            let item =
-                cut.rows.row(&Item::key(&claim.item)).value().and_then(|value| codec::decode(value).ok());
-            self.stored = Some((cut.mark, item));
+        if let Some(cut) = hosted.filter(|_| self.hint.is_none()) {
+            self.read(&claim.item, cut);
         }
         let (item, awaited) = match (&self.hint, &self.stored) {
             (Some(hint), _) if now - hint.heard_at >= HINT_CHECK_AGE && self.forwarded_claims == 0 => {
@@ -105,6 +101,16 @@ impl Counter {
             Verdict::Refuse(Refusal::UnknownSeat) if self.forwarded_claims == 0 => Triage::Forward,
             Verdict::Refuse(refusal) => Triage::Refuse(refusal),
         }
+    }
+
+    /// The item as it is in the cut.
+    pub fn read(&mut self, name: &str, cut: Hosted<'_>) -> Option<&Item> {
+        if self.stored.as_ref().is_none_or(|(mark, _)| *mark != cut.mark) {
+            let item =
+                decided_value(&cut.rows.row(&Item::key(name))).and_then(|value| codec::decode(value).ok());
+            self.stored = Some((cut.mark, item));
+        }
+        self.stored.as_ref().and_then(|(_, item)| item.as_ref())
     }
 
     /// Forwards a claim only if it could succeed along with all those that are ahead of it.

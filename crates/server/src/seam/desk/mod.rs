@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::limits::CLAIMS_MAX;
-use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Return};
+use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Slice, Want};
 use seamline_core::{HolderId, Moment, ServerId, codec};
 
 pub(super) use self::counter::Hosted;
 use self::counter::{Counter, Triage};
-use super::decide::{Claimant, Seatings, check_claim};
+use super::decide::{Claimant, Seatings};
 use super::message::{Answer, Answers, Epoch, Request, Ticket};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,6 +24,8 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(400);
 const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a claim is pursued. It outlasts an election and a recall.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for a claim on a slice, which then goes on to the root.
+const SLICE_PATIENCE: Duration = Duration::from_millis(600);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long an item's counter outlives its last claim.
 const COUNTER_LINGER: Duration = Duration::from_secs(1);
@@ -84,6 +86,18 @@ impl<Client> Desk<Client> {
         }
     }
 
+    /// Whether a claim should first be tried on its device's home, which has a slice of the item.
+    pub fn is_for_slice(&mut self, now: Moment, claimant: Claimant, claim: &Claim, cut: Hosted<'_>) -> bool {
+        let is_here = self.claims.get(&claimant.holder).is_some_and(|claims| claims.contains_key(&claim.id));
+        if is_here || !matches!(claim.want, Want::Count(_)) {
+            return false;
+        }
+        let counter = self.counter(&claim.item);
+        counter.used_at = now;
+        counter.read(&claim.item, cut).is_some_and(|item| item.deal.lets_lend(claimant.home))
+    }
+
+    /// Takes a claim that has passed [`super::decide::check_claim`].
     pub fn claim(
         &mut self,
         now: Moment,
@@ -98,9 +112,6 @@ impl<Client> Desk<Client> {
             // A retry, perhaps on a new connection.
             pending.client = client;
             return;
-        }
-        if let Err(refusal) = check_claim(&claim) {
-            return self.replies.push((client, Some(Answer::Refused(refusal))));
         }
         if self.pending_bytes >= PENDING_BYTES_MAX
             || holders_claims.is_some_and(|claims| claims.len() >= CLAIMS_MAX)
@@ -172,12 +183,10 @@ impl<Client> Desk<Client> {
         self.reviewed_mark = None;
     }
 
-    /// Notes a return that has come into the cut. The leader will have freed its units before any cut says so.
-    pub fn see_return(&mut self, now: Moment, notice: &Return) {
-        if !notice.units.is_empty() {
-            let counter = self.counter(&notice.grant.item);
-            (counter.returned_at, counter.used_at) = (Some(now), now);
-        }
+    /// Notes that a return of an item is in the cut. The leader will have freed its units before any cut says so.
+    pub fn see_return(&mut self, now: Moment, item: &str) {
+        let counter = self.counter(item);
+        (counter.returned_at, counter.used_at) = (Some(now), now);
     }
 
     /// Does what the time and the cut call for.
@@ -257,8 +266,11 @@ impl<Client> Desk<Client> {
 
     fn sweep(&mut self, now: Moment) {
         (self.swept_at, self.reviewed_mark) = (now, None);
-        let patience =
-            |request: &Request| if matches!(request, Request::Claim(..)) { CLAIM_PATIENCE } else { PATIENCE };
+        let patience = |request: &Request| match request {
+            Request::Claim(_, claim) if Slice::parse_name(&claim.item).is_some() => SLICE_PATIENCE,
+            Request::Claim(..) => CLAIM_PATIENCE,
+            _ => PATIENCE,
+        };
         let expired =
             self.pending.iter().filter(|(_, pending)| now - pending.taken_at >= patience(&pending.request));
         for ticket in expired.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {

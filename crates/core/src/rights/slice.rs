@@ -1,0 +1,210 @@
+//! Stock dealt out to sites, so that a claim for one of the root's items need not travel to the root's seam.
+//!
+//! A site's seam may lend just those units that it was *dealt* and has not *given back*, and the root's seam all
+//! the others. That rests on two sets, each written by one seam:
+//!
+//! - The root adds to `dealt` only units that are free in its books, and never deals a unit to one site twice.
+//! - The site adds to `given_back` only units that are free in its own.
+//!
+//! Both sets only grow. So each seam keeps a copy of the whole [`Slice`], sends it to the other as a [`Notice`]
+//! when it changes its half, and takes as free whatever is new in the other's half. A notice that is late, repeated
+//! or overtaken can only make a seam think that it has less than it does. Everything else here is policy.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Scope, Units};
+
+/// What the key of every [`Notice`] starts with.
+pub const NOTICE_PREFIX: &str = "$notice/";
+
+/// No item's name has this in it, so a slice's name is never taken for one.
+const NAME_SEPARATOR: char = '\t';
+
+/// The slices of one of the root's items.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deal {
+    /// Each site's, as it stands.
+    Listed(BTreeMap<Scope, Slice>),
+    /// As the item was created: its first units in equal runs. No site is told, and each looks here when it needs to.
+    Even {
+        /// The sites, in the order of their runs.
+        sites: Vec<Scope>,
+        /// Where the first run starts.
+        first_unit: u64,
+        /// The length of a run.
+        units_each: u64,
+    },
+}
+
+/// What has passed between the root's seam and one site's about one item.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// Every unit that the root ever dealt to the site.
+    pub dealt: Units,
+    /// Every unit that the site ever gave back.
+    pub given_back: Units,
+    /// The root's latest word.
+    pub call: Call,
+    /// The site's latest word.
+    pub reply: Reply,
+}
+
+/// What the root wants a site to do with its slice.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// The root's decision that made it.
+    pub sequence: u64,
+    /// The site may lend the slice, and asks for more when fewer units than this are free. With none, the slice
+    /// is *gathered*: the site gives back what is free, and from then on whatever becomes free.
+    pub low_units: Option<u64>,
+    /// How many units of a gathered slice to recall from devices.
+    pub recall_units: u64,
+}
+
+/// What a site says of its slice. The totals are kept up only while the slice is gathered.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The site's decision that made it.
+    pub sequence: u64,
+    /// The [`Call`] that it follows. To a call that lets it lend, a site replies only to ask for more.
+    pub call_sequence: u64,
+    /// What is out on the site's open loans.
+    pub totals: Totals,
+}
+
+/// Sums over some of an item's open loans, as in [`super::Item`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// How many loans.
+    pub loans: u64,
+    /// The units that are out on them.
+    pub open: u64,
+    /// The part of those that their holders may keep.
+    pub idle: u64,
+    /// The part that has been recalled.
+    pub recalled: u64,
+}
+
+/// One seam's copy of a slice, in a row of the other's scope until that one has taken it in.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// The scope of the seam that wrote it.
+    pub from: Scope,
+    /// The item, by the name that it has in the reader's books.
+    pub name: String,
+    /// The slice.
+    pub slice: Slice,
+}
+
+impl Default for Deal {
+    fn default() -> Self {
+        Self::Listed(BTreeMap::new())
+    }
+}
+
+impl Deal {
+    /// The sites that were ever dealt anything.
+    pub fn sites(&self) -> Vec<Scope> {
+        match self {
+            Self::Listed(slices) => slices.keys().copied().collect(),
+            Self::Even { sites, .. } => sites.clone(),
+        }
+    }
+
+    /// A site's slice, which may be empty.
+    pub fn slice(&self, site: Scope) -> Slice {
+        match self {
+            Self::Listed(slices) => slices.get(&site).cloned(),
+            Self::Even { sites, first_unit, units_each } => {
+                sites.iter().position(|&other| other == site).map(|place| {
+                    let first = first_unit + place as u64 * units_each;
+                    let call = Call::to_lend(1, *units_each);
+                    Slice { dealt: (first..first + units_each).into(), call, ..Slice::default() }
+                })
+            }
+        }
+        .unwrap_or_default()
+    }
+
+    /// A site's slice, to be changed.
+    pub fn slice_mut(&mut self, site: Scope) -> &mut Slice {
+        if let Self::Even { sites, .. } = self {
+            let sites = sites.clone();
+            *self = Self::Listed(sites.into_iter().map(|site| (site, self.slice(site))).collect());
+        }
+        let Self::Listed(slices) = self else { unreachable!("it has just been listed") };
+        slices.entry(site).or_default()
+    }
+
+    /// Whether a site may lend its slice.
+    pub fn lets_lend(&self, site: Scope) -> bool {
+        match self {
+            Self::Listed(slices) => slices.get(&site).is_some_and(|slice| !slice.is_gathered()),
+            Self::Even { sites, .. } => sites.contains(&site),
+        }
+    }
+
+    /// All the units that are with sites, free or not.
+    pub fn away(&self) -> Units {
+        match self {
+            Self::Listed(slices) => {
+                slices.values().fold(Units::default(), |all, slice| &all | &slice.units())
+            }
+            Self::Even { sites, first_unit, units_each } => {
+                (*first_unit..first_unit + sites.len() as u64 * units_each).into()
+            }
+        }
+    }
+}
+
+impl Slice {
+    /// The name under which a site keeps the books of its slice of an item, as if it were an item of its own.
+    pub fn name(owner: Scope, item: &str) -> String {
+        format!("{owner}{NAME_SEPARATOR}{item}")
+    }
+
+    /// The owner and the item, if this is the name of a slice.
+    pub fn parse_name(name: &str) -> Option<(Scope, &str)> {
+        let (owner, item) = name.split_once(NAME_SEPARATOR)?;
+        Some((owner.parse().ok()?, item))
+    }
+
+    /// The units that are with the site, free or not.
+    pub fn units(&self) -> Units {
+        &self.dealt - &self.given_back
+    }
+
+    /// Whether the site is to give back all that is free.
+    pub fn is_gathered(&self) -> bool {
+        self.call.low_units.is_none()
+    }
+
+    /// Whether the site's latest word follows the root's.
+    pub fn has_reply(&self) -> bool {
+        self.reply.call_sequence >= self.call.sequence
+    }
+
+    /// Takes in another copy. The order and the number of times make no difference.
+    pub fn merge(&mut self, other: &Self) {
+        self.dealt = &self.dealt | &other.dealt;
+        self.given_back = &self.given_back | &other.given_back;
+        self.call = std::cmp::max_by_key(other.call, self.call, |call| call.sequence);
+        self.reply = std::cmp::max_by_key(other.reply, self.reply, |reply| reply.sequence);
+    }
+}
+
+impl Call {
+    /// The call that goes with newly dealt units. The site asks again when half are left, so that more come in time.
+    pub fn to_lend(sequence: u64, dealt_units: u64) -> Self {
+        Self { sequence, low_units: Some(dealt_units / 2), recall_units: 0 }
+    }
+}
+
+impl Notice {
+    /// Its key. A seam's next notice about the slice replaces this one, and says all that this one did.
+    pub fn key(&self) -> String {
+        format!("{NOTICE_PREFIX}{} {}", self.name, self.from)
+    }
+}

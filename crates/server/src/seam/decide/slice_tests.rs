@@ -1,0 +1,144 @@
+//! The root's and two sites' decisions about one dealt item, over rows in memory.
+
+use std::collections::BTreeMap;
+
+use seamline_core::protocol::RequestId;
+use seamline_core::rights::*;
+use seamline_core::*;
+
+use super::*;
+
+const ITEM: &str = "cap";
+const SCOPES: [&str; 3] = ["tour", "north", "south"];
+
+type Scopes = BTreeMap<Scope, BTreeMap<String, Row>>;
+
+struct Cut<'a>(&'a Scopes, Scope);
+
+impl Rows for Cut<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.row_in(self.1, key)
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        self.0[&self.1].scan(prefix)
+    }
+
+    fn row_in(&self, scope: Scope, key: &str) -> Row {
+        self.0[&scope].row(key)
+    }
+
+    fn sites(&self) -> Vec<Scope> {
+        if self.1 == scopes()[0] { scopes()[1..].to_vec() } else { Vec::new() }
+    }
+}
+
+struct Seams {
+    rows: Scopes,
+    books: BTreeMap<Scope, Book>,
+    claims: u64,
+}
+
+fn scopes() -> [Scope; 3] {
+    SCOPES.map(|name| name.parse().unwrap())
+}
+
+impl Seams {
+    fn with(stock: u64) -> Self {
+        let rows = scopes().map(|scope| (scope, BTreeMap::new())).into();
+        let mut seams =
+            Self { rows, books: scopes().map(|scope| (scope, Book::new(scope, 0))).into(), claims: 0 };
+        let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(stock)))];
+        let request = StockRequest { id: RequestId(1), scope: scopes()[0], changes, dry_run: false };
+        seams.decide(scopes()[0], |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
+        seams
+    }
+
+    /// Makes a decision that no cut has yet.
+    fn draft<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> (T, Option<Group>) {
+        let cut = Cut(&self.rows, scope);
+        let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
+        cut.scan(NOTICE_PREFIX).iter().for_each(|(key, _)| draft.take_returns(key));
+        (requests(&mut draft), draft.finish())
+    }
+
+    fn merge(&mut self, group: Option<Group>) {
+        let Some(Group { dot, home, edits }) = group else { return };
+        for Edit { scope, key, op } in edits {
+            self.rows.get_mut(&scope).unwrap().entry(key).or_default().merge(dot, &op);
+        }
+        self.books.get_mut(&home).unwrap().settle(dot.sequence);
+    }
+
+    fn decide<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
+        let (answer, group) = self.draft(scope, requests);
+        self.merge(group);
+        answer
+    }
+
+    /// A customer's claim from a till of `home`, at the root or at that site.
+    fn claim(&mut self, scope: Scope, home: Scope, count: u64) -> Outcome {
+        self.claims += 1;
+        let claimant =
+            Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home };
+        let (id, item, want) = (ClaimId(self.claims), name_at(scope), Want::Count(count));
+        let claim = Claim { id, scope, item, want, extra: 0, for_later: false };
+        self.decide(scope, |draft| draft.claim(claimant, &claim, 0))
+    }
+
+    fn free(&mut self, scope: Scope) -> Units {
+        self.decide(scope, |draft| draft.item(&name_at(scope)).unwrap().free.clone())
+    }
+
+    /// Has a seam make a decision, be forced on without it, and then come across it.
+    fn overrule(&mut self, scope: Scope) {
+        let ((), overruled) = self.draft(scope, |_| ());
+        let (sequence, name) = (1 << 36, name_at(scope));
+        self.books
+            .insert(scope, Book::new(scope, sequence).kept_by(WriterId::of_forced_seam(scope, sequence)));
+        let cut = Cut(&self.rows, scope);
+        let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
+        draft.item_mut(&name);
+        let forced = draft.finish();
+        self.merge(overruled);
+        self.merge(forced);
+    }
+}
+
+fn name_at(scope: Scope) -> String {
+    if scope == scopes()[0] { ITEM.into() } else { Slice::name(scopes()[0], ITEM) }
+}
+
+#[test]
+fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_gone() {
+    let ([root, north, south], mut seams) = (scopes(), Seams::with(10_000));
+    assert!(seams.rows[&north].is_empty(), "the first deal writes nothing at the sites");
+    let mut sold_at_the_root = 0;
+    for _ in 0..2000 {
+        if seams.claim(north, north, 5) != Outcome::Granted {
+            assert_eq!(seams.claim(root, north, 5), Outcome::Granted);
+            sold_at_the_root += 5;
+        }
+        [root, south, root].into_iter().for_each(|scope| seams.decide(scope, |_| ()));
+    }
+    assert!(sold_at_the_root < 200, "{sold_at_the_root}");
+    assert!(scopes().iter().all(|&scope| seams.free(scope).is_empty()));
+}
+
+#[test]
+fn what_an_overruled_root_dealt_is_not_free_at_the_root() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
+    seams.claim(north, north, 200);
+    seams.overrule(root);
+    assert!(seams.free(north).len() > 100);
+    assert_eq!(&seams.free(root) & &seams.free(north), Units::default());
+}
+
+#[test]
+fn what_an_overruled_site_gave_back_is_not_free_at_the_site() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
+    assert_eq!(seams.claim(root, north, 600), Outcome::Waiting);
+    seams.overrule(north);
+    assert!(seams.free(root).len() > 600);
+    assert_eq!(seams.free(north), Units::default());
+}
