@@ -9,6 +9,8 @@
 //! ```
 
 mod files;
+mod layer;
+mod rocks;
 mod store;
 
 use std::fs::{self, File, TryLockError};

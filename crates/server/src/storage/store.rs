@@ -1,159 +1,149 @@
-//! [`Store`] on RocksDB, without its write-ahead log.
+//! [`Store`] as [layers](super::layer) in memory over [RocksDB](super::rocks).
 //!
-//! Everything is in one column family. A write goes whole into one memtable, and memtables reach the disk
-//! whole and in order, so after a crash the database is as it was after some write. The lane log has the rest.
+//! Writes go to the top layer. Now and then another thread *files* the layers: it writes each to RocksDB whole,
+//! oldest first, and only then takes them away. So a crash leaves the state as it was after some write, and a
+//! reader may meet a change twice, but never misses one.
+//!
+//! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
 
-use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, Options, ReadOptions, WriteBatch,
-    WriteOptions,
-};
-
+use super::layer::{self, Layer, Layered};
+use super::rocks::{Frozen, Rocks};
 use super::{Syncer, create_directory, failed_at};
-use crate::disk::{DiskError, Result, Snapshot, Store, Visit, Volume};
+use crate::disk::{DiskError, Result, Snapshot, Store, Visit};
 
-/// The memtables and the cache, which holds the indexes and filters too, bound its memory at 384 MiB.
-const MEMTABLE_BYTES: usize = 32 << 20;
-const MEMTABLES_MAX: i32 = 4;
-const CACHE_BYTES: usize = 256 << 20;
-/// One flushes and two compact. Several servers may share a machine.
-const BACKGROUND_THREADS: i32 = 3;
-const OPEN_FILES_MAX: i32 = 512;
-const FILTER_BITS_PER_KEY: f64 = 10.0;
-const MEMTABLE_FILTER_SHARE: f64 = 0.05;
-const INFO_LOG_BYTES_MAX: usize = 4 << 20;
+/// How much is written before it is filed. If as much again comes before that is done, the writer waits.
+const UNFILED_BYTES_MAX: usize = 64 << 20;
 
 pub(crate) struct Database {
-    database: Arc<DB>,
-    unlogged: WriteOptions,
+    shared: Arc<Shared>,
+    /// The last filing that a write started.
+    filer: Option<JoinHandle<Result<()>>>,
 }
 
-type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
+struct Shared {
+    rocks: Rocks,
+    /// Oldest first.
+    layers: Mutex<Vec<Arc<Layer>>>,
+    /// Held throughout a filing, so that layers are written once and in order.
+    filing: Mutex<()>,
+}
 
-self_cell::self_cell! {
-    /// A snapshot, with the database that it borrows.
-    struct Frozen {
-        owner: Arc<DB>,
-        #[covariant]
-        dependent: RocksSnapshot,
-    }
+struct DatabaseSnapshot {
+    layers: Vec<Arc<Layer>>,
+    base: Frozen,
 }
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         create_directory(path).map_err(failed_at(path))?;
-        let mut unlogged = WriteOptions::default();
-        unlogged.disable_wal(true);
-        Ok(Self { database: Arc::new(DB::open(&options(), path).map_err(failed)?), unlogged })
+        let shared = Shared { rocks: Rocks::open(path)?, layers: Mutex::default(), filing: Mutex::default() };
+        Ok(Self { shared: Arc::new(shared), filer: None })
     }
 
     pub fn syncer(&self) -> Syncer {
-        let database = self.database.clone();
-        Box::new(move || database.flush().map_err(failed))
+        let shared = self.shared.clone();
+        Box::new(move || shared.sync())
+    }
+
+    fn start_filing(&mut self) -> Result<()> {
+        self.finish_filing()?;
+        let shared = self.shared.clone();
+        shared.layers().push(Arc::default());
+        let filer = thread::Builder::new().name("file state".into()).spawn(move || shared.sync());
+        self.filer = Some(filer.map_err(|error| DiskError::Io(error.to_string()))?);
+        Ok(())
+    }
+
+    fn finish_filing(&mut self) -> Result<()> {
+        self.filer.take().map_or(Ok(()), |filer| filer.join().expect("filing does not panic"))
     }
 }
 
-fn options() -> Options {
-    // Merging reads each row first, and most rows are new. The filters answer that without a search.
-    let mut tables = BlockBasedOptions::default();
-    tables.set_bloom_filter(FILTER_BITS_PER_KEY, false);
-    tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
-    tables.set_cache_index_and_filter_blocks(true);
-    tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
+/// The database may be opened again at once, so nothing must be left that uses it.
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.finish_filing().ok();
+    }
+}
 
-    let mut options = Options::default();
-    options.create_if_missing(true);
-    options.set_block_based_table_factory(&tables);
-    options.set_memtable_prefix_bloom_ratio(MEMTABLE_FILTER_SHARE);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_write_buffer_size(MEMTABLE_BYTES);
-    options.set_max_write_buffer_number(MEMTABLES_MAX);
-    options.set_max_background_jobs(BACKGROUND_THREADS);
-    options.set_max_open_files(OPEN_FILES_MAX);
-    options.set_compression_type(DBCompressionType::Lz4);
-    // A large file written all at once would hold up the lane log's syncs behind it.
-    options.set_bytes_per_sync(1 << 20);
-    options.set_max_log_file_size(INFO_LOG_BYTES_MAX);
-    options.set_keep_log_file_num(2);
-    options
+impl Shared {
+    fn layers(&self) -> MutexGuard<'_, Vec<Arc<Layer>>> {
+        self.layers.lock().expect("nothing panics while it holds the layers")
+    }
+
+    fn file(&self) -> Result<()> {
+        let _filing = self.filing.lock().expect("filing does not panic");
+        let layers = self.layers().clone();
+        for layer in layers {
+            self.rocks.write(&layer)?;
+            self.layers().remove(0);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.file()?;
+        self.rocks.flush()
+    }
 }
 
 impl Store for Database {
     fn write(&mut self, changes: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> Result<()> {
-        let mut batch = WriteBatch::default();
-        for (key, value) in changes {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
-            }
+        let mut layers = self.shared.layers();
+        if layers.last_mut().and_then(Arc::get_mut).is_none() {
+            layers.push(Arc::default());
         }
-        self.database.write_opt(batch, &self.unlogged).map_err(failed)
+        let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
+        changes.iter().for_each(|(key, value)| top.set(key, value.as_deref()));
+        let is_full = top.bytes() > UNFILED_BYTES_MAX;
+        drop(layers);
+        if is_full { self.start_filing() } else { Ok(()) }
     }
 
+    /// It is rare, so it may wait for the layers to be filed.
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
-        let mut batch = WriteBatch::default();
-        batch.delete_range(from, to);
-        self.database.write_opt(batch, &self.unlogged).map_err(failed)
+        self.shared.file()?;
+        self.shared.rocks.clear(from, to)
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
-        Box::new(Frozen::new(self.database.clone(), |database| database.snapshot()))
+        let layers = self.shared.layers().clone();
+        Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
     }
 }
 
 impl Snapshot for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.database.get(key).map_err(failed)
+        let latest = layer::latest(&self.shared.layers(), key);
+        latest.map_or_else(|| self.shared.rocks.get(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        scan(&self.database, ReadOptions::default(), from, to, visit)
+        let layers = self.shared.layers().clone();
+        Layered { base: &self.shared.rocks, layers: &layers }.scan(from, to, visit)
     }
 }
 
-impl Snapshot for Frozen {
+impl Snapshot for DatabaseSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.borrow_dependent().get(key).map_err(failed)
+        Layered { base: &self.base, layers: &self.layers }.get(key)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.borrow_dependent());
-        // Snapshots are read from end to end, once, which would push the hot rows out.
-        options.fill_cache(false);
-        scan(self.borrow_owner(), options, from, to, visit)
-    }
-}
-
-fn scan(database: &DB, mut options: ReadOptions, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-    options.set_iterate_upper_bound(to);
-    let mut cursor = database.raw_iterator_opt(options);
-    cursor.seek(from);
-    while let Some((key, value)) = cursor.item()
-        && visit(key, value).is_continue()
-    {
-        cursor.next();
-    }
-    cursor.status().map_err(failed)
-}
-
-/// Only what is certain to last counts as damage: a bad checksum, or a file that is gone. RocksDB also reports
-/// as corruption a file that it merely failed to read while opening, and then quotes that error.
-fn failed(error: rocksdb::Error) -> DiskError {
-    let is_corrupt = error.kind() == ErrorKind::Corruption;
-    let message = error.into_string();
-    if message.contains("No such file or directory") || (is_corrupt && !message.contains("IO error")) {
-        DiskError::Damaged(Volume::State, message)
-    } else {
-        DiskError::Io(message)
+        Layered { base: &self.base, layers: &self.layers }.scan(from, to, visit)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::ops::ControlFlow;
+
+    use proptest::prelude::*;
 
     use super::*;
 
@@ -168,6 +158,70 @@ mod tests {
             ControlFlow::Continue(())
         })?;
         Ok(keys)
+    }
+
+    #[derive(Debug, Clone)]
+    enum Step {
+        Write(Vec<(u8, Option<u8>)>),
+        Clear(u8, u8),
+        Snapshot,
+        StartFiling,
+        Sync,
+    }
+
+    fn any_step() -> impl Strategy<Value = Step> {
+        prop_oneof![
+            6 => prop::collection::vec((0..16u8, any::<Option<u8>>()), 0..6).prop_map(Step::Write),
+            1 => (0..16u8, 1..4u8).prop_map(|(from, count)| Step::Clear(from, from + count)),
+            3 => Just(Step::Snapshot),
+            1 => Just(Step::StartFiling),
+            1 => Just(Step::Sync),
+        ]
+    }
+
+    fn assert_reads_as(snapshot: &dyn Snapshot, model: &BTreeMap<u8, u8>) {
+        for key in 0..16 {
+            assert_eq!(snapshot.get(&[key]).unwrap(), model.get(&key).map(|&value| vec![value]));
+            let mut seen = Vec::new();
+            let mut take_four = |key: &[u8], value: &[u8]| {
+                seen.push((key[0], value[0]));
+                if seen.len() < 4 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            };
+            snapshot.scan(&[key], &[key + 7], &mut take_four).unwrap();
+            assert!(model.range(key..key + 7).take(4).map(|(&key, &value)| (key, value)).eq(seen));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(24))]
+
+        #[test]
+        fn it_reads_like_one_map_wherever_its_changes_are(steps in prop::collection::vec(any_step(), 0..60)) {
+            let directory = tempfile::tempdir().unwrap();
+            let mut database = Database::open(directory.path())?;
+            let (mut model, mut snapshots) = (BTreeMap::new(), Vec::new());
+            for step in steps {
+                match step {
+                    Step::Write(changes) => {
+                        for &(key, value) in &changes {
+                            model.remove(&key);
+                            model.extend(value.map(|value| (key, value)));
+                        }
+                        let bytes = |(key, value): (u8, Option<u8>)| (vec![key], value.map(|value| vec![value]));
+                        database.write(changes.into_iter().map(bytes).collect())?;
+                    }
+                    Step::Clear(from, to) => {
+                        model.retain(|key, _| !(from..to).contains(key));
+                        database.clear(&[from], &[to])?;
+                    }
+                    Step::Snapshot => snapshots.push((database.snapshot(), model.clone())),
+                    Step::StartFiling => database.start_filing()?,
+                    Step::Sync => database.syncer()()?,
+                }
+                assert_reads_as(&database, &model);
+            }
+            snapshots.iter().for_each(|(snapshot, model)| assert_reads_as(&**snapshot, model));
+        }
     }
 
     #[test]

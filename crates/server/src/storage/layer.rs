@@ -1,0 +1,135 @@
+//! The latest changes to the state, in memory.
+//!
+//! Most of what a server writes is soon read and written again: marks, rights, items, loans. Here a key is kept
+//! once however often it changes, and RocksDB later gets only its last value, in key order.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use smallvec::SmallVec;
+
+use crate::disk::{Result, Snapshot, Visit};
+
+/// Nearly all keys fit in the tree's own nodes, so a search follows no other pointers.
+type Key = SmallVec<[u8; 56]>;
+/// What a key costs in the table and the tree, which are each about half full.
+const KEY_OVERHEAD_BYTES: usize = 176;
+/// Reserved at once, since moving it would hold up the writer. It takes memory only as it is filled.
+const HEAP_BYTES: usize = 32 << 20;
+
+/// Changes to lay over an older map. A key with no value is deleted.
+///
+/// Reads and overwrites go by hash. Only a key that is new to the layer pays for a place in the order.
+pub(super) struct Layer {
+    /// Every key and value that was set, one after another.
+    heap: Vec<u8>,
+    latest: HashTable<Change>,
+    order: BTreeSet<Key>,
+    hasher: RandomState,
+}
+
+/// Where a key is in the heap. Its value follows it.
+struct Change {
+    hash: u64,
+    start: u32,
+    key_bytes: u32,
+    value_bytes: Option<u32>,
+}
+
+impl Change {
+    fn key<'a>(&self, heap: &'a [u8]) -> &'a [u8] {
+        &heap[self.start as usize..][..self.key_bytes as usize]
+    }
+
+    fn value<'a>(&self, heap: &'a [u8]) -> Option<&'a [u8]> {
+        Some(&heap[(self.start + self.key_bytes) as usize..][..self.value_bytes? as usize])
+    }
+}
+
+impl Default for Layer {
+    fn default() -> Self {
+        let (latest, order, hasher) = Default::default();
+        Self { heap: Vec::with_capacity(HEAP_BYTES), latest, order, hasher }
+    }
+}
+
+impl Layer {
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("a layer is far smaller than 4 GiB");
+        let hash = self.hasher.hash_one(key);
+        let change = Change {
+            hash,
+            start: length(&self.heap),
+            key_bytes: length(key),
+            value_bytes: value.map(length),
+        };
+        self.heap.extend_from_slice(key);
+        self.heap.extend_from_slice(value.unwrap_or_default());
+        let entry = self.latest.entry(hash, |old| old.key(&self.heap) == key, |old| old.hash);
+        if let Entry::Vacant(_) = entry {
+            self.order.insert(Key::from_slice(key));
+        }
+        entry.insert(change);
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.heap.len() + self.latest.len() * KEY_OVERHEAD_BYTES
+    }
+
+    /// The changes from a key on, in order.
+    pub fn changes_from(&self, from: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        keys.map(|key| (key.as_slice(), self.get(key).expect("the order has only keys that were set")))
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let change = self.latest.find(self.hasher.hash_one(key), |change| change.key(&self.heap) == key)?;
+        Some(change.value(&self.heap))
+    }
+}
+
+/// A map, seen through some layers, of which the last is the newest.
+pub(super) struct Layered<'a> {
+    pub base: &'a dyn Snapshot,
+    pub layers: &'a [Arc<Layer>],
+}
+
+/// The latest change to a key, if any of the layers has one.
+pub(super) fn latest(layers: &[Arc<Layer>], key: &[u8]) -> Option<Option<Vec<u8>>> {
+    layers.iter().rev().find_map(|layer| Some(layer.get(key)?.map(Vec::from)))
+}
+
+impl Snapshot for Layered<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        latest(self.layers, key).map_or_else(|| self.base.get(key), Ok)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+        let Some((top, layers)) = self.layers.split_last() else { return self.base.scan(from, to, visit) };
+        let mut changes = top.changes_from(from).take_while(|(key, _)| *key < to).peekable();
+        let mut offer = |(key, value): (&[u8], Option<&[u8]>)| {
+            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+        };
+        let mut visit_through = |key: &[u8], value: &[u8]| {
+            while let Some(change) = changes.next_if(|(changed, _)| *changed < key) {
+                offer(change)?;
+            }
+            offer(changes.next_if(|(changed, _)| *changed == key).unwrap_or((key, Some(value))))
+        };
+        let mut flow = ControlFlow::Continue(());
+        Layered { base: self.base, layers }.scan(from, to, &mut |key, value| {
+            flow = visit_through(key, value);
+            flow
+        })?;
+        if flow.is_continue() {
+            let _ = changes.try_for_each(offer);
+        }
+        Ok(())
+    }
+}

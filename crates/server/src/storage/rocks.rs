@@ -1,0 +1,144 @@
+//! The state on disk: RocksDB, without its write-ahead log.
+//!
+//! Everything is in one column family. A write goes whole into one memtable, and memtables reach the disk
+//! whole and in order, so after a crash the database is as it was after some write. The lane log has the rest.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rocksdb::{
+    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, Options, ReadOptions, WriteBatch,
+    WriteOptions,
+};
+
+use super::layer::Layer;
+use crate::disk::{DiskError, Result, Snapshot, Visit, Volume};
+
+const CACHE_BYTES: usize = 128 << 20;
+const BLOCK_BYTES: usize = 8 << 10;
+/// One flushes and two compact. Several servers may share a machine.
+const BACKGROUND_THREADS: i32 = 3;
+const FILTER_BITS_PER_KEY: f64 = 10.0;
+const INFO_LOG_BYTES_MAX: usize = 4 << 20;
+
+pub(super) struct Rocks(Arc<DB>);
+
+type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
+
+self_cell::self_cell! {
+    /// A snapshot, with the database that it borrows.
+    pub(super) struct Frozen {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: RocksSnapshot,
+    }
+}
+
+impl Rocks {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self(Arc::new(DB::open(&options(), path).map_err(failed)?)))
+    }
+
+    pub fn write(&self, layer: &Layer) -> Result<()> {
+        let mut batch = WriteBatch::with_capacity_bytes(layer.bytes());
+        for (key, value) in layer.changes_from(&[]) {
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        self.write_unlogged(batch)
+    }
+
+    pub fn clear(&self, from: &[u8], to: &[u8]) -> Result<()> {
+        let mut batch = WriteBatch::default();
+        batch.delete_range(from, to);
+        self.write_unlogged(batch)
+    }
+
+    /// Makes all that was written durable.
+    pub fn flush(&self) -> Result<()> {
+        self.0.flush().map_err(failed)
+    }
+
+    pub fn snapshot(&self) -> Frozen {
+        Frozen::new(self.0.clone(), |database| database.snapshot())
+    }
+
+    fn write_unlogged(&self, batch: WriteBatch) -> Result<()> {
+        let mut unlogged = WriteOptions::default();
+        unlogged.disable_wal(true);
+        self.0.write_opt(batch, &unlogged).map_err(failed)
+    }
+}
+
+fn options() -> Options {
+    // Merging reads each row first, and most rows are new. The filters answer that without a search. They and
+    // the indexes stay in memory, outside the cache, so that a new row does not wait for the disk.
+    let mut tables = BlockBasedOptions::default();
+    tables.set_bloom_filter(FILTER_BITS_PER_KEY, false);
+    tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+    tables.set_block_size(BLOCK_BYTES);
+
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&tables);
+    options.set_max_open_files(-1);
+    // With a single writer, each insert starts from the one before, which makes keys that come in order cheap.
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_max_background_jobs(BACKGROUND_THREADS);
+    options.set_compression_type(DBCompressionType::Lz4);
+    // A large file written all at once would hold up the lane log's syncs behind it.
+    options.set_bytes_per_sync(1 << 20);
+    options.set_max_log_file_size(INFO_LOG_BYTES_MAX);
+    options.set_keep_log_file_num(2);
+    options
+}
+
+impl Snapshot for Rocks {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.0.get(key).map_err(failed)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+        scan(&self.0, ReadOptions::default(), from, to, visit)
+    }
+}
+
+impl Snapshot for Frozen {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.borrow_dependent().get(key).map_err(failed)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        // Snapshots are read from end to end, once, which would push the hot rows out.
+        options.fill_cache(false);
+        scan(self.borrow_owner(), options, from, to, visit)
+    }
+}
+
+fn scan(database: &DB, mut options: ReadOptions, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+    options.set_iterate_upper_bound(to);
+    let mut cursor = database.raw_iterator_opt(options);
+    cursor.seek(from);
+    while let Some((key, value)) = cursor.item()
+        && visit(key, value).is_continue()
+    {
+        cursor.next();
+    }
+    cursor.status().map_err(failed)
+}
+
+/// Only what is certain to last counts as damage: a bad checksum, or a file that is gone. RocksDB also reports
+/// as corruption a file that it merely failed to read while opening, and then quotes that error.
+fn failed(error: rocksdb::Error) -> DiskError {
+    let is_corrupt = error.kind() == ErrorKind::Corruption;
+    let message = error.into_string();
+    if message.contains("No such file or directory") || (is_corrupt && !message.contains("IO error")) {
+        DiskError::Damaged(Volume::State, message)
+    } else {
+        DiskError::Io(message)
+    }
+}
