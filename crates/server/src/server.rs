@@ -221,7 +221,7 @@ impl Server {
 
     /// Moves to the next cut, if a batch has become safe.
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
-        let Some(step) = self.lanes.take_step(now)? else { return Ok(false) };
+        let Some(step) = self.lanes.take_step(&self.state, now)? else { return Ok(false) };
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;

@@ -290,12 +290,13 @@ impl Lanes {
     }
 
     /// The next step to apply, if a batch has become safe.
-    pub fn take_step(&mut self, now: Moment) -> Result<Option<Step>> {
+    pub fn take_step(&mut self, state: &State, now: Moment) -> Result<Option<Step>> {
         let Some(sealed) = self.own.take_safe(self.log.durable(), now) else { return Ok(None) };
         let mut groups = Vec::new();
         for cause in sealed.causes.iter().filter(|cause| cause.is_news) {
-            let batch = self.log.read(cause.position)?;
-            groups.extend(self.packer.unpack(&batch.contents).map_err(Volume::Lanes.damaged())?);
+            let batch = cause.batch.clone().map_or_else(|| self.log.read(cause.position), Ok)?;
+            let unpacked = self.packer.unpack(&batch.contents, |scope| state.hosts(scope));
+            groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
         }
         groups.extend(sealed.groups);
         let causes = sealed.causes.iter().map(|cause| cause.position).collect();
@@ -321,7 +322,8 @@ impl Lanes {
             bytes += codec::encoded_len(&batch);
             if batch.contents.scopes.contains(&scope) {
                 bytes += batch.contents.bytes as usize;
-                groups.extend(self.packer.unpack(&batch.contents).map_err(Volume::Lanes.damaged())?);
+                let unpacked = self.packer.unpack(&batch.contents, |other| other == scope);
+                groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
             }
             from.advance(position);
         }

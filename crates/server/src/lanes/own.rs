@@ -5,6 +5,7 @@
 //! exactly its past, all of it on two disks.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::{Group, LaneId, Moment, Position};
@@ -20,15 +21,18 @@ const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
 /// What a batch counts for against [`Tuning::causes_bytes`], besides its groups. One with no groups counts for
 /// nothing, or servers that catch up together could keep each other behind for ever with their empty batches.
 const CAUSE_OVERHEAD_BYTES: usize = 64;
+/// How many of the batches that wait to be named are kept at hand. A backlog is read back from the log.
+const CAUSES_IN_MEMORY_MAX: usize = 128;
 
 /// A batch of another lane, in the log and not yet applied.
-#[derive(Clone, Copy)]
 pub(super) struct Cause {
     pub position: Position,
     pub bytes: usize,
     /// Whether any of its groups may touch a scope that is hosted here.
     pub is_news: bool,
     has_groups: bool,
+    /// Saves reading it back from the log.
+    pub batch: Option<Arc<Batch>>,
 }
 
 /// An own batch that is not yet applied.
@@ -73,8 +77,8 @@ impl OwnLane {
     }
 
     /// Notes a batch that has been appended to the log.
-    pub fn add_cause(&mut self, batch: &Batch, is_news: bool) {
-        let Batch { position, contents, .. } = batch;
+    pub fn add_cause(&mut self, batch: &Arc<Batch>, is_news: bool) {
+        let Batch { position, contents, .. } = &**batch;
         if self.named.includes(*position) {
             return;
         }
@@ -83,6 +87,7 @@ impl OwnLane {
             bytes: if contents.groups == 0 { 0 } else { CAUSE_OVERHEAD_BYTES + contents.bytes as usize },
             is_news,
             has_groups: contents.groups > 0,
+            batch: (is_news && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
         self.last_news = cause.is_news.then_some(*position).or(self.last_news);
         self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
@@ -101,7 +106,8 @@ impl OwnLane {
             cause.has_groups &= !base.includes(cause.position);
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
-        let weightless = |&position| Cause { position, bytes: 0, is_news: false, has_groups: false };
+        let weightless =
+            |&position| Cause { position, bytes: 0, is_news: false, has_groups: false, batch: None };
         self.unnamed.extend(skipped.iter().map(weightless));
         self.last_news = skipped.last().copied().or(self.last_news);
         true
