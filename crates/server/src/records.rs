@@ -254,6 +254,7 @@ mod tests {
             let (mut records, replayed) = open(directory.path())?;
             assert_eq!(replayed, expected);
             records.append(&[9])?;
+            drop(records);
             expected.push(9);
             assert_eq!(open(directory.path())?.1, expected);
         }

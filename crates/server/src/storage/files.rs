@@ -1,12 +1,13 @@
 //! [`Files`] as a folder of real ones.
 //!
-//! The state machine's thread appends, and another syncs. They share only the list of files that have
-//! unsynced bytes. An append puts its file on the list after writing, and a sync empties the list before
-//! syncing, so a sync covers every append that returned before it was asked for.
+//! The state machine's thread appends, and another syncs. Appends gather in a buffer, so that a batch from
+//! each of many peers does not cost a system call each. An append puts its file on the list of the unsynced,
+//! and a sync empties both the buffer and the list first, so it covers every append that returned before it
+//! was asked for.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::mem;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -16,20 +17,44 @@ use super::{Syncer, create_directory, failed_at};
 use crate::disk::{Files, Result};
 
 const EXTENSION: &str = ".log";
+const BUFFER_BYTES: usize = 128 << 10;
 
 pub(crate) struct Folder {
     path: PathBuf,
+    tail: SharedTail,
+}
+
+#[derive(Default)]
+struct Tail {
     /// The file last appended to. Most reads are of it too, and the rest can afford to open theirs.
-    current: Option<(u64, Arc<File>)>,
-    unsynced: Unsynced,
+    current: Option<(u64, BufWriter<Arc<File>>)>,
+    unsynced: BTreeMap<u64, Arc<File>>,
 }
 
 #[derive(Clone, Default)]
-struct Unsynced(Arc<Mutex<BTreeMap<u64, Arc<File>>>>);
+struct SharedTail(Arc<Mutex<Tail>>);
 
-impl Unsynced {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Arc<File>>> {
-        self.0.lock().expect("nothing panics while it holds the list")
+impl SharedTail {
+    fn lock(&self) -> MutexGuard<'_, Tail> {
+        self.0.lock().expect("nothing panics while it holds the tail")
+    }
+}
+
+impl Tail {
+    fn flush(&mut self) -> io::Result<()> {
+        self.current.as_mut().map_or(Ok(()), |(_, writer)| writer.flush())
+    }
+
+    fn take_unsynced(&mut self) -> io::Result<BTreeMap<u64, Arc<File>>> {
+        self.flush().map(|()| mem::take(&mut self.unsynced))
+    }
+
+    /// A file with all that was appended to it, if it is the current one.
+    fn current_if(&mut self, number: u64) -> io::Result<Option<Arc<File>>> {
+        let Some((_, writer)) = self.current.as_mut().filter(|(current, _)| *current == number) else {
+            return Ok(None);
+        };
+        writer.flush().map(|()| Some(writer.get_ref().clone()))
     }
 }
 
@@ -37,7 +62,7 @@ impl Folder {
     /// Opens a folder, and makes sure that whatever can be read from it is on the disk.
     pub fn open(path: PathBuf) -> Result<Self> {
         create_directory(&path).map_err(failed_at(&path))?;
-        let folder = Self { path, current: None, unsynced: Unsynced::default() };
+        let folder = Self { path, tail: SharedTail::default() };
         for number in folder.list()? {
             let path = folder.path_of(number);
             File::open(&path).and_then(|file| settle(&file)).map_err(failed_at(&path))?;
@@ -47,9 +72,9 @@ impl Folder {
     }
 
     pub fn syncer(&self) -> Syncer {
-        let (path, unsynced) = (self.path.clone(), self.unsynced.clone());
+        let (path, tail) = (self.path.clone(), self.tail.clone());
         Box::new(move || {
-            let files = mem::take(&mut *unsynced.lock());
+            let files = tail.lock().take_unsynced().map_err(failed_at(&path))?;
             files.values().try_for_each(|file| file.sync_data()).map_err(failed_at(&path))
         })
     }
@@ -62,30 +87,23 @@ impl Folder {
         File::open(&self.path).and_then(|folder| folder.sync_all()).map_err(failed_at(&self.path))
     }
 
-    fn current_if(&self, number: u64) -> Option<&Arc<File>> {
-        self.current.as_ref().filter(|(current, _)| *current == number).map(|(_, file)| file)
-    }
-
     fn try_append(&mut self, number: u64, bytes: &[u8]) -> io::Result<()> {
-        let file = match self.current_if(number) {
-            Some(file) => file.clone(),
-            None => Arc::new(File::options().read(true).append(true).open(self.path_of(number))?),
+        let tail = &mut *self.tail.lock();
+        let writer = match &mut tail.current {
+            Some((current, writer)) if *current == number => writer,
+            _ => {
+                tail.flush()?;
+                let file = File::options().read(true).append(true).open(self.path_of(number))?;
+                &mut tail.current.insert((number, BufWriter::with_capacity(BUFFER_BYTES, Arc::new(file)))).1
+            }
         };
-        (&*file).write_all(bytes)?;
-        self.unsynced.lock().insert(number, file.clone());
-        self.current = Some((number, file));
-        Ok(())
+        tail.unsynced.entry(number).or_insert_with(|| writer.get_ref().clone());
+        writer.write_all(bytes)
     }
 
     fn try_read(&self, number: u64, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let opened;
-        let file = match self.current_if(number) {
-            Some(file) => &**file,
-            None => {
-                opened = File::open(self.path_of(number))?;
-                &opened
-            }
-        };
+        let current = self.tail.lock().current_if(number)?;
+        let file = current.map_or_else(|| File::open(self.path_of(number)).map(Arc::new), Ok)?;
         let available = file.metadata()?.len().saturating_sub(offset);
         let mut bytes = vec![0; length.min(usize::try_from(available).unwrap_or(usize::MAX))];
         file.read_exact_at(&mut bytes, offset)?;
@@ -106,6 +124,7 @@ impl Files for Folder {
 
     fn create(&mut self, file: u64) -> Result<()> {
         let path = self.path_of(file);
+        self.tail.lock().flush().map_err(failed_at(&path))?;
         File::create(&path).map_err(failed_at(&path))?;
         self.sync_names()
     }
@@ -120,12 +139,13 @@ impl Files for Folder {
 
     fn truncate(&mut self, file: u64, length: u64) -> Result<()> {
         let path = self.path_of(file);
+        self.tail.lock().flush().map_err(failed_at(&path))?;
         let shorten = |file: File| file.set_len(length).and_then(|()| file.sync_all());
         File::options().write(true).open(&path).and_then(shorten).map_err(failed_at(&path))
     }
 
     fn remove(&mut self, file: u64) -> Result<()> {
-        self.current.take_if(|(current, _)| *current == file);
+        self.tail.lock().current.take_if(|(current, _)| *current == file);
         let path = self.path_of(file);
         fs::remove_file(&path).map_err(failed_at(&path))?;
         self.sync_names()
