@@ -3,7 +3,12 @@
 //! There are two queues. Syncs and peers' messages finish work that is under way, so they go first and are
 //! taken in full. Devices bring new work, so each turn takes only a helping of theirs. Each kind of caller has a
 //! budget of bytes; when it is spent their connections stop reading, and TCP passes the wait back to them.
+//!
+//! Waking the thread costs more than most messages do. So once devices have had a turn, what they say next
+//! gathers for a moment. A server that was idle is woken at once, and so is any by a peer or a sync.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -22,6 +27,8 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 const DEVICE_BUDGET_BYTES: usize = UPLOAD_FRAME_BYTES_MAX;
 const PEER_BUDGET_BYTES: usize = FRAME_BYTES_MAX;
 const DEVICE_BYTES_PER_TURN: usize = 128 << 10;
+/// Half the usual time between two batches, which is what an upload would have waited for anyway.
+const GATHERING_MAX: Duration = Duration::from_millis(2);
 
 pub(crate) enum Input {
     Event(Event),
@@ -44,12 +51,15 @@ pub(crate) struct Inbox {
     peer_budget: Budget,
     device_budget: Budget,
     reader: Thread,
+    is_gathering: Arc<AtomicBool>,
 }
 
 /// The receiving side, which belongs to the thread that made it.
 pub(super) struct Inputs {
     urgent: mpsc::Receiver<Queued>,
     devices: mpsc::Receiver<Queued>,
+    /// Whether the reader will soon look for devices' inputs without being woken.
+    is_gathering: Arc<AtomicBool>,
 }
 
 pub(super) fn open() -> (Inbox, Inputs) {
@@ -60,29 +70,34 @@ pub(super) fn open() -> (Inbox, Inputs) {
         peer_budget: Budget::new(PEER_BUDGET_BYTES),
         device_budget: Budget::new(DEVICE_BUDGET_BYTES),
         reader: thread::current(),
+        is_gathering: Arc::default(),
     };
-    (inbox, Inputs { urgent: urgent.1, devices: devices.1 })
+    let inputs = Inputs { urgent: urgent.1, devices: devices.1, is_gathering: inbox.is_gathering.clone() };
+    (inbox, inputs)
 }
 
 impl Inbox {
     /// For the shell's own inputs, of which only a few can be outstanding.
     pub fn post(&self, input: Input) {
-        self.push(&self.urgent, (input, None));
+        self.push_urgent((input, None));
     }
 
     pub async fn post_from_peer(&self, peer: ServerId, message: PeerMessage, bytes: usize) {
         let share = self.peer_budget.take(bytes).await;
-        self.push(&self.urgent, (Input::Event(Event::Peer(peer, message)), Some(share)));
+        self.push_urgent((Input::Event(Event::Peer(peer, message)), Some(share)));
     }
 
     /// Callers wait their turn in order, so one that floods gets no more turns than any other.
     pub async fn post_from_caller(&self, input: Input, bytes: usize) {
         let share = self.device_budget.take(bytes).await;
-        self.push(&self.devices, (input, Some(share)));
+        self.devices.send((input, Some(share))).ok();
+        if !self.is_gathering.swap(true, SeqCst) {
+            self.reader.unpark();
+        }
     }
 
-    fn push(&self, queue: &mpsc::Sender<Queued>, queued: Queued) {
-        queue.send(queued).ok();
+    fn push_urgent(&self, queued: Queued) {
+        self.urgent.send(queued).ok();
         self.reader.unpark();
     }
 }
@@ -94,7 +109,14 @@ impl Inputs {
         if !inputs.is_empty() || patience.is_zero() {
             return inputs;
         }
-        thread::park_timeout(patience);
+        let is_gathering = self.is_gathering.load(SeqCst);
+        thread::park_timeout(if is_gathering { patience.min(GATHERING_MAX) } else { patience });
+        let inputs = self.take_queued();
+        if !inputs.is_empty() {
+            return inputs;
+        }
+        // It looks once more after clearing the flag, so that an input which woke nobody is never left behind.
+        self.is_gathering.swap(false, SeqCst);
         self.take_queued()
     }
 
