@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use seamline_core::Moment;
@@ -15,6 +15,9 @@ use crate::admin::Report;
 use crate::disk::{Result, Volume};
 use crate::net::{OperatorAnswer, OperatorCall, PeerLinks, Reply};
 use crate::{Action, Condition, EnrolError, Event, Server, SessionId};
+
+/// A turn or a log's sync that takes longer than this shows in tap-to-gate times, so it is logged.
+pub(super) const SLOW_TURN: Duration = Duration::from_millis(50);
 
 /// The process's monotonic clock.
 #[derive(Clone, Copy)]
@@ -48,6 +51,7 @@ impl Driver<'_> {
     }
 
     fn take_turns(&mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
+        let mut began_at = self.clock.now();
         loop {
             let (actions, wake_at) = self.server.poll(self.clock.now())?;
             self.peers.follow(&self.server);
@@ -60,13 +64,17 @@ impl Driver<'_> {
             if self.recovery.report().has_state_set_aside && self.report().status.repaired {
                 self.recovery.on_repaired()?;
             }
+            let took = self.clock.now() - began_at;
+            if took > SLOW_TURN {
+                tracing::warn!(?took, "a slow turn kept every device waiting");
+            }
             let turn = inputs.take(wake_at - self.clock.now());
             // An error drops the rest of the turn, and this must not be lost with it.
             if turn.iter().any(|input| matches!(input, Input::Stop(Ok(())))) {
                 return Ok(());
             }
-            let now = self.clock.now();
-            turn.into_iter().try_for_each(|input| self.take_in(input, now))?;
+            began_at = self.clock.now();
+            turn.into_iter().try_for_each(|input| self.take_in(input, began_at))?;
         }
     }
 

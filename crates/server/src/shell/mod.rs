@@ -24,7 +24,7 @@ use seamline_link::{Acceptor, Dialer, InvalidCredentials, Proxy, ServerIdentity}
 use tokio::net::TcpSocket;
 use tokio::runtime::{self, Runtime};
 
-use self::driver::{Clock, Driver};
+use self::driver::{Clock, Driver, SLOW_TURN};
 use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
 use self::recovery::{Recovery, Run};
@@ -205,9 +205,14 @@ fn start_syncing<'scope>(
     let (requester, requests) = mpsc::channel();
     thread::Builder::new().name(format!("sync {volume}")).spawn_scoped(scope, move || {
         for () in requests {
+            let clock = Clock::start();
             match sync() {
                 Ok(()) => inbox.post(Input::Event(Event::Synced(volume))),
                 Err(error) => return inbox.post(Input::Stop(Err(error))),
+            }
+            let took = clock.now().0;
+            if took > SLOW_TURN && volume != Volume::State {
+                tracing::warn!(?took, %volume, "a slow sync");
             }
         }
     })?;
