@@ -47,6 +47,16 @@ impl Till {
 
     /// Sells a basket: spends the rights, and writes all four books. With the rights in hand it needs no network.
     pub async fn sell(&self, sale: Sale) -> Result<Answer, Error> {
+        self.sell_with(sale, |_, _| Ok(())).await
+    }
+
+    /// Like [`Self::sell`], with the app's own edits in the sale's group. `also` runs only if the answer is
+    /// [`Answer::Confirmed`], and if it fails nothing is sold.
+    pub async fn sell_with(
+        &self,
+        sale: Sale,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
+    ) -> Result<Answer, Error> {
         let (basket, may_pend) = (basket(&sale.lines, sale.wait)?, sale.may_pend);
         if codec::encoded_len(&sale.customer) > CUSTOMER_BYTES_MAX {
             return Err(Error::CustomerTooLarge);
@@ -56,7 +66,11 @@ impl Till {
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| {
             remember(transaction, &intent.sale);
             match spends {
-                Some(spends) => confirm(transaction, &intent, spends),
+                Some(spends) => {
+                    let receipt = confirm(transaction, &intent, spends)?;
+                    also(transaction, &receipt)?;
+                    Ok::<_, Error>(receipt)
+                }
                 None => Ok(Receipt { group: transaction.dot(), sold: Vec::new(), ended: Vec::new() }),
             }
         };
@@ -106,12 +120,24 @@ impl Till {
 
     /// Refunds some lines of an order, or with none named all that are valid. It needs no network.
     pub async fn refund(&self, order: &Order, lines: &[Name]) -> Result<Receipt, Error> {
+        self.refund_with(order, lines, |_, _| Ok(())).await
+    }
+
+    /// Like [`Self::refund`], with the app's own edits in the refund's group.
+    pub async fn refund_with(
+        &self,
+        order: &Order,
+        lines: &[Name],
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
+    ) -> Result<Receipt, Error> {
         let commit = self.device.transact(|transaction| {
             let order = latest(transaction, order)?;
             let (group, ended) = (transaction.dot(), valid_lines(&order, lines)?);
             let mut books = Writer { transaction, sale: &order.sale, gate: &order.gate };
             ended.iter().try_for_each(|line| books.end_line(line))?;
-            Ok::<_, Error>(Receipt { group, sold: Vec::new(), ended })
+            let receipt = Receipt { group, sold: Vec::new(), ended };
+            also(transaction, &receipt)?;
+            Ok::<_, Error>(receipt)
         });
         Ok(commit.await?.value)
     }

@@ -230,15 +230,21 @@ impl Device {
         mut take: impl FnMut(Vec<Entry>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         loop {
-            let reply = self.request(|replica, now| replica.request_read(now, read.clone())).await?;
-            let Reply::Page(Page { rows, stopped_at }) = reply else { return Err(Error::TimedOut) };
-            let rows = rows.into_iter().map(Arc::unwrap_or_clone);
-            take(rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect())?;
-            read.after = stopped_at;
+            let entries;
+            (entries, read.after) = self.fetch_page(&read).await?;
+            take(entries)?;
             if read.after.is_none() {
                 return Ok(());
             }
         }
+    }
+
+    /// One page of a detached read, all from one cut. If there may be more, also the next page's [`Read::after`].
+    pub async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
+        let reply = self.request(|replica, now| replica.request_read(now, read.clone())).await?;
+        let Reply::Page(Page { rows, stopped_at }) = reply else { return Err(Error::TimedOut) };
+        let rows = rows.into_iter().map(Arc::unwrap_or_clone);
+        Ok((rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect(), stopped_at))
     }
 
     /// Waits, however long it takes, until all that has been committed so far is back in a cut, and the view

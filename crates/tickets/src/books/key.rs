@@ -12,6 +12,7 @@
 use std::fmt;
 
 use seamline_core::{Scope, Shape};
+use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::{Name, SaleName};
@@ -32,6 +33,15 @@ pub struct Sample {
     day: Name,
     /// What their keys go on with, after the day.
     rest: String,
+}
+
+/// All that a site's books hold of one day, or of every day.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Books {
+    /// The site.
+    pub site: Scope,
+    /// The day, if only one is meant.
+    pub day: Option<Name>,
 }
 
 /// One of the four places in which a sale is written.
@@ -104,6 +114,33 @@ impl Sample {
             Book::Ledger => Shape::new(*site, format!("ledger/{day}/{rest}")),
             Book::Gate(list) => Shape::new(list.site, format!("gate/{}/{site}/{day}/{rest}", list.day)),
         }
+    }
+}
+
+impl Books {
+    /// The order book.
+    pub fn orders(&self) -> Shape {
+        self.shape("order")
+    }
+
+    /// The ledger.
+    pub fn ledger(&self) -> Shape {
+        self.shape("ledger")
+    }
+
+    /// All four books.
+    pub fn all(&self) -> [Shape; 4] {
+        [self.orders(), self.shape("stock"), self.ledger(), self.shape("gate")]
+    }
+
+    /// The sale that a row of any book belongs to. In one book, a sale's rows are next to each other.
+    pub fn sale_of(entry: &Entry) -> Option<SaleName> {
+        parse(entry.scope, &entry.key).map(|(sale, _)| sale)
+    }
+
+    fn shape(&self, book: &str) -> Shape {
+        let day = self.day.as_ref().map_or_else(String::new, |day| format!("{day}/"));
+        Shape::new(self.site, format!("{book}/{day}"))
     }
 }
 

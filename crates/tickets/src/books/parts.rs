@@ -50,6 +50,11 @@ pub struct Parts {
 }
 
 impl Account {
+    /// The accounts in some rows of the ledger.
+    pub fn read_all(entries: &[Entry]) -> impl Iterator<Item = (SaleName, Result<Self, Broken>)> + use<> {
+        Page::collect(entries).into_iter().map(|(sale, page)| (sale, Self::read(page)))
+    }
+
     fn read(page: Page) -> Result<Self, Broken> {
         Ok(Self { sale: page.head()?, added: page.all(Slot::Added)?, ended: page.all(Slot::Ended)? })
     }
