@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::commands::Commands;
+use super::dialogue::Dialogue;
 use super::failure::Failure;
 use super::request::Request;
 use super::stdio::Input;
@@ -17,7 +17,7 @@ const UNDER_WAY_MAX: usize = 4096;
 /// How long unanswered requests get once the input has ended, so that `echo … | seamline device` works.
 const LAST_ANSWERS_TIME: Duration = Duration::from_secs(5);
 
-pub async fn serve(commands: &Rc<Commands>, mut input: Input) -> io::Result<()> {
+pub async fn serve(dialogue: &Rc<Dialogue>, mut input: Input) -> io::Result<()> {
     let mut under_way = JoinSet::new();
     while let Some(line) = input.line().await? {
         if line.as_ref().is_ok_and(|line| line.trim().is_empty()) {
@@ -27,7 +27,7 @@ pub async fn serve(commands: &Rc<Commands>, mut input: Input) -> io::Result<()> 
             Ok(mut object) => (object.remove("id").unwrap_or_default(), Request::from_object(object)),
             Err(failure) => (Value::Null, Err(failure)),
         };
-        under_way.spawn_local(Rc::clone(commands).answer(id, request));
+        under_way.spawn_local(Rc::clone(dialogue).answer(id, request));
         while under_way.try_join_next().is_some() {}
         if under_way.len() >= UNDER_WAY_MAX {
             under_way.join_next().await;

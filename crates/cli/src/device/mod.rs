@@ -1,16 +1,17 @@
 //! `seamline device`: one device, for a person to type at or a program to drive.
 //!
-//! Both go through the same `commands`. A program sends them as JSON lines (`docs/json-lines.md`); for a person,
-//! `prompt` turns words into the same requests, and the answers into text.
+//! Both have a `dialogue`, which carries out `commands`. A program sends them as JSON lines (`docs/json-lines.md`);
+//! for a person, `prompt` turns words into the same requests, and the answers into text.
 //!
 //! Thousands of these may share a machine, so each runs on one thread, plus one while it syncs its disk.
 
-mod commands;
-mod failure;
+pub mod commands;
+mod dialogue;
+pub mod failure;
 mod json_lines;
 mod prompt;
-mod request;
-mod show;
+pub mod request;
+pub mod show;
 mod stdio;
 
 use std::path::PathBuf;
@@ -21,14 +22,26 @@ use seamline_device::{Device, Options, Proxy, Token};
 use tokio::runtime;
 use tokio::task::{LocalSet, spawn_local};
 
-use self::commands::Commands;
+use self::dialogue::Dialogue;
 use self::stdio::{Input, Output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    #[command(flatten)]
+    opening: Opening,
+    /// Speak JSON lines, for a program
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    post: prompt::Post,
+}
+
+/// Which device to be.
+#[derive(clap::Args)]
+pub struct Opening {
     /// The device's own directory, made if it is missing
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// The file that tells a restart from a restore. Keep it out of backups [default: DIR/witness]
     #[arg(long, value_name = "FILE")]
     witness: Option<PathBuf>,
@@ -38,11 +51,13 @@ pub struct Arguments {
     /// Connect through socks5://USER:PASS@HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
-    /// Speak JSON lines, for a program
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    post: prompt::Post,
+}
+
+impl Opening {
+    pub async fn open(self) -> Result<Device> {
+        let Self { data, witness, token, proxy } = self;
+        Ok(Device::open(Options { directory: data, witness, token, proxy }).await?)
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -53,16 +68,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     outcome
 }
 
-async fn serve(Arguments { data, witness, token, proxy, json, post }: Arguments) -> Result<()> {
-    let device = Device::open(Options { directory: data, witness, token, proxy }).await?;
+async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
+    let device = opening.open().await?;
     let (output, writing) = Output::open(if json { json_lines::format } else { prompt::format });
     let mut writing = spawn_local(writing);
-    let commands = Commands::start(device.clone(), output.clone()).await?;
+    let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
     let reading = async {
         if json {
-            json_lines::serve(&commands, Input::open()).await
+            json_lines::serve(&dialogue, Input::open()).await
         } else {
-            prompt::serve(Rc::clone(&commands), Input::open(), post).await
+            prompt::serve(Rc::clone(&dialogue), Input::open(), post).await
         }
     };
     tokio::select! {

@@ -58,10 +58,7 @@ pub enum Op {
     },
 
     Sell(Sell),
-    Refund {
-        sale: SaleName,
-        lines: Option<Vec<Name>>,
-    },
+    Refund(Refund),
     Upgrade(Upgrade),
     Scan {
         sale: SaleName,
@@ -242,6 +239,13 @@ pub struct Line {
     #[serde(flatten)]
     units: Units,
     price: Money,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Refund {
+    pub sale: SaleName,
+    pub lines: Option<Vec<Name>>,
 }
 
 #[derive(Deserialize)]

@@ -32,7 +32,7 @@ pub fn rows(entries: &[Entry], as_digest: bool) -> Value {
     json!({ "count": entries.len(), "digest": hex::encode(encoded.fold(Sha256::new(), Digest::chain_update).finalize()) })
 }
 
-fn row(entry: &Entry) -> Value {
+pub fn row(entry: &Entry) -> Value {
     let mut row = json!({ "scope": entry.scope, "key": entry.key });
     if let Some((set, member)) = entry.member() {
         (row["key"], row["member"]) = (set.into(), member.into());
@@ -156,7 +156,6 @@ pub fn ticket(Ticket { sale, lines, scans }: Ticket) -> Value {
 
 pub fn parts(parts: Parts) -> Value {
     let taken = |Line { id, ended, detail: Taken { scope, item, units, seats } }| json!({ "line": id, "scope": scope, "item": item, "units": units, "seats": seats, "ended": ended });
-    let account = |account: Account| json!({ "balance": account.balance(), "sale": account.sale, "added": account.added, "ended": account.ended });
     json!({
         "sale": parts.sale,
         "order": parts.order.map(|part| or_broken(part, order)),
@@ -164,6 +163,10 @@ pub fn parts(parts: Parts) -> Value {
         "ledger": parts.ledger.map(|part| or_broken(part, account)),
         "gate": parts.gate.map(|part| or_broken(part, ticket)),
     })
+}
+
+pub fn account(account: Account) -> Value {
+    json!({ "balance": account.balance(), "sale": account.sale, "added": account.added, "ended": account.ended })
 }
 
 pub fn or_broken<T>(part: Result<T, Broken>, show: impl FnOnce(T) -> Value) -> Value {

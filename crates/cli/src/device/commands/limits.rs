@@ -1,25 +1,18 @@
 //! Limited transactions of any kind, the rights that they spend, and the settling of those left pending.
 
-use std::rc::Rc;
-use std::time::Duration;
-
 use seamline_core::codec;
 use seamline_device::{
     Basket, Error, Expect, Forecast, Holding, Need, Outcome, Pending, Refused, Scope, Spends, Transaction,
 };
 use seamline_tickets::{Name, Settled, Till};
 use serde_json::{Value, json};
-use tokio::time::sleep;
 
 use super::{Commands, Reply};
-use crate::device::failure::Failure;
 use crate::device::request::{Edit, Hold, Rate, Spend, milliseconds};
 use crate::device::show;
 
-const SETTLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
 impl Commands {
-    pub(super) async fn spend(&self, Spend { needs, edits, wait_ms, pending }: Spend) -> Reply {
+    pub async fn spend(&self, Spend { needs, edits, wait_ms, pending }: Spend) -> Reply {
         let needs = needs.into_iter().map(|units| units.need(self.device.home()));
         let basket = basket(needs.collect::<Result<_, _>>()?, wait_ms);
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| match spends {
@@ -43,33 +36,14 @@ impl Commands {
         })
     }
 
-    pub(super) async fn settle_for_ever(self: Rc<Self>) {
-        loop {
-            match self
-                .device
-                .settle(|transaction, pending, answer| self.settle(transaction, pending, answer))
-                .await
-            {
-                Ok(commit) => {
-                    self.output.send(show::merged(json!({ "event": "settled" }), commit.value)).await
-                }
-                Err(Failure { message, .. }) if self.device.status().is_ok() => {
-                    tracing::warn!("a pending sale could not be settled yet: {message}");
-                    sleep(SETTLE_RETRY_INTERVAL).await;
-                }
-                Err(_) => return,
-            }
-        }
-    }
-
-    pub(super) fn holdings(&self) -> Reply {
+    pub fn holdings(&self) -> Reply {
         let right = |Holding { scope, item, units, seats }| json!({ "scope": scope, "item": item, "units": units, "seats": seats });
         Ok(
             json!({ "holder": self.device.holder().to_string(), "rights": show::list(self.device.holdings()?, right) }),
         )
     }
 
-    pub(super) async fn prepare(&self, rates: Vec<Rate>, hours: f64) -> Reply {
+    pub async fn prepare(&self, rates: Vec<Rate>, hours: f64) -> Reply {
         let forecast = |Rate { scope, item, per_hour }| Forecast {
             scope: self.scope(scope),
             item,
@@ -82,13 +56,13 @@ impl Commands {
         Ok(json!({ "items": show::list(forecasts.into_iter().zip(held), item) }))
     }
 
-    pub(super) async fn hold(&self, Hold { units, wait_ms }: Hold) -> Reply {
+    pub async fn hold(&self, Hold { units, wait_ms }: Hold) -> Reply {
         let outcome =
             self.device.hold(units.need(self.device.home())?, basket(Vec::new(), wait_ms).wait).await?;
         Ok(outcome.map_or_else(show::refused, |()| json!({ "outcome": "held" })))
     }
 
-    pub(super) async fn hand_back(&self, scope: Option<Scope>, item: Option<String>) -> Reply {
+    pub async fn hand_back(&self, scope: Option<Scope>, item: Option<String>) -> Reply {
         let commit = match item {
             Some(item) => self.device.hand_back(self.scope(scope), &item).await?,
             None => self.device.end_shift().await?,
@@ -97,7 +71,7 @@ impl Commands {
     }
 
     /// Finishes a pending sale or a pending `spend`, and returns the fields of its event.
-    fn settle(
+    pub fn settle(
         &self,
         transaction: &mut Transaction<'_>,
         pending: &Pending,

@@ -13,39 +13,30 @@ use crate::device::show;
 use crate::import;
 
 impl Commands {
-    pub(super) async fn supply(
-        &self,
-        Items { scope, items }: Items,
-        change: fn(Supply) -> StockChange,
-    ) -> Reply {
+    pub async fn supply(&self, Items { scope, items }: Items, change: fn(Supply) -> StockChange) -> Reply {
         let change = |item: Item| item.supply().map(|(item, supply)| (item, change(supply)));
         let changes = items.into_iter().map(change).collect::<Result<_, _>>()?;
         Ok(self.device.change_stock(self.scope(scope), changes).await.map(done)?)
     }
 
-    pub(super) async fn withdraw(&self, units: Units) -> Reply {
+    pub async fn withdraw(&self, units: Units) -> Reply {
         let Need { scope, item, want } = units.need(self.device.home())?;
         Ok(self.device.withdraw_stock(scope, &item, want).await.map(done)?)
     }
 
-    pub(super) async fn release(&self, units: Units) -> Reply {
+    pub async fn release(&self, units: Units) -> Reply {
         let Need { scope, item, want } = units.need(self.device.home())?;
         Ok(self.device.release_stock(scope, &item, want).await.map(done)?)
     }
 
-    pub(super) async fn import(&self, path: PathBuf) -> Reply {
+    pub async fn import(&self, path: PathBuf) -> Reply {
         let reading = spawn_blocking(move || import::read(&path)).await;
         let catalog = reading.map_err(|error| Failure::new(Code::Failed, error))??;
         import::create(&catalog, &self.device).await?;
         Ok(json!({ "items": catalog.item_count() }))
     }
 
-    pub(super) async fn stock(
-        &self,
-        scope: Option<Scope>,
-        item: Option<String>,
-        touched_only: bool,
-    ) -> Reply {
+    pub async fn stock(&self, scope: Option<Scope>, item: Option<String>, touched_only: bool) -> Reply {
         let scope = self.scope(scope);
         let reports = match item {
             Some(item) => {

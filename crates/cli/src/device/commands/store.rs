@@ -10,7 +10,7 @@ use crate::device::request::{Commit, Edit, Fetch, Read};
 use crate::device::show;
 
 impl Commands {
-    pub(super) async fn commit(&self, Commit { edits, give_back }: Commit) -> Reply {
+    pub async fn commit(&self, Commit { edits, give_back }: Commit) -> Reply {
         let commit = self.device.transact(|transaction| {
             for token in &give_back {
                 transaction.refund(&parse_spend(token)?);
@@ -20,7 +20,7 @@ impl Commands {
         Ok(json!({ "group": show::group(commit.await?.dot()) }))
     }
 
-    pub(super) fn apply(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Failure> {
+    pub fn apply(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Failure> {
         for Edit { scope, set, remove, add, insert, discard, value, amount, member } in edits {
             let scope = self.scope(*scope);
             match ([set, remove, add, insert, discard], value, amount, member) {
@@ -37,7 +37,7 @@ impl Commands {
         Ok(())
     }
 
-    pub(super) fn read(&self, Read { keys, prefixes, digest }: Read) -> Reply {
+    pub fn read(&self, Read { keys, prefixes, digest }: Read) -> Reply {
         let mut entries = self.device.read(|view| {
             let mut entries = Vec::new();
             for key in &keys {
@@ -54,26 +54,26 @@ impl Commands {
         Ok(show::rows(&entries, digest))
     }
 
-    pub(super) async fn fetch(&self, Fetch { scope, keys, prefixes, digest }: Fetch) -> Reply {
+    pub async fn fetch(&self, Fetch { scope, keys, prefixes, digest }: Fetch) -> Reply {
         let [keys, prefixes] =
             [&keys, &prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
         let Fetched { entries, pages } = self.device.fetch(self.scope(scope), &keys, &prefixes).await?;
         Ok(show::merged(show::rows(&entries, digest), json!({ "pages": pages })))
     }
 
-    pub(super) fn status(&self) -> Reply {
+    pub fn status(&self) -> Reply {
         Ok(show::merged(
             show::status(&self.device.status()?),
             json!({ "holder": self.device.holder().to_string() }),
         ))
     }
 
-    pub(super) fn shape(&self, scope: Option<Scope>, prefix: String) -> Shape {
+    pub fn shape(&self, scope: Option<Scope>, prefix: String) -> Shape {
         Shape::new(self.scope(scope), prefix)
     }
 
     /// The rows of several shapes, from one state of the view.
-    pub(super) fn scan_all(&self, shapes: &[Shape]) -> Result<Vec<Entry>, Error> {
+    pub fn scan_all(&self, shapes: &[Shape]) -> Result<Vec<Entry>, Error> {
         self.device.read(|view| {
             let scans = shapes.iter().map(|shape| view.scan(shape.scope, &shape.prefix));
             Ok(scans.collect::<Result<Vec<_>, Error>>()?.into_iter().flatten().collect())

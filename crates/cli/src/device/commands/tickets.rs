@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use seamline_device::{Entry, Fetched, Scope, Shape};
-use seamline_tickets::{Gate, GateList, Name, Parts, Sale, SaleName, Sample, Ticket};
+use seamline_device::{Entry, Error, Fetched, Scope, Shape, Transaction};
+use seamline_tickets::{Gate, GateList, Name, Parts, Receipt, Sale, SaleName, Sample, Ticket};
 use serde_json::{Value, json};
 
-use super::{Commands, Reply, within};
+use super::{Commands, Reply, done, within};
 use crate::device::failure::{Code, Failure};
-use crate::device::request::{Audit, Sell, Upgrade, milliseconds};
+use crate::device::request::{Audit, Refund, Sell, Upgrade, milliseconds};
 use crate::device::show;
 
 impl Commands {
-    pub(super) async fn sell(&self, sell: Sell) -> Reply {
+    /// `also` adds edits to the group of a sale that is confirmed.
+    pub async fn sell(
+        &self,
+        sell: Sell,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
+    ) -> Reply {
         let Sell { sale: name, lines, gate_site, gate_day, customer, wait_ms, pending } = sell;
         let sale = Sale {
             lines: lines.into_iter().map(|line| line.offer(self.device.home())).collect::<Result<_, _>>()?,
@@ -22,10 +27,29 @@ impl Commands {
             may_pend: pending == Some(true),
             name,
         };
-        Ok(show::answer(self.till.sell(sale).await?))
+        Ok(show::answer(self.till.sell_with(sale, also).await?))
     }
 
-    pub(super) async fn upgrade(
+    /// `also` adds edits to the refund's group.
+    pub async fn refund(
+        &self,
+        Refund { sale, lines }: Refund,
+        timeout: Duration,
+        also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
+    ) -> Reply {
+        let order = within(timeout, self.till.order(&sale)).await?;
+        Ok(show::refunded(&self.till.refund_with(&order, &lines.unwrap_or_default(), also).await?))
+    }
+
+    pub async fn order(&self, sale: &SaleName) -> Reply {
+        Ok(json!({ "order": show::order(self.till.order(sale).await?) }))
+    }
+
+    pub async fn forget_day(&self, day: Name) -> Reply {
+        Ok(self.till.forget_day(day).await.map(done)?)
+    }
+
+    pub async fn upgrade(
         &self,
         Upgrade { sale, line, to, new_line, wait_ms }: Upgrade,
         timeout: Duration,
@@ -36,7 +60,7 @@ impl Commands {
         Ok(show::answer(self.till.upgrade(&order, upgrade).await?))
     }
 
-    pub(super) async fn scan(&self, sale: SaleName, day: Option<Name>, id: Option<Name>) -> Reply {
+    pub async fn scan(&self, sale: SaleName, day: Option<Name>, id: Option<Name>) -> Reply {
         let id = id.unwrap_or_else(Name::random);
         Ok(match self.gate(&sale, day).scan(&sale, &id).await? {
             Some((verdict, dot)) => json!({ "verdict": verdict, "group": show::group(dot), "scan": id }),
@@ -44,35 +68,35 @@ impl Commands {
         })
     }
 
-    pub(super) async fn note(&self, sale: SaleName, text: String, id: Option<Name>) -> Reply {
+    pub async fn note(&self, sale: SaleName, text: String, id: Option<Name>) -> Reply {
         let id = id.unwrap_or_else(Name::random);
         Ok(json!({ "group": show::group(self.till.note(&sale, &id, &text).await?), "note": id }))
     }
 
-    pub(super) fn ticket(&self, sale: SaleName, day: Option<Name>) -> Reply {
+    pub fn ticket(&self, sale: SaleName, day: Option<Name>) -> Reply {
         let missing = || Failure::new(Code::NotFound, format!("{sale} is not on this gate's list"));
         Ok(json!({ "ticket": show::ticket(self.gate(&sale, day).ticket(&sale)?.ok_or_else(missing)?) }))
     }
 
-    pub(super) async fn tickets(&self, list: GateList, detached: bool) -> Reply {
+    pub async fn tickets(&self, list: GateList, detached: bool) -> Reply {
         let (entries, mut reply) = self.gather(&[list.shape()], detached).await?;
         reply["tickets"] =
             show::list(Ticket::read_all(&entries), |ticket| show::or_broken(ticket, show::ticket));
         Ok(reply)
     }
 
-    pub(super) async fn audit(&self, Audit { site, day, stall, id_prefix, detached }: Audit) -> Reply {
+    pub async fn audit(&self, Audit { site, day, stall, id_prefix, detached }: Audit) -> Reply {
         let sample = self.sample(site, day, stall, id_prefix)?;
         let (entries, mut reply) = self.gather(&sample.all_books(), detached == Some(true)).await?;
         reply["sales"] = show::list(Parts::read_all(&sample, &entries), show::parts);
         Ok(reply)
     }
 
-    pub(super) fn gate_list(&self, site: Option<Scope>, day: Name) -> GateList {
+    pub fn gate_list(&self, site: Option<Scope>, day: Name) -> GateList {
         GateList { site: self.scope(site), day }
     }
 
-    pub(super) fn sample(
+    pub fn sample(
         &self,
         site: Option<Scope>,
         day: Name,

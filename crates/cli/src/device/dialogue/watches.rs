@@ -9,7 +9,8 @@ use seamline_tickets::{GateList, News, Parts, Sample};
 use serde_json::{Value, json};
 use tokio::task::{AbortHandle, spawn_local};
 
-use super::{Commands, Reply, done};
+use super::Dialogue;
+use crate::device::commands::{Reply, done};
 use crate::device::failure::{Code, Failure};
 use crate::device::show;
 
@@ -29,7 +30,7 @@ pub struct Watch {
     events: Option<AbortHandle>,
 }
 
-impl Commands {
+impl Dialogue {
     pub(super) async fn watch(
         self: &Rc<Self>,
         id: &Value,
@@ -38,17 +39,17 @@ impl Commands {
         initial: Option<bool>,
     ) -> Reply {
         let shapes = subject.shapes();
-        shapes
-            .iter()
-            .try_for_each(|shape| self.device.watch_every(shape.scope, &shape.prefix, subject.interval()))?;
+        shapes.iter().try_for_each(|shape| {
+            self.commands.device.watch_every(shape.scope, &shape.prefix, subject.interval())
+        })?;
         self.watches.borrow_mut().insert(id.to_string(), Watch { shapes: shapes.clone(), events: None });
         if events == Some(false) {
             for shape in &shapes {
-                self.device.held(shape.scope, &shape.prefix).await?;
+                self.commands.device.held(shape.scope, &shape.prefix).await?;
             }
             return Ok(done(()));
         }
-        let mut query = self.device.live(shapes)?;
+        let mut query = self.commands.device.live(shapes)?;
         let first = query.next().await?;
         if initial != Some(false) {
             self.output.send(self.event(id, &subject, &first)?).await;
@@ -68,7 +69,7 @@ impl Commands {
                 watches.remove(&id.to_string()).ok_or_else(missing)?.shapes.clone()
             }
             (None, Some(prefix)) => {
-                let shape = self.shape(scope, prefix);
+                let shape = self.commands.shape(scope, prefix);
                 watches.retain(|_, watch| !watch.shapes.contains(&shape));
                 vec![shape]
             }
@@ -76,7 +77,7 @@ impl Commands {
         };
         let mut unused =
             shapes.iter().filter(|shape| !watches.values().any(|watch| watch.shapes.contains(shape)));
-        Ok(unused.try_for_each(|shape| self.device.unwatch(shape.scope, &shape.prefix)).map(done)?)
+        Ok(unused.try_for_each(|shape| self.commands.device.unwatch(shape.scope, &shape.prefix)).map(done)?)
     }
 
     async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery) {
@@ -106,7 +107,7 @@ impl Commands {
             Subject::Audit(sample) => {
                 let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
                 let shapes: Vec<_> = sales.iter().flat_map(|sale| Sample::sale(sale).all_books()).collect();
-                ("audit", audit(sample, &self.scan_all(&shapes)?))
+                ("audit", audit(sample, &self.commands.scan_all(&shapes)?))
             }
         };
         (event["event"], event["watch"]) = (name.into(), id.clone());

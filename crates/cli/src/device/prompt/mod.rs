@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 pub use self::text::format;
 use self::words::Words;
-use super::commands::Commands;
+use super::dialogue::Dialogue;
 use super::failure::Failure;
 use super::request::Request;
 use super::stdio::Input;
@@ -34,10 +34,10 @@ pub struct Post {
     stall: Name,
 }
 
-pub async fn serve(commands: Rc<Commands>, mut input: Input, post: Post) -> io::Result<()> {
-    let (output, identity) = (&commands.output, commands.device.identity());
+pub async fn serve(dialogue: Rc<Dialogue>, mut input: Input, post: Post) -> io::Result<()> {
+    let (output, identity) = (&dialogue.output, dialogue.commands.device.identity());
     let is_terminal = io::stdin().is_terminal();
-    watch_own_stall(&commands, &post).await;
+    watch_own_stall(&dialogue, &post).await;
     loop {
         if is_terminal {
             output.print(format!("{}> ", identity.name)).await;
@@ -65,7 +65,7 @@ pub async fn serve(commands: Rc<Commands>, mut input: Input, post: Post) -> io::
         if let Some(Value::String(name)) = name {
             output.print(format!("sale {name}\n")).await;
         }
-        let answering = spawn_local(Rc::clone(&commands).answer(id, request.and_then(parse)));
+        let answering = spawn_local(Rc::clone(&dialogue).answer(id, request.and_then(parse)));
         if timeout(PATIENCE, answering).await.is_err() {
             output.print("Still working on that. The answer will follow.\n").await;
         }
@@ -73,9 +73,9 @@ pub async fn serve(commands: Rc<Commands>, mut input: Input, post: Post) -> io::
 }
 
 /// So that the stall's orders can be refunded offline. It also gives a first connection a moment to be made.
-async fn watch_own_stall(commands: &Rc<Commands>, Post { day, stall }: &Post) {
+async fn watch_own_stall(dialogue: &Rc<Dialogue>, Post { day, stall }: &Post) {
     if let Ok(request) = parse(json!({ "op": "watch_orders", "day": day, "stall": stall, "events": false })) {
-        timeout(PATIENCE, commands.carry_out(&Value::Null, request)).await.ok();
+        timeout(PATIENCE, dialogue.carry_out(&Value::Null, request)).await.ok();
     }
 }
 

@@ -1,0 +1,159 @@
+//! One person's or program's dealings with a device: its requests, its watches, and what it is told unasked.
+
+mod watches;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use seamline_device::{Device, Error, Event, StockChange};
+use seamline_tickets::ORDERS_INTERVAL;
+use serde_json::{Value, json};
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use self::watches::{Subject, Watches};
+use super::commands::{Commands, Reply, done, within};
+use super::failure::Failure;
+use super::request::{Op, Request};
+use super::show;
+use super::stdio::Output;
+
+const SETTLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Dialogue {
+    pub commands: Commands,
+    pub output: Output,
+    watches: RefCell<Watches>,
+}
+
+impl Dialogue {
+    /// Says that the device is ready, and from then on announces its receipts and settles its pending sales.
+    pub async fn start(device: Device, output: Output) -> Result<Rc<Self>, Error> {
+        let (events, identity) = (device.events(), device.identity());
+        let ready = json!({
+            "event": "ready", "name": identity.name, "device": identity.device.to_string(),
+            "home": identity.home, "root": device.root(), "holder": device.holder().to_string(),
+            "writer": device.writer().to_string(), "restored": device.status()?.restored,
+        });
+        output.send(ready).await;
+        let dialogue = Rc::new(Self { commands: Commands::new(device), output, watches: RefCell::default() });
+        spawn_local(Rc::clone(&dialogue).announce(events));
+        spawn_local(Rc::clone(&dialogue).settle_for_ever());
+        Ok(dialogue)
+    }
+
+    /// Carries out one request, and sends its answer.
+    pub async fn answer(self: Rc<Self>, id: Value, request: Result<Request, Failure>) {
+        let mut answer = json!({ "id": id });
+        match async { self.carry_out(&id, request?).await }.await {
+            Ok(result) => answer["ok"] = result,
+            Err(failure) => answer["error"] = json!(failure),
+        }
+        self.output.send(answer).await;
+    }
+
+    /// Anything that writes a group has no timeout of its own here, so that "timed out" never hides a sale.
+    pub async fn carry_out(self: &Rc<Self>, id: &Value, Request { op, timeout }: Request) -> Reply {
+        let commands = &self.commands;
+        match op {
+            Op::Commit(commit) => commands.commit(commit).await,
+            Op::Read(read) => commands.read(read),
+            Op::Fetch(fetch) => within(timeout, commands.fetch(fetch)).await,
+            Op::Watch(watch) => {
+                let subject = Subject::Rows(
+                    commands.shape(watch.scope, watch.prefix),
+                    Duration::from_millis(watch.interval_ms.unwrap_or(0)),
+                );
+                self.watch(id, subject, watch.events.or(Some(false)), watch.initial).await
+            }
+            Op::Unwatch { watch, scope, prefix } => self.unwatch(watch, scope, prefix),
+            Op::Status {} => commands.status(),
+            Op::Sync {} => within(timeout, commands.device.sync()).await.map(done),
+            Op::Spend(spend) => commands.spend(spend).await,
+
+            Op::CreateItems(items) => within(timeout, commands.supply(items, StockChange::Create)).await,
+            Op::AddStock(items) => within(timeout, commands.supply(items, StockChange::Add)).await,
+            Op::Release(units) => within(timeout, commands.release(units)).await,
+            Op::Withdraw(units) => within(timeout, commands.withdraw(units)).await,
+            Op::Import { path } => commands.import(path).await,
+            Op::Stock { scope, item, touched } => {
+                within(timeout, commands.stock(scope, item, touched == Some(true))).await
+            }
+            Op::Holdings {} => commands.holdings(),
+            Op::Prepare { items, hours } => commands.prepare(items, hours).await,
+            Op::Hold(hold) => commands.hold(hold).await,
+            Op::HandBack { scope, item } => commands.hand_back(scope, item).await,
+
+            Op::Sell(sell) => commands.sell(sell, |_, _| Ok(())).await,
+            Op::Refund(refund) => commands.refund(refund, timeout, |_, _| Ok(())).await,
+            Op::Upgrade(upgrade) => commands.upgrade(upgrade, timeout).await,
+            Op::Scan { sale, day, scan } => commands.scan(sale, day, scan).await,
+            Op::Note { sale, text, note } => commands.note(sale, text, note).await,
+            Op::Order { sale } => within(timeout, commands.order(&sale)).await,
+            Op::ForgetDay { day } => commands.forget_day(day).await,
+            Op::WatchGate { day, events, initial } => {
+                self.watch(id, Subject::Gate(commands.gate_list(None, day)), events, initial).await
+            }
+            Op::WatchOrders { day, stall, events, initial, interval_ms } => {
+                let interval = interval_ms.map_or(ORDERS_INTERVAL, Duration::from_millis);
+                self.watch(
+                    id,
+                    Subject::Orders(commands.sample(None, day, Some(stall), None)?, interval),
+                    events,
+                    initial,
+                )
+                .await
+            }
+            Op::WatchAudit { day, stall, id_prefix, events, initial } => {
+                self.watch(
+                    id,
+                    Subject::Audit(commands.sample(None, day, Some(stall), id_prefix)?),
+                    events,
+                    initial,
+                )
+                .await
+            }
+            Op::Audit(audit) => within(timeout, commands.audit(audit)).await,
+            Op::GateList { site, day, detached } => {
+                within(timeout, commands.tickets(commands.gate_list(site, day), detached == Some(true))).await
+            }
+            Op::Ticket { sale, day } => commands.ticket(sale, day),
+        }
+    }
+
+    async fn announce(self: Rc<Self>, mut events: Receiver<Event>) {
+        loop {
+            let event = match events.recv().await {
+                Ok(Event::Received(dot)) => json!({ "event": "received", "group": show::group(dot) }),
+                Ok(Event::Server(server)) => json!({ "event": "connection", "server": server }),
+                // A receipt covers those before it.
+                Err(RecvError::Lagged(_)) => continue,
+                Err(RecvError::Closed) => return,
+            };
+            self.output.send(event).await;
+        }
+    }
+
+    async fn settle_for_ever(self: Rc<Self>) {
+        loop {
+            match self
+                .commands
+                .device
+                .settle(|transaction, pending, answer| self.commands.settle(transaction, pending, answer))
+                .await
+            {
+                Ok(commit) => {
+                    self.output.send(show::merged(json!({ "event": "settled" }), commit.value)).await
+                }
+                Err(Failure { message, .. }) if self.commands.device.status().is_ok() => {
+                    tracing::warn!("a pending sale could not be settled yet: {message}");
+                    sleep(SETTLE_RETRY_INTERVAL).await;
+                }
+                Err(_) => return,
+            }
+        }
+    }
+}
