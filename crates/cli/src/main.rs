@@ -5,6 +5,8 @@ mod change;
 mod cluster;
 mod demo;
 mod device;
+mod export;
+mod gateway;
 mod import;
 mod init;
 mod restore;
@@ -42,6 +44,10 @@ enum Command {
     Token(token::Arguments),
     /// Run a device, to type at or to drive with JSON lines
     Device(device::Arguments),
+    /// Serve HTTP and JSON to a web shop or a back office
+    Gateway(gateway::Arguments),
+    /// Write one cut of a scope as CSV or JSON lines
+    Export(export::Arguments),
     /// Create items from a CSV catalog
     Import(import::Arguments),
     /// Tell the story of one seat, with real servers and devices
@@ -61,6 +67,8 @@ fn main() -> ExitCode {
         Command::Restore(arguments) => restore::run(arguments),
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
+        Command::Gateway(arguments) => gateway::run(arguments),
+        Command::Export(arguments) => export::run(arguments),
         Command::Import(arguments) => import::run(&arguments),
         Command::Demo(arguments) => demo::run(&arguments),
     };

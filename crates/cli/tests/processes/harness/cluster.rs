@@ -260,7 +260,7 @@ impl Drop for Cluster {
 }
 
 /// Each server has a loopback address to itself, so that nothing takes its ports while it is down.
-fn free_addresses() -> [SocketAddr; 2] {
+pub fn free_addresses() -> [SocketAddr; 2] {
     let [second, third, fourth] = std::array::from_fn(|_| rand::random_range(1..255));
     let listeners =
         [(); 2].map(|()| TcpListener::bind((Ipv4Addr::new(127, second, third, fourth), 0)).unwrap());

@@ -5,6 +5,7 @@ mod cluster;
 mod handheld;
 mod network;
 mod raw;
+mod shop;
 mod staff;
 mod tills;
 
@@ -18,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::cluster::Cluster;
 pub use self::raw::{RawDevice, RawSession, add};
+pub use self::shop::{Answer, Events, Gateway, Shop};
 pub use self::staff::{Staff, assert_has, line, sale};
 pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};
 

@@ -1,0 +1,130 @@
+//! `seamline export`: one cut of a scope, as CSV or JSON lines.
+//!
+//! A detached read will not do, since each of its pages is from a cut of its own. A device's view is always one
+//! cut, however large, and it is on disk. So this enrols a device for the purpose, lets it catch up, and then writes
+//! every file inside a single read of its view, a page at a time.
+
+mod sheet;
+mod table;
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
+use seamline_device::{Device, Options, Proxy, Role, Scope, Shape, Token};
+use seamline_tickets::{Books, Name};
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use self::sheet::{Format, Sheet};
+use self::table::Table;
+use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::signals::stop_signal;
+
+const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
+const CONNECT_TIME: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("files").required(true).multiple(true)))]
+pub struct Arguments {
+    /// The scope to export
+    scope: Scope,
+    /// Write its rows, undecoded, to this file. `-` is standard output
+    #[arg(long, value_name = "FILE", group = "files")]
+    rows: Option<PathBuf>,
+    /// Write its orders to this file
+    #[arg(long, value_name = "FILE", group = "files")]
+    orders: Option<PathBuf>,
+    /// Write its ledger to this file
+    #[arg(long, value_name = "FILE", group = "files")]
+    ledger: Option<PathBuf>,
+    /// Only the rows whose keys start with this
+    #[arg(long, requires = "rows")]
+    prefix: Option<String>,
+    /// Only the orders and ledger of the sales that were made on this day
+    #[arg(long)]
+    day: Option<Name>,
+    /// [default: csv for a file named *.csv, or else jsonl]
+    #[arg(long)]
+    format: Option<Format>,
+    /// The directory that `seamline init` or `seamline up` made
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// Instead of --cluster: a token from `seamline token`, whose home is the scope
+    #[arg(long, conflicts_with = "cluster")]
+    token: Option<Token>,
+    /// Connect through socks5://USER:PASS@HOST:PORT
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Proxy>,
+}
+
+/// One file to write.
+struct Job {
+    table: Table,
+    shape: Shape,
+    sheet: Sheet,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let stop = stop_signal()?;
+    let mut jobs = jobs(&arguments)?;
+    let directory = TempDir::with_prefix("seamline-export-")?;
+    let options = Options {
+        proxy: arguments.proxy.clone(),
+        ..Options::new(directory.path()).token(token(&arguments)?)
+    };
+    let exporting = async {
+        let device = Device::open(options).await?;
+        let outcome = export(&device, &mut jobs).await;
+        device.close().await;
+        outcome
+    };
+    tokio::select! {
+        outcome = exporting => outcome?,
+        // Dying of the signal would leave a copy of the scope behind.
+        () = stop => anyhow::bail!("stopped, and no file was written"),
+    }
+    jobs.into_iter().try_for_each(|job| job.sheet.finish())
+}
+
+async fn export(device: &Device, jobs: &mut [Job]) -> Result<()> {
+    timeout(CONNECT_TIME, device.sync()).await.context("no server answers: is the cluster up?")??;
+    for Job { shape, .. } in jobs.iter() {
+        device.watch(shape.scope, &shape.prefix)?;
+    }
+    for Job { shape, .. } in jobs.iter() {
+        device.held(shape.scope, &shape.prefix).await?;
+    }
+    device.read(|view| jobs.iter_mut().try_for_each(|job| job.table.write(view, &job.shape, &mut job.sheet)))
+}
+
+fn jobs(Arguments { scope, rows, orders, ledger, prefix, day, format, .. }: &Arguments) -> Result<Vec<Job>> {
+    ensure!(
+        day.is_none() || orders.is_some() || ledger.is_some(),
+        "--day is for --orders and --ledger: narrow --rows with --prefix"
+    );
+    let books = Books { site: *scope, day: day.clone() };
+    let choices = [
+        (rows, Table::Rows, Shape::new(*scope, prefix.clone().unwrap_or_default())),
+        (orders, Table::Orders, books.orders()),
+        (ledger, Table::Ledger, books.ledger()),
+    ];
+    let (mut jobs, mut paths) = (Vec::new(), Vec::new());
+    for (path, table, shape) in choices {
+        let Some(path) = path else { continue };
+        ensure!(!paths.contains(&path), "{} is named twice: give each its own file", path.display());
+        paths.push(path);
+        jobs.push(Job { table, shape, sheet: Sheet::create(path, *format, table.columns())? });
+    }
+    Ok(jobs)
+}
+
+fn token(Arguments { scope, cluster, token, .. }: &Arguments) -> Result<Token> {
+    if let Some(token) = token {
+        return Ok(token.clone());
+    }
+    let (directory, expires) = (ClusterDirectory(cluster), SystemTime::now() + TOKEN_LIFETIME);
+    Ok(directory.authority()?.token(&directory.topology()?, "exporter", *scope, Role::Member, expires)?)
+}

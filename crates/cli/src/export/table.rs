@@ -1,0 +1,114 @@
+//! What can be exported. As JSON each thing looks as `seamline device` shows it, and CSV is that laid flat.
+
+use std::mem;
+
+use anyhow::Result;
+use seamline_device::{Entry, Shape, View};
+use seamline_tickets::{Account, Books, Order};
+use serde_json::{Value, json};
+
+use super::sheet::Sheet;
+use crate::device::show;
+
+const PAGE_ROWS: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Table {
+    Rows,
+    Orders,
+    Ledger,
+}
+
+impl Table {
+    pub fn columns(self) -> &'static [&'static str] {
+        match self {
+            Self::Rows => &["scope", "key", "member", "value", "value_hex", "others", "count"],
+            Self::Orders => &[
+                "sale",
+                "state",
+                "reason",
+                "gate_site",
+                "gate_day",
+                "line",
+                "replaces",
+                "scope",
+                "item",
+                "count",
+                "seats",
+                "price",
+                "ended",
+                "customer",
+                "notes",
+                "broken",
+            ],
+            Self::Ledger => &["sale", "entry", "line", "amount", "broken"],
+        }
+    }
+
+    pub fn write(self, view: &View<'_>, shape: &Shape, sheet: &mut Sheet) -> Result<()> {
+        // A sale's rows may run over the end of a page.
+        let (mut together, mut sale) = (Vec::new(), None);
+        let mut page = view.scan_after(shape.scope, &shape.prefix, None, PAGE_ROWS)?;
+        while let Some(last_key) = page.last().map(|entry| entry.key.clone()) {
+            for entry in page {
+                if self == Self::Rows {
+                    sheet.write(show::row(&entry), flat_row)?;
+                } else if let Some(owner) = Books::sale_of(&entry) {
+                    if sale.replace(owner.clone()) != Some(owner) {
+                        self.write_sale(&mem::take(&mut together), sheet)?;
+                    }
+                    together.push(entry);
+                }
+            }
+            page = view.scan_after(shape.scope, &shape.prefix, Some(&last_key), PAGE_ROWS)?;
+        }
+        self.write_sale(&together, sheet)
+    }
+
+    fn write_sale(self, entries: &[Entry], sheet: &mut Sheet) -> Result<()> {
+        match self {
+            Self::Rows => Ok(()),
+            Self::Orders => Order::read_all(entries)
+                .try_for_each(|order| sheet.write(show::or_broken(order, show::order), flat_order)),
+            Self::Ledger => Account::read_all(entries).try_for_each(|(sale, account)| {
+                sheet.write(
+                    json!({ "sale": sale, "ledger": show::or_broken(account, show::account) }),
+                    flat_account,
+                )
+            }),
+        }
+    }
+}
+
+/// Bytes that are not UTF-8 get a column of their own, or they could not be told from text.
+fn flat_row(mut row: Value) -> Vec<Value> {
+    if row["value"].is_object() {
+        row["value_hex"] = row["value"].take()["hex"].take();
+    }
+    vec![row]
+}
+
+/// A record for each line, or one for an order that has none.
+fn flat_order(mut order: Value) -> Vec<Value> {
+    match order["lines"].take() {
+        Value::Array(lines) if !lines.is_empty() => {
+            lines.into_iter().map(|line| show::merged(order.clone(), line)).collect()
+        }
+        _ => vec![order],
+    }
+}
+
+/// A record for each entry, so that the amounts add up to the balance.
+fn flat_account(account: Value) -> Vec<Value> {
+    let (sale, ledger) = (&account["sale"], &account["ledger"]);
+    if ledger["broken"].is_string() {
+        return vec![ledger.clone()];
+    }
+    let later = ["added", "ended"].into_iter().flat_map(|entry| {
+        let lines = ledger[entry].as_object().into_iter().flatten();
+        lines.map(
+            move |(line, amount)| json!({ "sale": sale, "entry": entry, "line": line, "amount": amount }),
+        )
+    });
+    [json!({ "sale": sale, "entry": "sale", "amount": ledger["sale"] })].into_iter().chain(later).collect()
+}

@@ -1,0 +1,194 @@
+//! The stream of changes, as server-sent events.
+//!
+//! A stream keeps nothing but its position, and reads the feed when its client is ready for more. So a slow client
+//! gets fewer, larger events and queues none, and resuming is the same code as carrying on.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures::Stream;
+use futures::stream::try_unfold;
+use seamline_device::{Device, Entry, Error, LiveQuery, Shape};
+use seamline_tickets::{Books, Parts, Sample};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::Gateway;
+use super::feed::{Feed, Position};
+use super::problem::Problem;
+use crate::device::show;
+
+const STREAMS_MAX: usize = 32;
+/// The feed's syncs share a disk with those of sales, so changes are gathered for this long.
+const RECORD_INTERVAL: Duration = Duration::from_millis(20);
+const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What streams are read from.
+pub struct Changes {
+    feed: Arc<Mutex<Feed>>,
+    recorded: watch::Receiver<()>,
+    places: Arc<Semaphore>,
+}
+
+/// Copies the device's changes into the feed.
+pub struct Recorder {
+    device: Device,
+    query: LiveQuery,
+    feed: Arc<Mutex<Feed>>,
+    recorded: watch::Sender<()>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StreamQuery {
+    #[serde(default)]
+    of: Subject,
+    after: Option<String>,
+}
+
+#[derive(Default, Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Subject {
+    #[default]
+    Sales,
+    Rows,
+}
+
+struct Follower {
+    feed: Arc<Mutex<Feed>>,
+    recorded: watch::Receiver<()>,
+    subject: Subject,
+    position: Option<Position>,
+    has_begun: bool,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Changes {
+    /// Returns once the feed has all that the view does.
+    pub async fn open(device: &Device, path: &Path, shapes: Vec<Shape>) -> Result<(Self, Recorder)> {
+        let advice = || format!("cannot use {}. Deleting it only makes streams start over", path.display());
+        let feed = Arc::new(Mutex::new(Feed::open(path, device.home()).with_context(advice)?));
+        let (sender, recorded) = watch::channel(());
+        let query = device.live(shapes)?;
+        let mut recorder =
+            Recorder { device: device.clone(), query, feed: Arc::clone(&feed), recorded: sender };
+        recorder.record_next().await?;
+        Ok((Self { feed, recorded, places: Arc::new(Semaphore::new(STREAMS_MAX)) }, recorder))
+    }
+}
+
+impl Recorder {
+    /// Ends only if the device fails.
+    pub async fn run(mut self) -> Result<()> {
+        loop {
+            self.record_next().await?;
+            sleep(RECORD_INTERVAL).await;
+        }
+    }
+
+    async fn record_next(&mut self) -> Result<()> {
+        let changes = self.query.next().await?;
+        // The view shows the gateway's own groups before they are saved, and a power cut could still undo those.
+        self.device.transact(|_| Ok::<_, Error>(())).await?;
+        while let Err(error) = with_feed(&self.feed, |feed| feed.record(&changes)).await {
+            tracing::warn!("the stream of changes is held up: {error:#}");
+            sleep(DISK_RETRY_INTERVAL).await;
+        }
+        self.recorded.send_replace(());
+        Ok(())
+    }
+}
+
+/// A client that reconnects by itself repeats its URL, so the header that it adds is the later position.
+pub async fn stream(
+    State(gateway): State<Arc<Gateway>>,
+    headers: HeaderMap,
+    query: Result<Query<StreamQuery>, QueryRejection>,
+) -> Result<Sse<impl Stream<Item = Result<Event>>>, Problem> {
+    let Query(StreamQuery { of: subject, after }) = query?;
+    let last_event =
+        headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
+    let position =
+        last_event.or(after).map(|token| token.parse()).transpose().map_err(Problem::bad_request)?;
+    let Changes { feed, recorded, places } = &gateway.changes;
+    let _place = Arc::clone(places).try_acquire_owned().map_err(|_| Problem::Busy("streams"))?;
+    let follower = Follower {
+        feed: Arc::clone(feed),
+        recorded: recorded.clone(),
+        subject,
+        position,
+        has_begun: false,
+        _place,
+    };
+    Ok(Sse::new(try_unfold(follower, Follower::next)).keep_alive(KeepAlive::default()))
+}
+
+impl Follower {
+    /// The first event comes at once, even if it is empty, so that a client can tell when it has caught up.
+    async fn next(mut self) -> Result<Option<(Event, Self)>> {
+        loop {
+            self.recorded.mark_unchanged();
+            let reading = with_feed(&self.feed, |feed| read(feed, self.subject, self.position)).await;
+            let (position, reset, things) =
+                reading.inspect_err(|error| tracing::warn!("a stream failed: {error:#}"))?;
+            self.position = Some(position);
+            if !self.has_begun || !things.is_empty() {
+                self.has_begun = true;
+                let token = position.to_string();
+                let mut data = json!({ "token": token, "reset": reset });
+                data[self.subject.field()] = things.into();
+                return Ok(Some((Event::default().id(token).data(data.to_string()), self)));
+            }
+            if self.recorded.changed().await.is_err() {
+                return Ok(None);
+            }
+        }
+    }
+}
+
+impl Subject {
+    fn field(self) -> &'static str {
+        match self {
+            Self::Sales => "sales",
+            Self::Rows => "rows",
+        }
+    }
+}
+
+async fn with_feed<T>(feed: &Mutex<Feed>, work: impl FnOnce(&mut Feed) -> T) -> T {
+    let mut feed = feed.lock().await;
+    block_in_place(|| work(&mut feed))
+}
+
+/// The feed's position, whether it takes a reset to get there, and what has changed on the way.
+fn read(feed: &Feed, subject: Subject, after: Option<Position>) -> Result<(Position, bool, Vec<Value>)> {
+    let changes = feed.changes_after(after)?;
+    let things = match subject {
+        Subject::Rows => changes.entries.iter().map(show::row).collect(),
+        Subject::Sales => whole_sales(feed, &changes.entries)?,
+    };
+    Ok((feed.position(), changes.reset, things))
+}
+
+/// Leaves out other sites' sales, of which this site has only the entry on its gate list.
+fn whole_sales(feed: &Feed, changed: &[Entry]) -> Result<Vec<Value>> {
+    let own_sale = |entry: &Entry| Books::sale_of(entry).filter(|sale| sale.site == entry.scope);
+    let mut sales = Vec::new();
+    for sale in BTreeSet::from_iter(changed.iter().filter_map(own_sale)) {
+        let sample = Sample::sale(&sale);
+        let books =
+            sample.all_books().iter().map(|book| feed.scan(&book.prefix)).collect::<Result<Vec<_>>>()?;
+        sales.extend(Parts::read_all(&sample, &books.concat()).into_iter().map(show::parts));
+    }
+    Ok(sales)
+}

@@ -1,0 +1,198 @@
+//! The gateway's record of what has changed: each followed row, with the number of the delivery that last changed it.
+//!
+//! A live query's delivery leads from one state of the view to another, and is written here in one transaction. So
+//! the rows with numbers above any N are all that differs between state N and now, and hold every group whole.
+//! A removed row is kept, empty, which is why a position never gets too old.
+//!
+//! A position also names the run of the gateway that issued it, and each run's last number is kept. A copy of this
+//! file from a backup will use numbers again, but it lacks that run or that much of it, and so knows not to resume.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::Result;
+use rusqlite::{Connection, OptionalExtension, Params, params};
+use seamline_core::codec;
+use seamline_device::{Changes, Entry, Row, Scope};
+
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS rows (key TEXT PRIMARY KEY, row BLOB NOT NULL, number INTEGER NOT NULL);
+    CREATE INDEX IF NOT EXISTS rows_by_number ON rows (number);
+    CREATE TABLE IF NOT EXISTS runs (run INTEGER PRIMARY KEY, last_number INTEGER NOT NULL);";
+const PUT_ROW: &str = "
+    INSERT INTO rows VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row = ?2, number = ?3 WHERE row != ?2";
+
+pub struct Feed {
+    database: Connection,
+    scope: Scope,
+    position: Position,
+}
+
+/// One state of the feed. As text, it is a resume token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Position {
+    run: i64,
+    number: i64,
+}
+
+impl Feed {
+    /// Begins a run. It has no position to give out until it has recorded something.
+    pub fn open(path: &Path, scope: Scope) -> Result<Self> {
+        let database = Connection::open(path)?;
+        database.execute_batch(SCHEMA)?;
+        let number =
+            database.query_row("SELECT coalesce(max(last_number), 0) FROM runs", [], |row| row.get(0))?;
+        Ok(Self { database, scope, position: Position { run: rand::random(), number } })
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Rows that come again unchanged, as all do after a restart, keep their numbers.
+    pub fn record(&mut self, Changes { reset, entries }: &Changes) -> Result<()> {
+        let next = Position { number: self.position.number + 1, ..self.position };
+        let transaction = self.database.transaction()?;
+        let mut absent = BTreeSet::<String>::new();
+        if *reset {
+            let mut keys = transaction.prepare("SELECT key FROM rows")?;
+            absent = keys.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        }
+        let put = |key: &str, row: &Row| {
+            transaction.prepare_cached(PUT_ROW)?.execute(params![key, &codec::encode(row)[..], next.number])
+        };
+        for Entry { key, row, .. } in entries {
+            absent.remove(key);
+            put(key, row)?;
+        }
+        for key in absent {
+            put(&key, &Row::default())?;
+        }
+        transaction.execute("REPLACE INTO runs VALUES (?1, ?2)", [next.run, next.number])?;
+        transaction.commit()?;
+        self.position = next;
+        Ok(())
+    }
+
+    /// What leads from a position to the present. Without one that this feed has been at, that is a reset.
+    pub fn changes_after(&self, position: Option<Position>) -> Result<Changes> {
+        match position {
+            Some(position) if self.has_been_at(position)? => {
+                Ok(Changes { reset: false, entries: self.select("number > ?1", [position.number])? })
+            }
+            _ => Ok(Changes { reset: true, entries: self.scan("")? }),
+        }
+    }
+
+    /// The rows that there are now under a prefix.
+    pub fn scan(&self, prefix: &str) -> Result<Vec<Entry>> {
+        // No UTF-8 has the byte FF, so this comes after every key with the prefix.
+        let mut entries = self.select("key >= ?1 AND key < ?1 || x'ff'", [prefix])?;
+        entries.retain(|entry| !entry.is_removed());
+        Ok(entries)
+    }
+
+    fn has_been_at(&self, Position { run, number }: Position) -> Result<bool> {
+        let query = "SELECT 1 FROM runs WHERE run = ?1 AND last_number >= ?2";
+        Ok(self.database.prepare_cached(query)?.query_row([run, number], |_| Ok(())).optional()?.is_some())
+    }
+
+    fn select(&self, condition: &str, parameters: impl Params) -> Result<Vec<Entry>> {
+        let mut statement =
+            self.database.prepare_cached(&format!("SELECT key, row FROM rows WHERE {condition}"))?;
+        let entries = statement.query_and_then(parameters, |found| {
+            Ok(Entry {
+                scope: self.scope,
+                key: found.get(0)?,
+                row: codec::decode(found.get_ref(1)?.as_blob()?)?,
+            })
+        })?;
+        let mut entries = entries.collect::<Result<Vec<_>>>()?;
+        // Asked for this order, SQLite would walk every key instead of using the index of numbers.
+        entries.sort_by(|one, other| one.key.cmp(&other.key));
+        Ok(entries)
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{}", self.run, self.number)
+    }
+}
+
+impl FromStr for Position {
+    type Err = &'static str;
+
+    fn from_str(token: &str) -> Result<Self, Self::Err> {
+        let parse = |(run, number): (&str, &str)| {
+            Some(Self { run: u64::from_str_radix(run, 16).ok()?.cast_signed(), number: number.parse().ok()? })
+        };
+        token.split_once('-').and_then(parse).ok_or("that is not a resume token: use the `token` of an event")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn open(path: &Path) -> Feed {
+        Feed::open(path, "north".parse().unwrap()).unwrap()
+    }
+
+    /// Counters, of which those at zero are removed.
+    fn record(feed: &mut Feed, reset: bool, counts: &[(&str, i64)]) -> Position {
+        let entry = |&(key, count): &(&str, i64)| Entry {
+            scope: feed.scope,
+            key: key.into(),
+            row: Row { count, ..Row::default() },
+        };
+        let entries = counts.iter().map(entry).collect();
+        feed.record(&Changes { reset, entries }).unwrap();
+        feed.position().to_string().parse().unwrap()
+    }
+
+    fn after(feed: &Feed, position: Position) -> String {
+        let Changes { reset, entries } = feed.changes_after(Some(position)).unwrap();
+        let rows = entries.iter().map(|entry| format!("{}={}", entry.key, entry.count()));
+        Vec::from_iter(reset.then(|| "reset".to_owned()).into_iter().chain(rows)).join(" ")
+    }
+
+    #[test]
+    fn a_position_yields_just_what_changed_also_while_the_gateway_was_down() {
+        let directory = TempDir::new().unwrap();
+        let mut feed = open(&directory.path().join("feed"));
+        let first = record(&mut feed, true, &[("a", 1), ("b", 1), ("c", 1), ("d", 1)]);
+        let second = record(&mut feed, false, &[("a", 2)]);
+        drop(feed);
+
+        let mut feed = open(&directory.path().join("feed"));
+        let third = record(&mut feed, true, &[("a", 2), ("b", 1), ("d", 5)]);
+        assert_eq!(after(&feed, first), "a=2 c=0 d=5");
+        assert_eq!(after(&feed, second), "c=0 d=5");
+        assert_eq!(after(&feed, third), "");
+    }
+
+    #[test]
+    fn a_restored_feed_resets_a_position_from_its_lost_future() {
+        let directory = TempDir::new().unwrap();
+        let [original, backup] = ["original", "backup"].map(|name| directory.path().join(name));
+        let mut feed = open(&original);
+        let shared = record(&mut feed, true, &[("a", 1), ("gone", 0)]);
+        feed.database.execute_batch("PRAGMA wal_checkpoint").unwrap();
+        fs::copy(&original, &backup).unwrap();
+        let lost = record(&mut feed, false, &[("b", 1)]);
+
+        let mut restored = open(&backup);
+        record(&mut restored, true, &[("a", 1), ("c", 1)]);
+        assert_eq!(after(&restored, shared), "c=1");
+        assert_eq!(after(&restored, lost), "reset a=1 c=1");
+    }
+}

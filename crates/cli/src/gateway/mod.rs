@@ -1,0 +1,132 @@
+//! `seamline gateway`: HTTP and JSON for a web shop or a back office. `docs/gateway.md` is its guide.
+//!
+//! It is an ordinary device with the commands of `seamline device`, so servers trust it no more than a handheld,
+//! and it can break no promise that a handheld could not.
+//!
+//! | file | what is in it |
+//! | --- | --- |
+//! | `listener` | connections, and their limits |
+//! | `bearer` | who may call |
+//! | `routes` | what can be asked, as `openapi.json` describes it |
+//! | `problem` | errors, as HTTP has them |
+//! | `once` | idempotency keys |
+//! | `feed`, `changes` | the record of what has changed, and the stream that is read from it |
+
+mod bearer;
+mod changes;
+mod feed;
+mod listener;
+mod once;
+mod problem;
+mod routes;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use seamline_device::{Device, Shape};
+use seamline_tickets::{Books, Name};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+use self::bearer::Bearers;
+use self::changes::{Changes, Recorder};
+use self::once::Once;
+use crate::device::Opening;
+use crate::device::commands::Commands;
+use crate::signals::stop_signal;
+
+const CATCH_UP_NOTICE_TIME: Duration = Duration::from_secs(3);
+const HAND_BACK_TIME: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    opening: Opening,
+    /// Where to serve plain HTTP. Beyond this machine, put a proxy that speaks TLS in front
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
+    listen: SocketAddr,
+    /// The bearer tokens that callers may use, one a line. Made if it is missing [default: DIR/bearer-tokens]
+    #[arg(long, value_name = "FILE")]
+    bearer_tokens: Option<PathBuf>,
+    /// The days whose sales are in the stream of changes [default: all]
+    #[arg(long, value_name = "A,B", value_delimiter = ',')]
+    days: Vec<Name>,
+    /// Another prefix of the home scope to have in the stream of changes. May be repeated
+    #[arg(long, value_name = "PREFIX")]
+    follow: Vec<String>,
+}
+
+/// What every request is served from.
+struct Gateway {
+    commands: Commands,
+    bearers: Bearers,
+    once: Once,
+    changes: Changes,
+}
+
+#[tokio::main]
+pub async fn run(Arguments { opening, listen, bearer_tokens, days, follow }: Arguments) -> Result<()> {
+    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+    let directory = opening.data.clone();
+    let device = opening.open().await?;
+    let stop = stop_signal()?;
+    let bearers_path = bearer_tokens.unwrap_or_else(|| directory.join("bearer-tokens"));
+    let serving = async {
+        let bearers = Bearers::open(&bearers_path)?;
+        let (gateway, recorder) =
+            start(&device, &directory, bearers, followed(&device, days, follow)).await?;
+        println!("Serving http://{} to the tokens in {}", listener.local_addr()?, bearers_path.display());
+        tokio::select! {
+            never = listener::serve(listener, routes::router(Arc::new(gateway))) => match never {},
+            outcome = recorder.run() => outcome,
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = serving => outcome,
+        () = stop => Ok(()),
+    };
+    hand_back(&device).await;
+    device.close().await;
+    outcome
+}
+
+/// Catches up before it answers anyone: its disk may be old or empty, and lack keys that have been used.
+async fn start(
+    device: &Device,
+    directory: &Path,
+    bearers: Bearers,
+    followed: Vec<Shape>,
+) -> Result<(Gateway, Recorder)> {
+    let once = Once::new(device.clone());
+    let wanted = [&followed[..], &[once.shape().clone()]].concat();
+    for shape in device.shapes()?.iter().filter(|shape| !wanted.contains(shape)) {
+        device.unwatch(shape.scope, &shape.prefix)?;
+    }
+    for shape in &wanted {
+        device.watch(shape.scope, &shape.prefix)?;
+    }
+    if timeout(CATCH_UP_NOTICE_TIME, device.sync()).await.is_err() {
+        tracing::warn!(waiting_for = ?device.status()?.waiting_for, "not serving until it has caught up");
+    }
+    device.sync().await?;
+    let (changes, recorder) = Changes::open(device, &directory.join("changes.db"), followed).await?;
+    Ok((Gateway { commands: Commands::new(device.clone()), bearers, once, changes }, recorder))
+}
+
+fn followed(device: &Device, days: Vec<Name>, prefixes: Vec<String>) -> Vec<Shape> {
+    let site = device.home();
+    let days = if days.is_empty() { vec![None] } else { days.into_iter().map(Some).collect() };
+    let books = days.into_iter().flat_map(|day| Books { site, day }.all());
+    books.chain(prefixes.into_iter().map(|prefix| Shape::new(site, prefix))).collect()
+}
+
+/// A device stocks up on what it sells, and nobody else could sell those units while this one is stopped.
+async fn hand_back(device: &Device) {
+    let handing_back = async { device.end_shift().await?.received().await };
+    if !matches!(timeout(HAND_BACK_TIME, handing_back).await, Ok(Ok(()))) {
+        tracing::warn!("no server has confirmed the gateway's last writes: start it again when one can");
+    }
+}

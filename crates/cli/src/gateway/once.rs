@@ -1,0 +1,160 @@
+//! Idempotency keys: however often a request is made, it is carried out once, and has one answer.
+//!
+//! The answer is a row, written **in the same group** as the sale or refund. So no crash can leave one without the
+//! other, and the row outlives the gateway's disk exactly when the sale does. Requests with one key take turns,
+//! and each looks for the row first. The view shows a group before it is saved, so nobody is told what they found
+//! there until it is.
+
+use std::collections::BTreeSet;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use seamline_device::{Device, Error, Scope, Shape, Transaction};
+use seamline_tickets::SaleName;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::problem::Problem;
+use crate::device::commands::{Reply, within};
+use crate::device::failure::{Code, Failure};
+
+const KEY_BYTES_MAX: usize = 255;
+/// Long enough for the device to leave a server that has failed.
+const RECEIPT_TIME: Duration = Duration::from_secs(3);
+const TURN_TIME: Duration = Duration::from_secs(30);
+
+pub struct Once {
+    device: Device,
+    shape: Shape,
+    under_way: Mutex<BTreeSet<Subject>>,
+    turn_ended: Notify,
+}
+
+/// One request, and the row in which its answer is kept.
+pub struct Attempt {
+    scope: Scope,
+    key: String,
+    request_digest: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    request_digest: String,
+    answer: Value,
+}
+
+/// What two requests may not work on at once.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Key(String),
+    /// Or two refunds could each read the order before the other wrote, and both be told to pay out.
+    Sale(SaleName),
+}
+
+struct Turn<'a>(&'a Once, [Subject; 2]);
+
+impl Once {
+    /// Keys belong to the gateway's name, so one that is enrolled to replace it inherits them.
+    pub fn new(device: Device) -> Self {
+        let shape = Shape::new(device.home(), format!("gateway/{}/", device.identity().name));
+        Self { device, shape, under_way: Mutex::default(), turn_ended: Notify::new() }
+    }
+
+    /// What the device must hold.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// Requests are the same if their JSON is, whatever its spacing or the order of its fields.
+    pub fn attempt(&self, headers: &HeaderMap, operation: &str, mut body: Value) -> Result<Attempt, Problem> {
+        let key = headers.get("idempotency-key").and_then(|header| header.to_str().ok());
+        let Some(key) = key.filter(|key| (1..=KEY_BYTES_MAX).contains(&key.len())) else {
+            return Err(Problem::bad_request(format!(
+                "send the header `Idempotency-Key`, with 1 to {KEY_BYTES_MAX} ASCII characters that name this request"
+            )));
+        };
+        body.sort_all_objects();
+        let request_digest = hex::encode(Sha256::digest(format!("{operation} {body}")));
+        Ok(Attempt { scope: self.shape.scope, key: format!("{}{key}", self.shape.prefix), request_digest })
+    }
+
+    /// Runs `work` unless the attempt has an answer already. If `work` writes a group, it must call
+    /// [`Attempt::record`] in it. Its errors are not kept, so a retry tries again.
+    pub async fn answer(
+        &self,
+        attempt: &Attempt,
+        sale: SaleName,
+        work: impl Future<Output = Reply>,
+    ) -> Result<Response, Problem> {
+        let turn =
+            within(TURN_TIME, self.turn([Subject::Key(attempt.key.clone()), Subject::Sale(sale)])).await?;
+        let (answer, is_replay) = match self.recorded(attempt)? {
+            Some(answer) => (answer, true),
+            None => (work.await?, false),
+        };
+        let commit =
+            self.device.commit(|transaction| match transaction.get(attempt.scope, &attempt.key)? {
+                // With no edits, this stands for every group that the view shows.
+                Some(_) => Ok(()),
+                // A refusal wrote no group of its own.
+                None => attempt.record(transaction, answer.clone()),
+            })?;
+        drop(turn);
+        commit.saved().await?;
+        let is_received = matches!(timeout(RECEIPT_TIME, commit.received()).await, Ok(Ok(())));
+        let status = if is_received { StatusCode::OK } else { StatusCode::ACCEPTED };
+        Ok((status, is_replay.then_some([("idempotent-replayed", "true")]), Json(answer)).into_response())
+    }
+
+    fn recorded(&self, attempt: &Attempt) -> Result<Option<Value>, Problem> {
+        let Some(row) = self.device.read(|view| view.get(attempt.scope, &attempt.key))? else {
+            return Ok(None);
+        };
+        let damaged = |_| Failure::new(Code::Conflict, format!("the gateway did not write {}", attempt.key));
+        let Record { request_digest, answer } = serde_json::from_slice(&row).map_err(damaged)?;
+        if request_digest == attempt.request_digest { Ok(Some(answer)) } else { Err(Problem::KeyReused) }
+    }
+
+    async fn turn(&self, subjects: [Subject; 2]) -> Result<Turn<'_>, Error> {
+        loop {
+            let turn_ended = self.turn_ended.notified();
+            {
+                let mut under_way = self.under_way();
+                if !subjects.iter().any(|subject| under_way.contains(subject)) {
+                    under_way.extend(subjects.clone());
+                    return Ok(Turn(self, subjects));
+                }
+            }
+            turn_ended.await;
+        }
+    }
+
+    fn under_way(&self) -> MutexGuard<'_, BTreeSet<Subject>> {
+        self.under_way.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Attempt {
+    pub fn record(&self, transaction: &mut Transaction<'_>, answer: Value) -> Result<(), Error> {
+        let record = Record { request_digest: self.request_digest.clone(), answer };
+        transaction.put(
+            self.scope,
+            &self.key,
+            serde_json::to_vec(&record).expect("JSON can be written to memory"),
+        )
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let Self(once, subjects) = self;
+        once.under_way().retain(|subject| !subjects.contains(subject));
+        once.turn_ended.notify_waiters();
+    }
+}

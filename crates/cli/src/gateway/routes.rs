@@ -1,0 +1,197 @@
+//! What can be asked of the gateway. A test keeps `openapi.json` in step with [`routes`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
+use axum::handler::Handler;
+use axum::http::Method;
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use axum::routing::{MethodRouter, get, on};
+use axum::{Json, Router};
+use seamline_device::{Read, Refusal, Scope};
+use seamline_tickets::{Name, SaleName};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::once::Attempt;
+use super::problem::{BODY_BYTES_MAX, Problem};
+use super::{Gateway, changes};
+use crate::device::commands::within;
+use crate::device::failure::{Code, Failure};
+use crate::device::request::{Refund, Sell};
+use crate::device::show;
+
+const DESCRIPTION: &str = include_str!("openapi.json");
+/// Fewer than the device may have claims under way.
+const REQUESTS_MAX: usize = 512;
+const BODY_TIME: Duration = Duration::from_secs(10);
+const READ_TIME: Duration = Duration::from_secs(10);
+const WAIT_MS_MAX: u32 = 20_000;
+
+type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
+type Answer = Result<Json<Value>, Problem>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StockQuery {
+    scope: Option<Scope>,
+    item: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RowsQuery {
+    scope: Option<Scope>,
+    prefix: Option<String>,
+    after: Option<String>,
+}
+
+fn routes() -> [Route; 7] {
+    [
+        route(Method::POST, "/v1/sales", sell),
+        route(Method::POST, "/v1/refunds", refund),
+        route(Method::GET, "/v1/orders/{site}/{day}/{stall}/{id}", order),
+        route(Method::GET, "/v1/stock", stock),
+        route(Method::GET, "/v1/rows", rows),
+        route(Method::GET, "/v1/changes", changes::stream),
+        route(Method::GET, "/v1/status", status),
+    ]
+}
+
+pub fn router(gateway: Arc<Gateway>) -> Router {
+    let places = Arc::new(Semaphore::new(REQUESTS_MAX));
+    let router =
+        routes().into_iter().fold(Router::new(), |router, (_, path, handler)| router.route(path, handler));
+    router
+        .fallback(async || Problem::from(Failure::new(Code::NotFound, "no such path: see /openapi.json")))
+        .method_not_allowed_fallback(async || Problem::WrongMethod)
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(from_fn_with_state((Arc::clone(&gateway), places), admit))
+        // After the layers, so it alone needs no token.
+        .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], DESCRIPTION)))
+        .with_state(gateway)
+}
+
+fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, Arc<Gateway>>) -> Route {
+    (method.clone(), path, on(method.try_into().expect("it is a standard method"), handler))
+}
+
+/// Comes before any of the body is read, and a stranger takes no place from a caller.
+async fn admit(
+    State((gateway, places)): State<(Arc<Gateway>, Arc<Semaphore>)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    gateway.bearers.check(request.headers())?;
+    let _place = places.try_acquire().map_err(|_| Problem::Busy("requests"))?;
+    Ok(next.run(request).await)
+}
+
+async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
+    let (attempt, sell): (_, Sell) = keyed(&gateway, "sell", request).await?;
+    if sell.pending == Some(true) {
+        return Err(Problem::bad_request("the gateway leaves no sale pending: retry the request instead"));
+    }
+    if sell.wait_ms > Some(WAIT_MS_MAX) {
+        return Err(Problem::bad_request(format!("wait_ms is at most {WAIT_MS_MAX}")));
+    }
+    let sale = sell.sale.clone();
+    let selling = async {
+        let answer = gateway
+            .commands
+            .sell(sell, |transaction, receipt| attempt.record(transaction, show::confirmed(receipt)))
+            .await?;
+        // No seam has said no, so this must not become the key's answer for ever.
+        if [Refusal::Offline, Refusal::Unavailable].iter().any(|unasked| answer["reason"] == json!(unasked)) {
+            return Err(Failure::new(Code::Unavailable, "no seam could be asked: retry with the same key"));
+        }
+        Ok(answer)
+    };
+    gateway.once.answer(&attempt, sale, selling).await
+}
+
+async fn refund(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
+    let (attempt, refund): (_, Refund) = keyed(&gateway, "refund", request).await?;
+    // The device takes that to mean all of them, which a shop whose customer ticked none does not.
+    if refund.lines.as_ref().is_some_and(Vec::is_empty) {
+        return Err(Problem::bad_request("name some lines, or leave `lines` out to refund all"));
+    }
+    let sale = refund.sale.clone();
+    let refunding = gateway.commands.refund(refund, READ_TIME, |transaction, receipt| {
+        attempt.record(transaction, show::refunded(receipt))
+    });
+    gateway.once.answer(&attempt, sale, refunding).await
+}
+
+async fn order(
+    State(gateway): State<Arc<Gateway>>,
+    path: Result<Path<(Scope, Name, Name, Name)>, PathRejection>,
+) -> Answer {
+    let Path((site, day, stall, id)) = path?;
+    Ok(Json(within(READ_TIME, gateway.commands.order(&SaleName { site, day, stall, id })).await?))
+}
+
+async fn stock(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<StockQuery>, QueryRejection>,
+) -> Answer {
+    let Query(StockQuery { scope, item }) = query?;
+    Ok(Json(within(READ_TIME, gateway.commands.stock(scope, Some(item), false)).await?))
+}
+
+/// One page at a time, so that no request can ask for more than fits in memory.
+async fn rows(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<RowsQuery>, QueryRejection>,
+) -> Answer {
+    let Query(RowsQuery { scope, prefix, after }) = query?;
+    let (scope, prefixes) = (gateway.commands.scope(scope), vec![prefix.unwrap_or_default()]);
+    let read = Read { scope, keys: Vec::new(), prefixes, after };
+    let (entries, next) = within(READ_TIME, gateway.commands.device.fetch_page(&read)).await?;
+    Ok(Json(show::merged(show::rows(&entries, false), json!({ "next": next }))))
+}
+
+async fn status(State(gateway): State<Arc<Gateway>>) -> Answer {
+    Ok(Json(gateway.commands.status()?))
+}
+
+/// Reads a request that must have an idempotency key.
+async fn keyed<T: DeserializeOwned>(
+    gateway: &Gateway,
+    operation: &str,
+    request: Request,
+) -> Result<(Attempt, T), Problem> {
+    let headers = request.headers().clone();
+    let reading = timeout(BODY_TIME, Json::<Value>::from_request(request, &())).await;
+    let Json(body) = reading.map_err(|_| Problem::bad_request("the body took too long to arrive"))??;
+    // Serde would also take a list of the fields' values.
+    if !body.is_object() {
+        return Err(Problem::bad_request("the body must be a JSON object"));
+    }
+    let command = T::deserialize(&body).map_err(Problem::bad_request)?;
+    Ok((gateway.once.attempt(&headers, operation, body)?, command))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_description_has_exactly_the_routes() {
+        let description: Value = serde_json::from_str(DESCRIPTION).unwrap();
+        let described = description["paths"].as_object().unwrap().iter().flat_map(|(path, methods)| {
+            methods.as_object().unwrap().keys().map(move |method| (method.to_uppercase(), path.as_str()))
+        });
+        let served = routes().map(|(method, path, _)| (method.to_string(), path));
+        assert_eq!(BTreeSet::from_iter(described), BTreeSet::from(served));
+    }
+}

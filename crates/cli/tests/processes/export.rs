@@ -1,0 +1,115 @@
+//! `seamline export` writes one cut, however many pages that takes and whatever is going on.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn objects(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn rows_far_apart_are_from_one_cut_while_they_change() {
+    const FILLERS: usize = 20_000;
+    let cluster = Cluster::start(3).await;
+    let bank = cluster.device("bank", north()).await;
+    for start in (0..FILLERS).step_by(1000) {
+        let filling = bank.transact(|tx| {
+            (start..start + 1000)
+                .try_for_each(|number| tx.put(north(), &format!("bank/m{number}"), "x".repeat(200)))
+        });
+        filling.await.unwrap();
+    }
+    let transfer = async || {
+        let commit =
+            bank.transact(|tx| tx.add(north(), "bank/a", -1).and_then(|()| tx.add(north(), "bank/z", 1)));
+        commit.await.unwrap()
+    };
+    bump(&bank, north(), "elsewhere").await;
+    transfer().await;
+    in_time("a sync", bank.sync()).await.unwrap();
+    assert!(bank.fetch(north(), &[], &["bank/"]).await.unwrap().pages > 1);
+    for server in 1..=3 {
+        cluster.move_to(&bank, server).await;
+        in_time("each server to have it all", bank.sync()).await.unwrap();
+    }
+
+    let transferring = async {
+        loop {
+            receipt(&transfer().await).await;
+        }
+    };
+    let mut command = cluster.command("export", "north --cluster . --rows - --prefix bank/");
+    let rows = tokio::select! {
+        text = output_of(&mut command) => objects(&text),
+        () = transferring => unreachable!(),
+    };
+    assert_eq!(rows.len(), FILLERS + 2);
+    let count = |row: &Value| row["count"].as_i64().unwrap();
+    assert_eq!(count(&rows[0]), -count(&rows[FILLERS + 1]));
+}
+
+#[tokio::test]
+async fn orders_and_the_ledger_are_decoded() {
+    let cluster = Cluster::start(3).await;
+    let mut staff = Staff::open_shop(&cluster, "manager", north()).await;
+    let sell = json!({ "op": "sell", "sale": sale("s1"), "lines": [line("1A", 4500), line("1B", 3000)], "customer": { "name": "Ada, Countess" } });
+    staff.until(sell, json!({ "outcome": "confirmed" })).await;
+    staff.ask(json!({ "op": "refund", "sale": sale("s1"), "lines": ["2"] })).await;
+    let saturday = json!({ "op": "sell", "sale": "north/sat/main/s2", "lines": [line("1C", 100)] });
+    staff.until(saturday, json!({ "outcome": "confirmed" })).await;
+    // More rows than a page, so that one order spans two.
+    for number in 0..1100 {
+        staff
+            .send(
+                json!({ "op": "note", "sale": "north/sat/main/s2", "note": number.to_string(), "text": "" }),
+            )
+            .await;
+        if number % 50 == 0 {
+            staff.ask(json!({ "op": "status" })).await;
+        }
+    }
+    for server in 1..=3 {
+        staff.go_offline(&cluster).await;
+        staff.go_online(&cluster, &[server]).await;
+    }
+
+    output_of(
+        &mut cluster.command("export", "north --cluster . --day fri --orders orders.csv --ledger ledger.csv"),
+    )
+    .await;
+    let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
+    assert_eq!(
+        read("ledger.csv"),
+        "sale,entry,line,amount,broken\nnorth/fri/main/s1,sale,,7500,\nnorth/fri/main/s1,ended,2,-3000,\n"
+    );
+    let orders = read("orders.csv");
+    let [_header, _first, second] = orders.lines().collect::<Vec<_>>()[..] else { panic!("{orders}") };
+    assert_eq!(
+        second,
+        r#"north/fri/main/s1,confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,"{""name"":""Ada, Countess""}",{},"#
+    );
+
+    let token = cluster.token("office", north()).await;
+    output_of(
+        &mut cluster.command("export", &format!("north --token {token} --orders orders --ledger ledger")),
+    )
+    .await;
+    let orders = objects(&read("orders"));
+    assert_eq!(orders[0], staff.ask(json!({ "op": "order", "sale": sale("s1") })).await["order"]);
+    assert_eq!((orders.len(), orders[1]["notes"].as_object().unwrap().len()), (2, 1100));
+    assert_has(
+        &objects(&read("ledger")).into(),
+        json!([{ "ledger": { "balance": 4500 } }, { "ledger": { "balance": 100 } }]),
+    );
+
+    let token = cluster.token("stranger", south()).await;
+    assert_fails(
+        &mut cluster.command("export", &format!("north --token {token} --rows rows")),
+        "only its home",
+    )
+    .await;
+    assert!(!cluster.path("rows").exists());
+}

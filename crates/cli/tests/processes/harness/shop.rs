@@ -1,0 +1,173 @@
+//! A `seamline gateway` process at `north`, and a web shop that calls it.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::process::Stdio;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use reqwest::{Client, Method, RequestBuilder, Response};
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
+use tokio::time::sleep;
+
+use super::cluster::free_addresses;
+use super::{Cluster, in_time, north};
+
+const BEARER_TOKEN: &str = "a-token-that-is-long-enough-for-the-gateway";
+
+/// The device `web`. Besides the books, it follows the prefix `account/`.
+pub struct Gateway {
+    address: SocketAddr,
+    process: Child,
+}
+
+#[derive(Clone)]
+pub struct Shop {
+    pub address: SocketAddr,
+    client: Client,
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub status: u16,
+    pub is_replay: bool,
+    pub body: Value,
+}
+
+/// An open stream of changes.
+pub struct Events {
+    response: Response,
+    unread: Vec<u8>,
+}
+
+impl Gateway {
+    pub async fn start(cluster: &Cluster) -> (Self, Shop) {
+        fs::write(cluster.path("bearers"), BEARER_TOKEN).unwrap();
+        let [address, _] = free_addresses();
+        let shop = Shop { address, client: Client::builder().no_proxy().build().unwrap() };
+        (Self::start_at(cluster, address).await, shop)
+    }
+
+    /// Stops it with a signal, does something while it is down, and starts it again at the same address.
+    pub async fn restart(
+        mut self,
+        cluster: &Cluster,
+        signal: Signal,
+        meanwhile: impl Future<Output = ()>,
+    ) -> Self {
+        kill(Pid::from_raw(self.process.id().unwrap().cast_signed()), signal).unwrap();
+        let status = in_time("the gateway to stop", self.process.wait()).await.unwrap();
+        assert_eq!(status.success(), signal != Signal::SIGKILL);
+        meanwhile.await;
+        Self::start_at(cluster, self.address).await
+    }
+
+    async fn start_at(cluster: &Cluster, address: SocketAddr) -> Self {
+        let (token, proxy) = (cluster.token("web", north()).await, cluster.proxy_for("web"));
+        let device = format!("--data web --witness web.witness --token {token} --proxy {proxy}");
+        let arguments = format!("{device} --listen {address} --bearer-tokens bearers --follow account/");
+        let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
+        in_time("the gateway to serve", lines.next_line()).await.unwrap().expect("the gateway stopped");
+        Self { address, process }
+    }
+}
+
+impl Shop {
+    /// A request with no token.
+    pub fn stranger(&self, method: Method, path: &str) -> RequestBuilder {
+        self.client.request(method, format!("http://{}{path}", self.address))
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.stranger(method, path).bearer_auth(BEARER_TOKEN)
+    }
+
+    pub fn keyed(request: RequestBuilder, key: &str, body: &impl ToString) -> RequestBuilder {
+        request
+            .header("idempotency-key", key)
+            .header("content-type", "application/json")
+            .body(body.to_string())
+    }
+
+    pub async fn get(&self, path: &str) -> Answer {
+        Answer::despite_faults(self.request(Method::GET, path)).await
+    }
+
+    pub async fn post(&self, path: &str, key: &str, body: &Value) -> Answer {
+        Answer::despite_faults(Self::keyed(self.request(Method::POST, path), key, body)).await
+    }
+
+    pub async fn post_once(&self, path: &str, key: &str, body: &impl ToString) -> Answer {
+        Answer::to(Self::keyed(self.request(Method::POST, path), key, body)).await.unwrap()
+    }
+
+    /// Opens a stream, however long the gateway takes to come back.
+    pub async fn follow(&self, subject: &str, token: Option<&Value>) -> Events {
+        let after = token.map_or(String::new(), |token| format!("&after={}", token.as_str().unwrap()));
+        in_time("a stream", async {
+            loop {
+                match self.request(Method::GET, &format!("/v1/changes?of={subject}{after}")).send().await {
+                    Ok(response) => {
+                        return Events { response: response.error_for_status().unwrap(), unread: Vec::new() };
+                    }
+                    Err(_) => sleep(Duration::from_millis(20)).await,
+                }
+            }
+        })
+        .await
+    }
+}
+
+impl Answer {
+    /// None if the connection failed.
+    pub async fn to(request: RequestBuilder) -> Option<Self> {
+        let response = in_time("an answer", request.send()).await.ok()?;
+        let (status, is_replay) =
+            (response.status().as_u16(), response.headers().contains_key("idempotent-replayed"));
+        Some(Self { status, is_replay, body: serde_json::from_slice(&response.bytes().await.ok()?).unwrap() })
+    }
+
+    /// Retries as the guide says to, and also until the answer is on two servers. That must not change it.
+    async fn despite_faults(request: RequestBuilder) -> Self {
+        let mut accepted = None;
+        in_time("a final answer", async {
+            loop {
+                let answer = Self::to(request.try_clone().unwrap()).await;
+                if let Some(answer) = answer.filter(|answer| ![429, 503].contains(&answer.status)) {
+                    assert_eq!(*accepted.get_or_insert_with(|| answer.body.clone()), answer.body);
+                    if answer.status != 202 {
+                        return answer;
+                    }
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await
+    }
+
+    pub fn error(&self) -> (u16, &str) {
+        (self.status, self.body["error"]["code"].as_str().unwrap_or_default())
+    }
+}
+
+impl Events {
+    /// The next event's data. None once the connection has ended.
+    pub async fn next(&mut self) -> Option<Value> {
+        loop {
+            while let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
+                let event = String::from_utf8(self.unread.drain(..end + 2).collect()).unwrap();
+                let field = |name| event.lines().find_map(|line| line.strip_prefix(name));
+                if let Some(data) = field("data: ") {
+                    let data: Value = serde_json::from_str(data).unwrap();
+                    assert_eq!(data["token"].as_str(), field("id: "));
+                    return Some(data);
+                }
+            }
+            self.unread.extend(in_time("an event", self.response.chunk()).await.ok()??);
+        }
+    }
+}
