@@ -71,4 +71,5 @@ CPU is the same within a few percent: at this rate the servers' time goes on bat
 
 **Refusals of seats.** `held_by_others` for a seat looked like a false refusal. In the records of four runs, every such seat had a confirmed sale
 by five seconds later: it was in another till's basket, or its loan was not closed yet. The refusals that the lab did count as false were of the last
-units of a popular *counted* item, mostly on a machine so full that recalled rights took longer than 1.5 s to come back.
+units of a popular *counted* item, mostly on a machine so full that recalled rights took longer than 1.5 s to come back. The exception is
+`scarce` 2. It ended with an item's last unit on a till that had been killed, so we think that the lab missed a stranded unit.

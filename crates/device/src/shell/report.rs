@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice};
@@ -18,6 +19,8 @@ use serde::de::DeserializeOwned;
 use super::Device;
 use crate::{Entry, Error};
 
+/// Most sites are a backbone away, so several are read at once.
+const SITES_AT_ONCE: usize = 8;
 const REREAD_ITEMS: usize = 32;
 /// An item with more open loans than fit a page, and selling hard, may never hold still. Its report is then
 /// off by the loans that came or went between two pages.
@@ -142,9 +145,16 @@ impl Device {
         self.mend(scope, &mut ledger).await?;
         ledger.pool_slices();
         let sites: BTreeSet<_> = ledger.items.values().flat_map(|item| item.deal.sites()).collect();
-        for site in sites {
-            let mut slices = self.read_ledger(read(site, &Slice::name(scope, name)), &keep).await?;
-            self.mend(site, &mut slices).await?;
+        let keep = &keep;
+        let read_site = |site| {
+            let read = read(site, &Slice::name(scope, name));
+            async move {
+                let mut slices = self.read_ledger(read, keep).await?;
+                self.mend(site, &mut slices).await.map(|()| slices)
+            }
+        };
+        let mut sites = stream::iter(sites).map(read_site).buffered(SITES_AT_ONCE);
+        while let Some(slices) = sites.try_next().await? {
             ledger.join(slices);
         }
         Ok(ledger)
