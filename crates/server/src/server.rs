@@ -242,6 +242,7 @@ impl Server {
         self.tick_at = now + TICK_INTERVAL;
         self.output.awaited = Frontier::default();
         self.lanes.tick(self.keeping.checkpoint(), self.keeping.floor(), context!(self, now))?;
+        self.seams.slowdown = self.lanes.slowdown();
         if let Some(reason) = self.refusal() {
             self.sessions.dismiss_all(&reason, context!(self, now));
         }

@@ -11,6 +11,7 @@ use seamline_core::{Incarnation, Scope, ServerId, ServerInfo, Topology};
 use seamline_server::Tuning;
 
 use crate::dice::Dice;
+use crate::machine::Starvation;
 use crate::oracle::Stock;
 use crate::workload::Action;
 use crate::world::{Change, Fault};
@@ -40,6 +41,8 @@ pub(crate) struct Plan {
     pub change_gap: Duration,
     pub turmoil_time: Duration,
     pub has_standoff: bool,
+    /// What befalls every machine in the famine, if there is one.
+    pub famine: Option<Starvation>,
     /// One way: within a region, between regions, and between a device and a server.
     pub near_delay: Duration,
     pub far_delay: Duration,
@@ -73,6 +76,7 @@ impl Plan {
             sync_time: dice.millis(1..=64) / 4,
             changes: if servers >= 3 && dice.percent(40) { some_of(&Change::ALL, dice) } else { Vec::new() },
             change_gap: dice.millis(100..=2000),
+            famine: dice.percent(10).then(|| Starvation { pause_max: dice.millis(200..=2000), sync_max: dice.millis(500..=3000) }),
             topology,
             homes,
             stock,
@@ -117,6 +121,7 @@ impl Plan {
             change_gap: Duration::ZERO,
             turmoil_time: Duration::ZERO,
             has_standoff: false,
+            famine: None,
             near_delay: Duration::from_micros(500),
             far_delay: Duration::from_millis(40),
             device_delay: Duration::from_millis(10),

@@ -4,8 +4,9 @@
 //! 2. **Turmoil.** Traffic and faults, and in some runs changes to the cluster, which must then come to an end.
 //! 3. **Standoff**, in some runs. All but two or so servers fail and stay down, and work must go on.
 //! 4. **Healing.** Faults and traffic end. Everything must arrive everywhere by itself, and then all must go quiet.
-//! 5. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
-//! 6. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
+//! 5. **Famine**, in some runs. Every machine is starved of CPU and has a slow disk. Work must go on, and then heal.
+//! 6. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
+//! 7. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -30,6 +31,9 @@ const SPREAD_TIME_MAX: Duration = Duration::from_secs(15);
 const QUIET_TIME: Duration = Duration::from_millis(2500);
 /// By now every server that is cut off has sent its devices away.
 const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
+/// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
+const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
+const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 
@@ -75,6 +79,10 @@ fn tell(world: &mut World) -> Verdict {
     }
     heal(world)?;
     audit(world, false)?;
+    if world.plan.famine.is_some() {
+        famine(world)?;
+        heal(world)?;
+    }
     close(world)?;
     audit(world, true)?;
     sell_off(world)?;
@@ -176,6 +184,37 @@ fn require_spreading(world: &mut World, survivors: &[ServerId]) -> Verdict {
             .find_map(|&device| Some((device, marks.iter().find(|&&dot| lacks(device, dot))?)))?;
         Some(format!("servers {survivors:?} are in touch, but device {device} is not shown {dot}"))
     })
+}
+
+/// Nobody is quicker than anyone else, so no timeout may keep a device from a receipt, or a sale from its answer.
+fn famine(world: &mut World) -> Verdict {
+    tracing::warn!("famine");
+    world.coverage.note("famines");
+    let servers = world.hosts.values_mut().map(|host| &mut host.machine);
+    for machine in servers.chain(world.handhelds.iter_mut().map(|handheld| &mut handheld.machine)) {
+        machine.starvation = world.plan.famine;
+    }
+    world.begin_traffic();
+    world.run_for(FAMINE_TRAFFIC_TIME)?;
+    world.has_traffic = false;
+    if world.dice.percent(30) {
+        let server = world.dice.pick(&world.servers()).expect("there is a server");
+        world.stop_server(server, Duration::ZERO);
+    }
+    let action = if world.plan.stock.is_empty() { Action::Edit } else { Action::Defer };
+    let mut waiting = world.running_devices();
+    waiting.iter().try_for_each(|&device| world.with_app(device, |app| app.act(action)))?;
+
+    let deadline = world.now + FAMINE_TIME_MAX;
+    while let Some(&device) = waiting.first() {
+        let status = |world: &World, device: usize| world.handhelds[device].status(world.now);
+        Rule::Progress.require(world.now < deadline, || {
+            format!("device {device} gets nothing done in a famine: {:?}", status(world, device))
+        })?;
+        world.run_for(CHECK_INTERVAL)?;
+        waiting.retain(|&device| !status(world, device).is_some_and(|it| it.is_synced() && it.pending == 0));
+    }
+    Ok(())
 }
 
 fn heal(world: &mut World) -> Verdict {

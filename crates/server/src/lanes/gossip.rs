@@ -6,7 +6,7 @@
 use seamline_core::Scope;
 use serde::{Deserialize, Serialize};
 
-use super::Frontier;
+use super::{Frontier, Slowdown};
 use crate::keeping::{Checkpoint, Floor};
 use crate::state::{Digest, State};
 
@@ -16,6 +16,8 @@ pub(crate) struct Gossip {
     pub(super) start: u64,
     /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
     pub(super) held: Frontier,
+    /// How slow the sender has been lately.
+    pub(super) slowdown: Slowdown,
     /// Sent only now and then, being larger and less urgent.
     pub(super) report: Option<Report>,
 }

@@ -11,6 +11,7 @@ mod frontier;
 mod gossip;
 mod log;
 mod own;
+mod pace;
 mod peers;
 mod repair;
 
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use frontier::Frontier;
+pub(crate) use pace::Slowdown;
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,7 @@ use self::early::Early;
 use self::gossip::{Gossip, Report};
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
+use self::pace::Lag;
 use self::peers::{Peers, PullId};
 use self::repair::Repair;
 use crate::disk::{Files, Result, Volume};
@@ -85,6 +88,7 @@ pub(crate) struct Lanes {
     early: Early,
     peers: Peers,
     repair: Repair,
+    lag: Lag,
     packer: Packer,
     /// Lanes whose servers wait for an acknowledgement.
     acks_owed: BTreeSet<LaneId>,
@@ -130,6 +134,7 @@ impl Lanes {
             early: Early::default(),
             peers: Peers::default(),
             repair: Repair::default(),
+            lag: Lag::new(now),
             packer: Packer::default(),
             acks_owed: BTreeSet::new(),
             needs_sync: true,
@@ -281,6 +286,7 @@ impl Lanes {
 
     pub fn on_synced(&mut self, context: &mut Context) {
         self.log.on_synced();
+        self.lag.on_synced();
         let (held, durable) = (self.log.held(), self.log.durable());
         self.acks_owed.retain(|&lane| {
             let number = durable.number(lane);
@@ -372,6 +378,7 @@ impl Lanes {
             && let Some(action) = self.log.start_sync()
         {
             self.needs_sync = false;
+            self.lag.on_sync_started(context.now);
             context.output.actions.push(action);
         }
         let mut wake_at = None;
@@ -392,7 +399,9 @@ impl Lanes {
         self.needs_sync |= self.log.held() != self.log.durable();
         self.floor.clone_from(&floor.frontier);
         let held = self.log.durable().beyond(&floor.frontier).collect();
-        let mut gossip = Gossip { start: self.own.id.nonce, held, report: None };
+        let slowdown = self.lag.tick(context.now);
+        self.peers.judge_slowdown(slowdown, context);
+        let mut gossip = Gossip { start: self.own.id.nonce, held, slowdown, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
             gossip.report = Some(Report::new(context.state, checkpoint, floor));
@@ -423,7 +432,8 @@ impl Lanes {
         let (now, peers) = (context.now, context.peers());
         let present: Vec<_> =
             peers.iter().copied().filter(|&peer| self.peers.is_present(peer, now)).collect();
-        if (present.is_empty() && !peers.is_empty()) || self.own.stalled_for(now) > STALL_MAX {
+        let is_stalled = self.own.stalled_for(now) > STALL_MAX * self.slowdown().factor();
+        if (present.is_empty() && !peers.is_empty()) || is_stalled {
             return Condition::Isolated;
         }
         if !context.state.hosts(context.topology.root) {
@@ -443,6 +453,11 @@ impl Lanes {
 
     pub fn condition(&self) -> Condition {
         self.condition
+    }
+
+    /// How far to stretch any timeout that gives up on a server.
+    pub fn slowdown(&self) -> Slowdown {
+        self.peers.slowdown
     }
 
     /// Whether a peer has been heard from lately.

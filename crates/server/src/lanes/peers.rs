@@ -10,7 +10,7 @@ use seamline_core::{Moment, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
-use super::{Frontier, LaneMessage};
+use super::{Frontier, LaneMessage, Slowdown};
 use crate::PeerStatus;
 use crate::event::Context;
 
@@ -23,12 +23,17 @@ const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
 pub(crate) struct PullId(u64);
 
 #[derive(Default)]
-pub(super) struct Peers(BTreeMap<ServerId, Peer>);
+pub(super) struct Peers {
+    known: BTreeMap<ServerId, Peer>,
+    /// How slow the neighbours were at the last tick. See [`super::pace`].
+    pub slowdown: Slowdown,
+}
 
 #[derive(Default)]
 struct Peer {
     heard_at: Option<Moment>,
     start: u64,
+    slowdown: Slowdown,
     /// What it last said that it holds.
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
@@ -44,7 +49,7 @@ struct Peer {
 impl Peers {
     /// Notes a peer's gossip, and pulls from it if it has had something for a while that is missing here.
     pub fn on_gossip(&mut self, from: ServerId, gossip: Gossip, held: &Frontier, context: &mut Context) {
-        let peer = self.0.entry(from).or_default();
+        let peer = self.known.entry(from).or_default();
         if std::mem::replace(&mut peer.start, gossip.start) != gossip.start {
             // It may have come back with less, and then nobody can supply the rest.
             peer.goal.take_if(|goal| !held.covers(goal));
@@ -54,7 +59,7 @@ impl Peers {
         let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
-        peer.held = gossip.held;
+        (peer.held, peer.slowdown) = (gossip.held, gossip.slowdown);
         if let Some(report) = gossip.report {
             compare_digests(from, &report, context);
             peer.report = report;
@@ -67,10 +72,10 @@ impl Peers {
     /// Asks a peer for all that it has beyond `held`, unless it or a long catch-up is already being waited for.
     pub fn pull(&mut self, from: ServerId, held: &Frontier, context: &mut Context) {
         let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
-        if self.0.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.in_bulk)) {
+        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.in_bulk)) {
             return;
         }
-        let peer = self.0.entry(from).or_default();
+        let peer = self.known.entry(from).or_default();
         peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
         peer.pull.0 += 1;
         peer.in_bulk = false;
@@ -89,34 +94,43 @@ impl Peers {
         held: &Frontier,
         context: &mut Context,
     ) {
-        let Some(peer) = self.0.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
+        let Some(peer) = self.known.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
         peer.pull_ends_at = None;
         if more {
             self.pull(from, held, context);
-            self.0.entry(from).or_default().in_bulk = true;
+            self.known.entry(from).or_default().in_bulk = true;
         }
     }
 
     pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
-        self.0.get(&peer).and_then(|peer| peer.heard_at).is_some_and(|at| now - at < SILENCE_MAX)
+        self.known.get(&peer).is_some_and(|peer| peer.is_present(self.slowdown, now))
+    }
+
+    /// Goes by the quickest peer that devices might turn to: one of this region, if that has a scope's worth.
+    pub fn judge_slowdown(&mut self, own: Slowdown, context: &Context) {
+        let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(Slowdown::MAX, context.now));
+        let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
+        let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
+        let rivals = heard().filter(|(id, _)| !has_neighbours || is_near(id));
+        self.slowdown = rivals.map(|(_, peer)| peer.slowdown).min().unwrap_or(own);
     }
 
     /// Whether `applied` has all that the peer held when this server came back.
     pub fn has_caught_up_with(&self, peer: ServerId, applied: &Frontier) -> bool {
-        self.0.get(&peer).and_then(|peer| peer.goal.as_ref()).is_some_and(|goal| applied.covers(goal))
+        self.known.get(&peer).and_then(|peer| peer.goal.as_ref()).is_some_and(|goal| applied.covers(goal))
     }
 
     /// The latest reports of the peers that are present.
     pub fn reports(&self, now: Moment) -> impl Iterator<Item = (ServerId, &Report)> {
-        self.0.iter().filter(move |(id, _)| self.is_present(**id, now)).map(|(&id, peer)| (id, &peer.report))
+        self.known.iter().filter(move |(id, _)| self.is_present(**id, now)).map(|(&id, peer)| (id, &peer.report))
     }
 
     pub fn forget_goals(&mut self) {
-        self.0.values_mut().for_each(|peer| peer.goal = None);
+        self.known.values_mut().for_each(|peer| peer.goal = None);
     }
 
     pub fn status(&self, id: ServerId, held: &Frontier, now: Moment) -> PeerStatus {
-        let peer = self.0.get(&id);
+        let peer = self.known.get(&id);
         let missing =
             |peer: &Peer| peer.held.beyond(held).map(|last| last.number - held.number(last.lane)).sum();
         PeerStatus {
@@ -124,6 +138,12 @@ impl Peers {
             silent_ms: peer.and_then(|peer| peer.heard_at).map(|at| (now - at).as_millis() as u64),
             batches_missing: peer.map_or(0, missing),
         }
+    }
+}
+
+impl Peer {
+    fn is_present(&self, slowdown: Slowdown, now: Moment) -> bool {
+        self.heard_at.is_some_and(|at| now - at < SILENCE_MAX * slowdown.factor())
     }
 }
 

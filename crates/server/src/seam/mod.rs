@@ -45,6 +45,7 @@ use self::storage::{GroupId, SeamLog};
 use self::voter::Voter;
 use crate::disk::{Files, Result};
 use crate::event::Context;
+use crate::lanes::Slowdown;
 use crate::placement::Atlas;
 use crate::state::Applied;
 use crate::{Action, EnrolError, SessionId, Settings};
@@ -61,6 +62,8 @@ pub(crate) struct Seams {
     desks: BTreeMap<Scope, Desk<Client>>,
     seed: u64,
     tick_at: Moment,
+    /// Stretches the timeouts of elections.
+    pub slowdown: Slowdown,
     post: Post,
 }
 
@@ -94,8 +97,8 @@ impl Seams {
         let (log, mut dormant) = SeamLog::open(files, settings.tuning.segment_bytes)?;
         dormant
             .retain(|(scope, epoch), _| atlas.charters.get(scope).is_none_or(|known| known.epoch <= *epoch));
-        let (voters, desks, post) = Default::default();
-        let mut seams = Self { log, voters, dormant, found, desks, seed, tick_at: now, post };
+        let (voters, desks, slowdown, post) = Default::default();
+        let mut seams = Self { log, voters, dormant, found, desks, seed, tick_at: now, slowdown, post };
         seams.follow(settings.id, atlas);
         Ok(seams)
     }
@@ -251,7 +254,8 @@ impl Seams {
         if self.tick_at <= context.now {
             self.tick_at = context.now + TICK;
             for (&scope, voter) in &mut self.voters {
-                voter.tick(is_serving && context.state.hosts(scope), &mut self.post, context)?;
+                let may_lead = is_serving && context.state.hosts(scope);
+ voter.tick(may_lead, self.slowdown, &mut self.post, context)?;
             }
         }
         let (mut due_at, mut passed_on) = (self.tick_at, Vec::new());

@@ -18,6 +18,7 @@ use super::storage::{GroupId, SeamLog, with_rows};
 use super::{Charter, Post, SeamCondition, SeamStatus};
 use crate::disk::{Result, Volume};
 use crate::event::Context;
+use crate::lanes::Slowdown;
 
 /// A leader pauses while its cut lacks this many of its decisions, or this many bytes of them.
 const DECISIONS_IN_FLIGHT_MAX: usize = 128;
@@ -118,7 +119,7 @@ impl Voter {
     }
 
     /// Lets one Raft tick pass. `may_lead` says whether this server is fit to put groups in its lane.
-    pub fn tick(&mut self, may_lead: bool, post: &mut Post, context: &Context) -> Result<()> {
+    pub fn tick(&mut self, may_lead: bool, slowdown: Slowdown, post: &mut Post, context: &Context) -> Result<()> {
         match &mut self.phase {
             Phase::Starting { restart, ticks } => {
                 // A charter that the cluster agreed is the order to found, until the epoch's first decision.
@@ -139,7 +140,7 @@ impl Voter {
             }
             Phase::Running(node) => {
                 node.set_may_lead(may_lead);
-                node.tick();
+                node.tick(slowdown.factor());
                 node.compact(context.state.mark(self.scope, self.charter.writer)?);
                 self.founding &= !node.has_leader();
             }

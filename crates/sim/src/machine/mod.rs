@@ -17,6 +17,16 @@ const SCHEDULING_DELAY_MAX: Duration = Duration::from_micros(200);
 /// The least, so that time moves on even if a process always asks for another turn at once.
 const SCHEDULING_DELAY_MIN: Duration = Duration::from_micros(10);
 
+/// The longest that a starved process runs before it is held up again.
+const SLICE_MAX: Duration = Duration::from_millis(200);
+
+/// A machine that has far too much to do: the longest that it holds a process up, and that a sync takes.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Starvation {
+    pub pause_max: Duration,
+    pub sync_max: Duration,
+}
+
 pub(crate) struct Machine {
     pub clock: Clock,
     /// Counts the processes that have ended here. Whatever was meant for one of those is dropped.
@@ -24,14 +34,16 @@ pub(crate) struct Machine {
     pub paused_until: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
+    pub starvation: Option<Starvation>,
+    slice_ends_at: Duration,
     /// The process's next turn.
     turn_at: Option<Duration>,
 }
 
 impl Machine {
     pub fn new(now: Duration, dice: &mut Dice) -> Self {
-        let (incarnation, paused_until, slow_until, full_until, turn_at) = Default::default();
-        Self { clock: Clock::new(now, dice), incarnation, paused_until, slow_until, full_until, turn_at }
+        let (incarnation, paused_until, slow_until, full_until, starvation, slice_ends_at, turn_at) = Default::default();
+        Self { clock: Clock::new(now, dice), incarnation, paused_until, slow_until, full_until, starvation, slice_ends_at, turn_at }
     }
 
     /// Asks for a turn at `at`. Returns when it will be, unless one is coming by then anyway.
@@ -49,7 +61,19 @@ impl Machine {
         self.turn_at.take_if(|at| *at == now).is_some()
     }
 
+    /// Whether the process must wait. A starved one must whenever it has used up its slice.
+    pub fn is_paused(&mut self, now: Duration, dice: &mut Dice) -> bool {
+        if let Some(starvation) = self.starvation.filter(|_| self.slice_ends_at <= now) {
+            self.paused_until = now + dice.up_to(starvation.pause_max);
+            self.slice_ends_at = self.paused_until + SLICE_MAX / 2 + dice.up_to(SLICE_MAX / 2);
+        }
+        now < self.paused_until
+    }
+
     pub fn sync_time(&self, now: Duration, usual: Duration, dice: &mut Dice) -> Duration {
+        if let Some(starvation) = self.starvation {
+            return dice.up_to(starvation.sync_max);
+        }
         if now < self.slow_until { dice.millis(20..=3000) } else { usual / 2 + dice.up_to(usual) }
     }
 
@@ -59,7 +83,7 @@ impl Machine {
 
     /// Ends every fault. A clock that has leapt stays ahead.
     pub fn recover(&mut self, now: Duration) {
-        (self.paused_until, self.slow_until, self.full_until) = Default::default();
+        (self.paused_until, self.slow_until, self.full_until, self.starvation) = Default::default();
         self.clock.keep_true_pace(now);
     }
 }

@@ -219,7 +219,8 @@ impl World {
         if !self.machine(node).take_turn(now) {
             return Ok(());
         }
-        if now < self.machine(node).paused_until {
+        let (machine, dice) = self.machine_and_dice(node);
+        if machine.is_paused(now, dice) {
             self.wake(node, now);
             return Ok(());
         }
@@ -231,20 +232,22 @@ impl World {
 
     /// Gives a process a turn at `at`, or as soon after as it can run.
     fn wake(&mut self, node: Node, at: Duration) {
-        let machine = match node {
-            Node::Server(server) => &mut self.hosts.get_mut(&server).expect("the server exists").machine,
-            Node::Device(device) => &mut self.handhelds[device].machine,
-        };
-        if let Some(at) = machine.request_turn(at, &mut self.dice) {
+        let (machine, dice) = self.machine_and_dice(node);
+        if let Some(at) = machine.request_turn(at, dice) {
             self.agenda.schedule(at, Happening::Turn(node));
         }
     }
 
     fn machine(&mut self, node: Node) -> &mut Machine {
-        match node {
-            Node::Server(server) => &mut self.host(server).machine,
+        self.machine_and_dice(node).0
+    }
+
+    fn machine_and_dice(&mut self, node: Node) -> (&mut Machine, &mut Dice) {
+        let machine = match node {
+            Node::Server(server) => &mut self.hosts.get_mut(&server).expect("the server exists").machine,
             Node::Device(device) => &mut self.handhelds[device].machine,
-        }
+        };
+        (machine, &mut self.dice)
     }
 
     fn host(&mut self, server: ServerId) -> &mut Host {

@@ -128,13 +128,18 @@ impl Node {
     /// Lets one [`TICK`] pass.
     ///
     /// An election takes two syncs in a row. On disks so slow that those outlast the timeout, each election would
-    /// be cut short by the next. So time passes more slowly with every term that ends without a leader.
-    pub fn tick(&mut self) {
+    /// be cut short by the next. So time passes more slowly with every term that ends without a leader,
+    /// and at least `slowdown` times more slowly. A leader's heartbeats keep their pace.
+    pub fn tick(&mut self, slowdown: u32) {
         let term = self.raw.raft.term;
         self.led_term = if self.has_leader() { term } else { self.led_term };
         self.ticks += 1;
-        if !self.ticks.is_multiple_of((term - self.led_term).clamp(1, ELECTION_STRETCH_MAX)) {
-            return;
+        let stretch = (term - self.led_term).clamp(1, ELECTION_STRETCH_MAX).max(slowdown.into());
+        if !self.ticks.is_multiple_of(stretch) {
+            if self.leading_term().is_none() {
+                return;
+            }
+            self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.saturating_sub(1);
         }
         if self.raw.store().voters.voters.len() > 1 {
             self.raw.tick();

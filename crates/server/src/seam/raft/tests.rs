@@ -72,7 +72,7 @@ impl Cluster {
         match self.dice.random_range(0..1000) {
             0..5 if is_stormy => self.restart(me),
             5..10 => self.backups[me] = Some(self.machines[me].disk.clone()),
-            10..100 => self.machines[me].node.tick(),
+            10..100 => self.machines[me].node.tick(1),
             100..140 => self.propose(me),
             140..160 => self.machines[me].node.compact(self.mark),
             _ => self.deliver(is_stormy),
@@ -169,7 +169,7 @@ fn a_leader_is_elected_on_disks_that_are_slower_than_the_election_timeout() {
     let mut cluster = Cluster::new(1);
     for tick in 0..100 * SYNC_TICKS {
         for (me, &voter) in VOTERS.iter().enumerate() {
-            cluster.machines[me].node.tick();
+            cluster.machines[me].node.tick(1);
             let outbox = cluster.machines[me].run(tick % SYNC_TICKS == 0);
             cluster.network.extend(outbox.into_iter().map(|(to, message)| (voter, to, message)));
         }
