@@ -48,7 +48,7 @@ pub use backup::{BackupAnswer, BackupRequest};
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;
 pub use placement::{
-    FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Verdict,
+    Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Verdict,
 };
 pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};
 pub use server::Server;

@@ -113,8 +113,8 @@ impl Server {
             Event::Peer(from, message) => match message.0 {
                 // A server whose disk and configuration are both old may know none of today's members.
                 Topic::Placement(PlacementMessage::Atlas(atlas)) => self.learn(Some(*atlas), now)?,
-                Topic::Placement(PlacementMessage::Report(standing, edition)) => {
-                    self.placing.on_report(from, standing, edition, context)
+                Topic::Placement(PlacementMessage::Report(standing)) => {
+                    self.placing.on_report(from, standing, context)
                 }
                 _ if !context.atlas.knows(from) => {}
                 Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
@@ -294,7 +294,8 @@ impl Server {
             id: self.id,
             condition: self.lanes.condition(),
             repaired: peers().all(|peer| self.lanes.has_caught_up_with(peer))
-                && self.keeping.is_whole(self.id, &self.atlas),
+                && self.keeping.is_whole(self.id, &self.atlas)
+                && self.seams.have_rejoined(),
             cut: self.state.position().map(|position| position.to_string()),
             scopes: self.state.kept().map(|(scope, kept)| kept.status(scope)).collect(),
             placement: self.topology().version,

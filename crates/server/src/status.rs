@@ -12,8 +12,8 @@ pub struct Status {
     pub id: ServerId,
     /// Whether it takes devices, and if not, why.
     pub condition: Condition,
-    /// Whether it has caught up with *every* peer since it started and has all its scopes on disk, and so holds
-    /// again whatever it may have acknowledged and lost.
+    /// Whether it has caught up with *every* peer since it started, has all its scopes on disk and has rejoined
+    /// all its seams, and so holds again whatever it may have acknowledged or promised and lost.
     pub repaired: bool,
     /// The name of its latest cut.
     pub cut: Option<String>,

@@ -76,7 +76,10 @@ impl Plan {
             sync_time: dice.millis(1..=64) / 4,
             changes: if servers >= 3 && dice.percent(40) { some_of(&Change::ALL, dice) } else { Vec::new() },
             change_gap: dice.millis(100..=2000),
-            famine: dice.percent(10).then(|| Starvation { pause_max: dice.millis(200..=2000), sync_max: dice.millis(500..=3000) }),
+            famine: dice.percent(10).then(|| Starvation {
+                pause_max: dice.millis(200..=2000),
+                sync_max: dice.millis(500..=3000),
+            }),
             topology,
             homes,
             stock,

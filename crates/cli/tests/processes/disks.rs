@@ -195,6 +195,7 @@ async fn a_server_with_a_full_disk_sends_devices_away_and_comes_back_when_there_
         until_report(&cluster, 1, "to fail", |report| report.status.condition == Condition::Disk).await;
     assert!(!report.serving && report.disk.trouble.unwrap().contains("the disk is full or failing"));
     assert_eq!(raw.connect::<()>(&cluster, 1).await.goodbye().await, Goodbye::Disk);
+    assert!(cluster.log(1).contains("the disk is full or failing"));
 
     // Its tries for room leave nothing behind, and nothing is taken for damaged.
     let has_tried = |report: &Report| report.disk.trouble.as_ref().is_some_and(|it| it.contains("probe"));

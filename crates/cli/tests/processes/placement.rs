@@ -98,10 +98,17 @@ async fn a_dead_server_is_replaced_and_a_wiped_one_finds_its_way_back_with_the_f
 
     cluster.kill(2).await;
     fs::remove_dir_all(cluster.path("data-2")).unwrap();
-    cluster.spawn(
-        2,
-        &mut cluster.command("server", "--config first.toml --identity server-2.pem --data data-2"),
-    );
+    let admin = cluster.admin_address(2);
+    let arguments = format!("--config first.toml --identity server-2.pem --data data-2 --admin {admin}");
+    cluster.spawn(2, &mut cluster.command("server", &arguments));
+    let mut seams = Vec::new();
+    eventually("server 2 to be repaired", async || {
+        let status = cluster.report(2).await.map(|report| report.status).filter(|status| status.repaired);
+        status.map(|status| seams = status.seams).is_some()
+    })
+    .await;
+    assert!(seams.iter().any(|seam| seam.scope == north()));
+    assert!(seams.iter().all(|seam| seam.condition != SeamCondition::Starting), "{seams:?}");
     eventually("server 2 to rejoin", async || overview(&cluster).await.serves(ServerId(2), north())).await;
 
     // The removed server was not dead after all. It is told so, and disturbs nothing.

@@ -38,7 +38,7 @@ use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
 use crate::records::Unchecked;
 use crate::state::State;
-use crate::{Condition, PeerStatus, Tuning};
+use crate::{Condition, Edition, PeerStatus, Tuning};
 
 /// How long a batch waits for its causes to come by themselves before its sender is asked for them.
 const CAUSE_GRACE: Duration = Duration::from_millis(15);
@@ -69,8 +69,8 @@ pub(crate) enum LaneMessage {
     Pruned(PullId, Frontier),
     /// The server that has opened this lane asks what the receiver holds, synced or not.
     Ask(LaneId),
-    /// The answer, from the server that writes `lane`.
-    Tell { asker: LaneId, lane: LaneId, held: Frontier },
+    /// The answer, from the server that writes `lane`, with the edition of its atlas.
+    Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
 }
 
 /// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
@@ -175,16 +175,16 @@ impl Lanes {
                 self.append_early(context)?;
                 self.peers.on_supplied(from, pull, true, self.log.held(), context);
             }
-            LaneMessage::Ask(asker) => {
-                context.tell_peer(
-                    from,
-                    LaneMessage::Tell { asker, lane: self.own.id, held: self.log.held().clone() }.into(),
-                );
+            LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
+                let (lane, held, edition) = (self.own.id, self.log.held().clone(), context.atlas.edition());
+                context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition }.into());
             }
-            LaneMessage::Tell { asker, lane, held } if asker == self.own.id => {
+            LaneMessage::Tell { asker, lane, held, edition }
+                if asker == self.own.id && edition == context.atlas.edition() =>
+            {
                 self.repair.on_answer(from, lane, held, self.log.durable());
             }
-            LaneMessage::Tell { .. } => {}
+            LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
         }
         Ok(())
     }

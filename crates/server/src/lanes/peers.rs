@@ -122,7 +122,10 @@ impl Peers {
 
     /// The latest reports of the peers that are present.
     pub fn reports(&self, now: Moment) -> impl Iterator<Item = (ServerId, &Report)> {
-        self.known.iter().filter(move |(id, _)| self.is_present(**id, now)).map(|(&id, peer)| (id, &peer.report))
+        self.known
+            .iter()
+            .filter(move |(id, _)| self.is_present(**id, now))
+            .map(|(&id, peer)| (id, &peer.report))
     }
 
     pub fn forget_goals(&mut self) {

@@ -5,6 +5,9 @@
 //!
 //! Gossip would not do for an answer. It may be older than this start, and it leaves out what the peer has not
 //! yet synced, which can get its receipt on the strength of the lost acknowledgement.
+//!
+//! The server may also have forgotten which peers, scopes and seams it has. So an answer counts only if the two
+//! agree on those, and a peer gives none while it may itself be relearning them from its log.
 
 use std::collections::BTreeMap;
 

@@ -24,7 +24,14 @@ pub(crate) struct Atlas {
 
 /// Changes whenever an atlas does, so that servers can tell cheaply whether theirs differ.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Edition(u64, u32);
+pub struct Edition(u64, u32);
+
+impl Edition {
+    pub(super) fn of(placement: &Placement, charters: &BTreeMap<Scope, Charter>) -> Self {
+        let epochs: Vec<_> = charters.values().map(|charter| charter.epoch).collect();
+        Self(placement.topology.version, crc32c::crc32c(&codec::encode(&epochs)))
+    }
+}
 
 impl Atlas {
     /// What the disk remembers, or if the cluster has never changed as far as it knows, what was configured.
@@ -50,8 +57,7 @@ impl Atlas {
     }
 
     pub fn edition(&self) -> Edition {
-        let epochs: Vec<_> = self.charters.values().map(|charter| charter.epoch).collect();
-        Edition(self.topology().version, crc32c::crc32c(&codec::encode(&epochs)))
+        Edition::of(&self.placement, &self.charters)
     }
 
     /// The scopes that a server should have on its disk, the root first: those that it hosts or is to host, and those in which it

@@ -22,13 +22,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use atlas::Atlas;
+pub use atlas::Edition;
 pub use orders::{Order, OrderRefusal, Progress};
 pub use overview::{Overview, Standing};
 pub use plan::{FOUNDING_VERSION, Placement};
 use seamline_core::{Moment, Scope, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::atlas::Edition;
 pub(crate) use self::plan::PLACEMENT_KEY;
 use crate::disk::Result;
 use crate::event::Context;
@@ -49,17 +49,16 @@ pub type Verdict = std::result::Result<Progress, OrderRefusal>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum PlacementMessage {
-    /// How the sender stands, and the edition of its atlas.
-    Report(Standing, Edition),
+    /// How the sender stands.
+    Report(Standing),
     /// Answers a report from a server whose atlas may lack something.
     Atlas(Box<Atlas>),
 }
 
 /// This server's part in changing the cluster: it reports, listens, takes orders, and may be the steward.
 pub(crate) struct Placing {
+    /// What was last reported, and when the next report is due even if nothing changes.
     own: Standing,
-    /// The edition that was last reported, and when the next report is due even if nothing changes.
-    reported: Edition,
     report_at: Moment,
     /// Each other server's last report, and when it came. Removed servers that still call are here too.
     reports: BTreeMap<ServerId, (Standing, Moment)>,
@@ -74,16 +73,16 @@ pub(crate) struct Placing {
 
 impl Placing {
     pub fn new(seed: u64, now: Moment) -> Self {
-        let (own, reported, reports, silent_since, leaderless_since, forced) = Default::default();
-        Self { own, reported, report_at: now, reports, silent_since, leaderless_since, forced, seed }
+        let (own, reports, silent_since, leaderless_since, forced) = Default::default();
+        Self { own, report_at: now, reports, silent_since, leaderless_since, forced, seed }
     }
 
     /// Notes a report, and sends the atlas to a server that may be behind.
-    pub fn on_report(&mut self, from: ServerId, standing: Standing, edition: Edition, context: &mut Context) {
-        self.reports.insert(from, (standing, context.now));
-        if edition != context.atlas.edition() {
+    pub fn on_report(&mut self, from: ServerId, standing: Standing, context: &mut Context) {
+        if standing.edition != context.atlas.edition() {
             context.tell_peer(from, PlacementMessage::Atlas(Box::new(context.atlas.clone())).into());
         }
+        self.reports.insert(from, (standing, context.now));
     }
 
     /// The removed servers that are still calling, with their addresses. They are answered, so that they learn of
@@ -116,12 +115,11 @@ impl Placing {
     }
 
     fn report(&mut self, standing: Standing, context: &mut Context) {
-        let edition = context.atlas.edition();
-        if self.report_at <= context.now || (&standing, edition) != (&self.own, self.reported) {
+        if self.report_at <= context.now || standing != self.own {
             for peer in context.peers() {
-                context.tell_peer(peer, PlacementMessage::Report(standing.clone(), edition).into());
+                context.tell_peer(peer, PlacementMessage::Report(standing.clone()).into());
             }
-            (self.own, self.reported, self.report_at) = (standing, edition, context.now + REPORT_INTERVAL);
+            (self.own, self.report_at) = (standing, context.now + REPORT_INTERVAL);
         }
     }
 
@@ -236,6 +234,7 @@ fn standing(is_serving: bool, seams: &Seams, context: &Context) -> Standing {
     });
     Standing {
         version: context.topology.version,
+        edition: context.atlas.edition(),
         is_serving,
         hosted: context.state.scopes().collect(),
         copying: copying.collect(),

@@ -77,17 +77,18 @@ pub enum OrderRefusal {
 }
 
 impl Order {
-    /// Whether the change is complete, given that it was agreed.
+    /// Whether the change is complete, given that it was agreed, whichever server is asked next.
     pub fn is_done(&self, overview: &Overview) -> bool {
         let Placement { topology, .. } = &overview.placement;
-        match *self {
+        let is_done_here = match *self {
             Self::Show | Self::Undrain(_) | Self::RemoveServer(_) | Self::ReplaceAfter(_) => true,
             Self::AddServer(server, _) => overview.serves(server, topology.root),
             Self::Drain(server, _) => overview.duties(server).is_empty(),
             Self::AddScope(scope, _) | Self::Move(scope, _) => overview.is_settled(scope),
             Self::ForceSeam(scope, _) => overview.leader(scope).is_some(),
             Self::Access(_) => overview.present.values().all(|standing| standing.version >= topology.version),
-        }
+        };
+        is_done_here && (matches!(self, Self::Show) || overview.is_common_knowledge())
     }
 
     /// The placement as it should be, still with its old version. It is unchanged if the order was agreed before.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use seamline_core::{Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::Placement;
 use super::plan::are_same;
+use super::{Edition, Placement};
 use crate::seam::Charter;
 
 /// What a server tells every other about itself, twice a second.
@@ -15,6 +15,8 @@ use crate::seam::Charter;
 pub struct Standing {
     /// The version of the placement that it knows.
     pub version: u64,
+    /// Stands for that placement and the charters that it knows.
+    pub edition: Edition,
     /// Whether it takes devices.
     pub is_serving: bool,
     /// The scopes that it answers for.
@@ -60,6 +62,12 @@ impl Overview {
         !self.placement.moves.contains_key(&scope)
             && are_same(self.voters(scope), self.placement.topology.voters(scope))
             && self.leader(scope).is_some()
+    }
+
+    /// Whether every server that an operator might ask next knows this placement and these charters.
+    pub fn is_common_knowledge(&self) -> bool {
+        let edition = Edition::of(&self.placement, &self.charters);
+        self.present.values().all(|it| !it.is_serving || it.edition == edition)
     }
 
     /// The scopes that a server hosts, is to host or votes in. Hosting the root is no duty, since all do.

@@ -110,3 +110,17 @@ fn a_later_configuration_makes_nobody_a_voter_and_yields_to_any_placement() {
     assert!(hinted.merge(atlas(FOUNDING_VERSION)));
     assert_eq!(hinted.voters(site()), ids([1, 2, 3]));
 }
+
+#[test]
+fn a_move_is_done_only_once_every_serving_server_knows_the_last_charter() {
+    let (mut overview, order) = (cluster(&[]), Order::Move(site(), ids([1, 2, 3])));
+    let earlier = Edition::of(&overview.placement, &overview.charters);
+    overview.charters.get_mut(&site()).unwrap().epoch = Epoch(7);
+    for standing in overview.present.values_mut() {
+        (standing.edition, standing.leading) =
+            (Edition::of(&overview.placement, &overview.charters), vec![site()]);
+    }
+    assert!(order.is_done(&overview));
+    overview.present.get_mut(&ServerId(5)).unwrap().edition = earlier;
+    assert!(!order.is_done(&overview));
+}

@@ -255,7 +255,7 @@ impl Seams {
             self.tick_at = context.now + TICK;
             for (&scope, voter) in &mut self.voters {
                 let may_lead = is_serving && context.state.hosts(scope);
- voter.tick(may_lead, self.slowdown, &mut self.post, context)?;
+                voter.tick(may_lead, self.slowdown, &mut self.post, context)?;
             }
         }
         let (mut due_at, mut passed_on) = (self.tick_at, Vec::new());
@@ -290,6 +290,11 @@ impl Seams {
     /// Whether this server leads a scope's seam.
     pub fn leads(&self, scope: Scope) -> bool {
         self.voters.get(&scope).is_some_and(|voter| voter.leader.is_some())
+    }
+
+    /// Whether its disk has again all that this server may have promised as a voter.
+    pub fn have_rejoined(&self) -> bool {
+        self.voters.values().all(Voter::has_rejoined)
     }
 
     /// Whether decisions are waiting for the next batch.

@@ -46,7 +46,8 @@ pub(super) struct Voter {
 /// A voter of a new epoch puts an empty memory on its disk before it helps to found that epoch.
 ///
 /// Otherwise a crash could leave it looking as if it had lost its disk, and then one real loss would be taken
-/// for two, which stops the seam.
+/// for two, which stops the seam. One that is still copying the scope cannot tell from its cut whether the epoch is
+/// new, so it goes by what the others remember, and answers nobody until it knows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Enlistment {
     Due,
@@ -119,7 +120,13 @@ impl Voter {
     }
 
     /// Lets one Raft tick pass. `may_lead` says whether this server is fit to put groups in its lane.
-    pub fn tick(&mut self, may_lead: bool, slowdown: Slowdown, post: &mut Post, context: &Context) -> Result<()> {
+    pub fn tick(
+        &mut self,
+        may_lead: bool,
+        slowdown: Slowdown,
+        post: &mut Post,
+        context: &Context,
+    ) -> Result<()> {
         match &mut self.phase {
             Phase::Starting { restart, ticks } => {
                 // A charter that the cluster agreed is the order to found, until the epoch's first decision.
@@ -166,6 +173,10 @@ impl Voter {
         Ok(due_at)
     }
 
+    pub fn has_rejoined(&self) -> bool {
+        matches!(&self.phase, Phase::Running(node) if node.has_rejoined())
+    }
+
     pub fn status(&self) -> SeamStatus {
         let (condition, waiting_for) = match &self.phase {
             Phase::Starting { restart, .. } if restart.unheard().is_empty() => {
@@ -187,13 +198,13 @@ impl Voter {
         let (Enlistment::Due, Phase::Starting { restart, .. }) = (self.enlistment, &mut self.phase) else {
             return Ok(());
         };
-        if self.founding {
+        if self.founding || restart.others_are_new() {
             self.enlistment = Enlistment::Written(log.write(group, &Change::Reset(Memory::default()))?);
             restart.enlist();
-        } else if !context.state.hosts(self.scope)
+        } else if restart.has_begun()
             || context.state.mark(self.scope, self.charter.writer)? > self.charter.epoch.0
         {
-            // The epoch may be under way, so this disk may really have lost its part in it.
+            // The epoch is under way, so this disk has really lost its part in it.
             self.enlistment = Enlistment::Done;
         }
         Ok(())

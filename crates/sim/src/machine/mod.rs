@@ -42,8 +42,18 @@ pub(crate) struct Machine {
 
 impl Machine {
     pub fn new(now: Duration, dice: &mut Dice) -> Self {
-        let (incarnation, paused_until, slow_until, full_until, starvation, slice_ends_at, turn_at) = Default::default();
-        Self { clock: Clock::new(now, dice), incarnation, paused_until, slow_until, full_until, starvation, slice_ends_at, turn_at }
+        let (incarnation, paused_until, slow_until, full_until, starvation, slice_ends_at, turn_at) =
+            Default::default();
+        Self {
+            clock: Clock::new(now, dice),
+            incarnation,
+            paused_until,
+            slow_until,
+            full_until,
+            starvation,
+            slice_ends_at,
+            turn_at,
+        }
     }
 
     /// Asks for a turn at `at`. Returns when it will be, unless one is coming by then anyway.

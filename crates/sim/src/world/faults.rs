@@ -343,6 +343,7 @@ impl World {
         let is_free = self.casualty.is_none_or(|last| last == server || self.hosts[&last].is_whole(self.now));
         let may = is_free && self.hosts.len() > 1;
         self.casualty = if may { Some(server) } else { self.casualty };
+        self.host(server).has_been_casualty |= may;
         may
     }
 }

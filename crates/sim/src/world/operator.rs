@@ -120,9 +120,12 @@ impl World {
         };
         let scopes = || overview.charters.keys().copied();
         for scope in scopes().filter(|&scope| may_force && overview.leader(scope).is_none()) {
-            // Only a dead voter excuses a seam, or a sole one: it has nobody to recover a damaged log from.
+            // Only a dead voter excuses a seam, or a sole one that has lost data and has nobody to ask for it.
             let voters = overview.voters(scope);
-            let is_excused = voters.len() == 1 || voters.iter().any(|voter| self.hosts[voter].is_gone);
+            let is_excused = voters
+                .iter()
+                .map(|voter| &self.hosts[voter])
+                .any(|host| host.is_gone || (voters.len() == 1 && host.has_been_casualty));
             let host = self.servers().into_iter().find(|&server| overview.serves(server, scope));
             if let Some(host) = host.filter(|_| is_excused) {
                 self.give_order(host, &Order::ForceSeam(scope, overview.charters[&scope].epoch));

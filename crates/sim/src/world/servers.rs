@@ -32,6 +32,8 @@ pub(crate) struct Host {
     pub(super) backup: Option<Volumes>,
     /// Whether the running process may yet find that its log is damaged.
     pub(super) has_hidden_damage: bool,
+    /// Whether it has ever lost data that was synced.
+    pub(super) has_been_casualty: bool,
     pub(super) start_at: Duration,
     was_founded: bool,
     inbox: Vec<Event>,
@@ -53,6 +55,7 @@ impl Host {
             machine,
             configured,
             is_gone: false,
+            has_been_casualty: false,
             server,
             volumes,
             backup,
@@ -70,11 +73,7 @@ impl Host {
 
     /// Whether an operator would take it to hold again all that it ever promised.
     pub fn is_whole(&self, now: Duration) -> bool {
-        let has_rejoined =
-            |condition| !matches!(condition, SeamCondition::Starting | SeamCondition::Unfounded);
-        let is_repaired =
-            |status: Status| status.repaired && status.seams.iter().all(|seam| has_rejoined(seam.condition));
-        !self.has_hidden_damage && self.status(now).is_some_and(is_repaired)
+        !self.has_hidden_damage && self.status(now).is_some_and(|status| status.repaired)
     }
 
     /// Whether it is whole, takes devices, and knows the leader of each of its seams.

@@ -76,6 +76,20 @@ impl Restart {
         self.others.iter().filter(|(_, answer)| answer.is_none()).map(|(&voter, _)| voter).collect()
     }
 
+    /// Whether another voter has seen an election, so that this one may have promised something.
+    pub fn has_begun(&self) -> bool {
+        self.terms().any(|term| term > Some(0))
+    }
+
+    /// Whether all the others have a memory with no election in it, so that nobody has promised anything.
+    pub fn others_are_new(&self) -> bool {
+        !self.others.is_empty() && self.terms().all(|term| term == Some(0))
+    }
+
+    fn terms(&self) -> impl Iterator<Item = Option<u64>> {
+        self.others.values().map(|answer| Some(answer.as_ref()?.memory.as_ref()?.term))
+    }
+
     /// The memory with which the voter may take part, if there is one yet.
     pub fn outcome(&self) -> Option<Memory> {
         let answers = self.others.values().map(Option::as_ref).chain([Some(&self.own)]);

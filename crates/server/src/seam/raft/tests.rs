@@ -198,3 +198,21 @@ fn empty_disks_found_a_seam_only_when_told_to() {
     assert_eq!(outcome(empty(), found(Some(used.clone())), empty()), None);
     assert_eq!(outcome(founder(), found(Some(used.clone())), empty()), Some(used));
 }
+
+#[test]
+fn a_voter_with_no_memory_learns_from_the_others_whether_it_can_have_lost_one() {
+    let judge = |answers: &[Option<&Memory>]| {
+        let mut restart = Restart::new(found(None), [VOTERS[1], VOTERS[2]]);
+        VOTERS[1..]
+            .iter()
+            .zip(answers)
+            .for_each(|(&voter, memory)| restart.hear(voter, found(memory.cloned())));
+        (restart.others_are_new(), restart.has_begun())
+    };
+    let (new, used) = (Memory::default(), storm_then_calm(3).machines.remove(0).disk);
+
+    assert_eq!(judge(&[Some(&new), Some(&new)]), (true, false));
+    assert_eq!(judge(&[Some(&new)]), (false, false));
+    assert_eq!(judge(&[Some(&new), None]), (false, false));
+    assert_eq!(judge(&[Some(&used)]), (false, true));
+}
