@@ -50,8 +50,6 @@ const STALL_MAX: Duration = Duration::from_millis(1000);
 const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// A reply to a pull is this many pages, since the source may be a long round trip away.
-const PULL_PAGES: usize = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LaneMessage {
@@ -239,7 +237,7 @@ impl Lanes {
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        while bytes < PULL_PAGES * self.tuning.page_bytes
+        while bytes < pull.bytes_max(self.tuning.page_bytes)
             && let Some(position) = missing.next()
         {
             let batch = self.log.read(position)?;

@@ -21,6 +21,10 @@ const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
 /// What a batch counts for against [`Tuning::causes_bytes`], besides its groups. One with no groups counts for
 /// nothing, or servers that catch up together could keep each other behind for ever with their empty batches.
 const CAUSE_OVERHEAD_BYTES: usize = 64;
+/// A small [`Tuning::causes_bytes`] may be less than what the other lanes bring in meanwhile. So while a backlog
+/// lasts, that much is added to it again after each so many batches, up to this size.
+const BACKLOG_BATCHES_PER_RAISE: usize = 32;
+const RAISED_CAUSES_BYTES_MAX: usize = 1 << 20;
 /// How many of the batches that wait to be named are kept at hand. A backlog is read back from the log.
 const CAUSES_IN_MEMORY_MAX: usize = 128;
 
@@ -55,6 +59,8 @@ pub(super) struct OwnLane {
     /// The past of the last batch sealed, or before that, of the recovered state.
     named: Frontier,
     unnamed: VecDeque<Cause>,
+    /// How many batches in a row have left some unnamed.
+    backlog_batches: usize,
     /// The log as far as its last batch that is news, and as far as its last that has groups.
     last_news: Option<Position>,
     last_groups: Option<Position>,
@@ -71,6 +77,7 @@ impl OwnLane {
             sealed: VecDeque::new(),
             named: applied,
             unnamed: VecDeque::new(),
+            backlog_batches: 0,
             last_news: None,
             last_groups: None,
         }
@@ -163,12 +170,14 @@ impl OwnLane {
     ) -> (Position, Vec<Position>) {
         let mut causes = Vec::new();
         let mut causes_bytes = 0;
-        while causes_bytes < tuning.causes_bytes
+        let causes_bytes_max = self.causes_bytes_max(tuning);
+        while causes_bytes < causes_bytes_max
             && let Some(cause) = self.unnamed.pop_front()
         {
             causes_bytes += cause.bytes;
             causes.push(cause);
         }
+        self.backlog_batches = if self.unnamed.is_empty() { 0 } else { self.backlog_batches + 1 };
         let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
         if self.sealed_number == 0 {
             // The floor is in the past of the batch that raised it, which is itself beyond the floor.
@@ -199,11 +208,43 @@ impl OwnLane {
 
     /// Whether the next batch could name all the groups that the log holds.
     pub fn is_current(&self, tuning: &Tuning) -> bool {
-        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= tuning.causes_bytes
+        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= self.causes_bytes_max(tuning)
+    }
+
+    fn causes_bytes_max(&self, tuning: &Tuning) -> usize {
+        let raised = tuning.causes_bytes.saturating_mul(1 + self.backlog_batches / BACKLOG_BATCHES_PER_RAISE);
+        raised.min(RAISED_CAUSES_BYTES_MAX).max(tuning.causes_bytes)
     }
 
     /// For how long sealed batches have waited without any becoming safe.
     pub fn stalled_for(&self, now: Moment) -> Duration {
         self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at.max(self.progress_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::ServerId;
+
+    use super::*;
+    use crate::lanes::Contents;
+
+    #[test]
+    fn catches_up_with_lanes_that_bring_more_than_one_batch_may_name() {
+        let (tuning, now) = (Tuning { causes_bytes: 500, ..Tuning::default() }, Moment::default());
+        let [ours, theirs] = [1, 2].map(|id| LaneId { server: ServerId(id), nonce: 0 });
+        let (mut own, mut number) = (OwnLane::new(ours, Frontier::default(), now), 0);
+        let catches_up = (0..1000).any(|_| {
+            for _ in 0..3 {
+                number += 1;
+                let contents =
+                    Contents { scopes: Vec::new(), groups: 1, bytes: 500, body: Default::default() };
+                let position = Position { lane: theirs, number };
+                own.add_cause(&Arc::new(Batch { position, after: Vec::new(), contents }), true);
+            }
+            own.seal(Vec::new(), 0, &Frontier::default(), now, &tuning);
+            own.is_current(&tuning)
+        });
+        assert!(catches_up);
     }
 }

@@ -18,9 +18,27 @@ use crate::event::Context;
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
 const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
 
-/// Counts the pulls from one peer.
+/// A reply to a pull is this many pages, since the source may be a long round trip away.
+const PULL_PAGES: usize = 4;
+/// With small pages, that may be less than the cluster writes in a round trip, and a far server would never catch
+/// up. So each further reply in a row has as many pages more, up to this size.
+const RAISED_PULL_BYTES_MAX: usize = 1 << 20;
+
+/// Names one pull from one peer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PullId(u64);
+pub(crate) struct PullId {
+    number: u64,
+    /// How many replies in a row have said that there is more.
+    streak: u16,
+}
+
+impl PullId {
+    /// About how much its reply may hold.
+    pub(super) fn bytes_max(self, page_bytes: usize) -> usize {
+        let usual = PULL_PAGES * page_bytes;
+        (usual * (1 + usize::from(self.streak))).min(RAISED_PULL_BYTES_MAX).max(usual)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Peers {
@@ -41,8 +59,6 @@ struct Peer {
     /// The latest pull, and while it is under way, when to give up on it.
     pull: PullId,
     pull_ends_at: Option<Moment>,
-    /// Whether that pull continues an earlier one.
-    in_bulk: bool,
     report: Report,
 }
 
@@ -71,14 +87,17 @@ impl Peers {
 
     /// Asks a peer for all that it has beyond `held`, unless it or a long catch-up is already being waited for.
     pub fn pull(&mut self, from: ServerId, held: &Frontier, context: &mut Context) {
+        self.pull_on(from, 0, held, context);
+    }
+
+    fn pull_on(&mut self, from: ServerId, streak: u16, held: &Frontier, context: &mut Context) {
         let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
-        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.in_bulk)) {
+        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.streak > 0)) {
             return;
         }
         let peer = self.known.entry(from).or_default();
         peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
-        peer.pull.0 += 1;
-        peer.in_bulk = false;
+        peer.pull = PullId { number: peer.pull.number + 1, streak };
         context.output.counters.pulls += 1;
         context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()).into());
     }
@@ -97,8 +116,7 @@ impl Peers {
         let Some(peer) = self.known.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
         peer.pull_ends_at = None;
         if more {
-            self.pull(from, held, context);
-            self.known.entry(from).or_default().in_bulk = true;
+            self.pull_on(from, pull.streak.saturating_add(1), held, context);
         }
     }
 
@@ -161,5 +179,18 @@ fn compare_digests(peer: ServerId, report: &Report, context: &mut Context) {
             tracing::error!(%scope, %peer, "alarm: two hosts have merged the same groups into different rows");
             context.output.counters.digests_differed += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_replies_grow_while_there_is_more_and_large_ones_do_not() {
+        let bytes =
+            |page_bytes| [0, 9, u16::MAX].map(|streak| PullId { number: 1, streak }.bytes_max(page_bytes));
+        assert_eq!(bytes(256), [1024, 10_240, 1 << 20]);
+        assert_eq!(bytes(1 << 20), [4 << 20; 3]);
     }
 }
