@@ -41,8 +41,8 @@ mod uplink;
 
 pub use error::Error;
 pub use replica::{
-    Committed, Event, GroupNumber, Output, Pending, PendingRow, PendingState, Replica, Setup, Signal, Status,
-    SyncFailure, WaitingFor, Witness,
+    Committed, Event, GroupNumber, Indexer, Lookup, Output, Pending, PendingRow, PendingState, Replica,
+    Setup, Signal, Status, SyncFailure, WaitingFor, Witness,
 };
 pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
 pub use rows::{Changes, Entry, Kind, QueryId, QueryStep, Transaction, View};
@@ -54,8 +54,8 @@ pub use seamline_core::{
 };
 pub use seamline_link::{Proxy, Token};
 pub use shell::{
-    Basket, Commit, Device, Fetched, HolderUnits, ItemReport, LiveQuery, Options, Outcome, Sqlite, SqliteLog,
-    StockChanges,
+    Basket, Commit, Device, Fetched, HolderUnits, Index, ItemReport, LiveQuery, Options, Outcome, Sqlite,
+    SqliteLog, StockChanges,
 };
 pub use storage::{Batch, Record, Storage, StorageError};
 pub use uplink::{ConnectionId, Reply};

@@ -19,6 +19,7 @@
 
 mod books;
 mod catalog;
+mod customers;
 mod error;
 mod gate;
 mod money;
@@ -31,6 +32,7 @@ pub use books::{
     State, Taken, Ticket, Verdict,
 };
 pub use catalog::{Catalog, Checked};
+pub use customers::OrdersByCustomer;
 pub use error::Error;
 pub use gate::Gate;
 pub use money::Money;

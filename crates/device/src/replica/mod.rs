@@ -18,6 +18,7 @@ mod commit;
 mod connection;
 mod cuts;
 mod incarnation;
+mod index;
 mod life;
 mod limited;
 mod outbox;
@@ -37,6 +38,7 @@ use seamline_core::{HolderId, Identity, LifeId, Moment, RunId, Shape, Topology, 
 
 pub use commit::Committed;
 use commit::Durability;
+pub use index::{Indexer, Lookup};
 use life::Life;
 pub use life::Witness;
 pub use outbox::GroupNumber;

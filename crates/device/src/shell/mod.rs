@@ -3,6 +3,7 @@
 
 mod device;
 mod driver;
+mod index;
 mod limits;
 mod live;
 mod open;
@@ -13,6 +14,7 @@ mod stock;
 mod witness;
 
 pub use device::{Commit, Device, Fetched};
+pub use index::Index;
 pub use limits::{Basket, Outcome};
 pub use live::LiveQuery;
 pub use open::Options;

@@ -3,6 +3,7 @@
 
 mod bench;
 mod failover;
+mod index;
 mod model;
 mod pending;
 mod restore;

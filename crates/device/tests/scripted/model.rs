@@ -1,7 +1,7 @@
 //! The view against its definition: the last cut, with the device's later groups replayed on top.
 //!
 //! The replica folds those groups instead of replaying them, and keeps the cut in layers. A live query's
-//! consumer must arrive at the same rows by its deliveries alone.
+//! consumer must arrive at the same rows by its deliveries alone, and an index must find just what a scan would.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -27,6 +27,7 @@ enum Step {
     Cut,
     Tidy,
     Consume,
+    LookUp,
     Restart,
 }
 
@@ -111,9 +112,29 @@ fn commit(bench: &mut Bench, changes: &[(u8, Change)]) {
     bench.commit(|tx| changes.iter().try_for_each(|change| edit(tx, change))).unwrap();
 }
 
+/// A row is filed under each of its values, and a counter under its sign.
+fn index_keys(row: &Row) -> Vec<String> {
+    let values = row.versions.iter().map(|version| format!("value {}", version.value[0]));
+    values.chain((row.count > 0).then(|| "positive".to_owned())).collect()
+}
+
+fn declare_index(bench: &mut Bench) -> Indexer {
+    Indexer::new(&mut bench.replica, Shape::new(home(), ""), |entry| index_keys(&entry.row))
+}
+
+fn look_up(bench: &mut Bench, indexer: &mut Indexer, view: &Rows) {
+    let lookup = indexer.step(&mut bench.replica).unwrap().unwrap();
+    for wanted in ["value 0", "value 1", "value 2", "value 3", "positive"] {
+        let found = lookup.find(wanted).unwrap().into_iter().map(|entry| (entry.key, entry.row));
+        let scanned = view.clone().into_iter().filter(|(_, row)| index_keys(row).contains(&wanted.into()));
+        assert_eq!(found.collect::<Vec<_>>(), scanned.collect::<Vec<_>>());
+    }
+}
+
 fn run(steps: Vec<Step>) {
     let (mut bench, mut model) = (Bench::online(), Model::default());
     let mut query = bench.replica.add_query(vec![Shape::new(home(), "")]);
+    let mut indexer = declare_index(&mut bench);
     for step in steps {
         match step {
             Step::Commit(changes) => {
@@ -137,12 +158,14 @@ fn run(steps: Vec<Step>) {
             }
             Step::Tidy => bench.wait_ms(4),
             Step::Consume => model.consume(&mut bench, query),
+            Step::LookUp => look_up(&mut bench, &mut indexer, &model.view()),
             Step::Restart => {
                 bench.restart();
                 bench.accept();
                 bench.receive(ToDevice::Welcome);
                 assert!(bench.uploads().iter().eq(&model.outbox));
                 query = bench.replica.add_query(vec![Shape::new(home(), "")]);
+                indexer = declare_index(&mut bench);
             }
         }
         let view = bench.replica.view();
@@ -166,6 +189,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         3 => Just(Step::Cut),
         1 => Just(Step::Tidy),
         2 => Just(Step::Consume),
+        2 => Just(Step::LookUp),
         1 => Just(Step::Restart),
     ]
 }
