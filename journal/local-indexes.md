@@ -15,3 +15,5 @@ query, and the function runs at the next lookup, at most 256 rows for each turn 
 
 **The price.** The first lookup of each run reads the whole shape, as does the first after some 50,000 changed keys. During that the rows are all in memory, and afterwards the keys are.
 That suits a stall's or a site's day, not a tour's history. Lookups are `async`, so a transaction cannot make one: look up first, and read the rows again inside it.
+
+**Measured** once, from Python with a Python function, over 20,000 rows on a busy machine: the first lookup took 911 ms, later ones 0.3 ms, and scanning instead 162 ms each.

@@ -1,0 +1,111 @@
+//! One error for all calls: a variant for each thing that an app might do about it, with the library's message.
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use seamline_device::{Error as DeviceError, ReadError};
+use seamline_tickets::Error as TicketsError;
+
+pub(crate) type Result<T, E = SeamlineError> = std::result::Result<T, E>;
+
+/// Why a call failed. Unless the message says otherwise, it changed nothing. Being refused stock is an answer,
+/// not an error.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum SeamlineError {
+    /// The device does not hold those rows: watch a shape that covers them, or fetch them.
+    #[error("{0}")]
+    NotHeld(String),
+    /// The call cannot work as it was made.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The call needs a server: try again when the device is online.
+    #[error("{0}")]
+    Offline(String),
+    /// No answer came in time, or too much is under way: try again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A server or the device's role does not allow it.
+    #[error("{0}")]
+    Rejected(String),
+    /// The disk is full or damaged, or the directory is in use.
+    #[error("{0}")]
+    Storage(String),
+    /// The device is closed or has stopped: open it again.
+    #[error("{0}")]
+    Stopped(String),
+    /// The device has not joined a cluster, or could not.
+    #[error("{0}")]
+    Enrolment(String),
+    /// There is no sale of that name.
+    #[error("{0}")]
+    NoSuchSale(String),
+    /// There is already a sale of that name, so a retry has nothing to do.
+    #[error("{0}")]
+    NameInUse(String),
+    /// The order is not in a state for that, for instance because the line has been refunded.
+    #[error("{0}")]
+    OrderState(String),
+    /// A closure used a device, or its transaction was used outside it.
+    #[error("{0}")]
+    Misuse(String),
+    /// The app's closure failed. The SDKs raise the closure's own exception instead.
+    #[error("the closure failed, so nothing was written")]
+    Abandoned,
+}
+
+impl From<DeviceError> for SeamlineError {
+    fn from(error: DeviceError) -> Self {
+        use DeviceError as E;
+        let variant = match error {
+            E::NotHeld { .. } => Self::NotHeld,
+            E::CannotWatch(_)
+            | E::TooManyShapes
+            | E::WrongType { .. }
+            | E::CounterRemoved(_)
+            | E::InvalidGroup(_)
+            | E::InvalidArgument(_) => Self::InvalidArgument,
+            E::Offline => Self::Offline,
+            E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_)) => Self::Unavailable,
+            E::Storage(_) | E::InUse(_) | E::UnknownFormat { .. } => Self::Storage,
+            E::Stopped(_) => Self::Stopped,
+            E::NotEnrolled(_) | E::Enrolment(_) => Self::Enrolment,
+            _ => Self::Rejected,
+        };
+        variant(error.to_string())
+    }
+}
+
+impl From<TicketsError> for SeamlineError {
+    fn from(error: TicketsError) -> Self {
+        use TicketsError as E;
+        let variant = match error {
+            E::Device(error) => return error.into(),
+            E::NoSuchSale(_) => Self::NoSuchSale,
+            E::NameInUse(_) => Self::NameInUse,
+            E::Broken(_) | E::NotConfirmed(_) | E::NoSuchLine(_) | E::LineEnded(_) | E::Refunded(_) => {
+                Self::OrderState
+            }
+            _ => Self::InvalidArgument,
+        };
+        variant(error.to_string())
+    }
+}
+
+pub(crate) fn invalid(reason: impl Display) -> SeamlineError {
+    SeamlineError::InvalidArgument(reason.to_string())
+}
+
+pub(crate) fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T> {
+    text.parse().map_err(invalid)
+}
+
+/// A count from an app.
+pub(crate) fn unsigned<T: TryFrom<i64>>(count: i64) -> Result<T> {
+    count.try_into().map_err(|_| invalid(format!("{count} is not a count")))
+}
+
+/// A count for an app.
+pub(crate) fn signed(count: impl TryInto<i64>) -> i64 {
+    count.try_into().unwrap_or(i64::MAX)
+}

@@ -1,0 +1,36 @@
+//! The device library and tickets, for Kotlin, Swift and Python. Nothing is decided here: every call goes
+//! to `seamline-device` or `seamline-tickets`, so an app in any language keeps the same promises.
+//!
+//! Records and enums reach apps as UniFFI generates them. That is why counts are signed, since Kotlin's unsigned
+//! numbers are awkward, and why their comments speak to app developers. Objects are named `Raw…`, and `sdk/`
+//! wraps each in what its language expects. `docs/sdks.md` has the builds.
+//!
+//! | file | what is in it |
+//! | --- | --- |
+//! | `loan` | how a foreign closure borrows a transaction: the one subtle part |
+//! | `device`, `rows`, `queries` | the store |
+//! | `limits` | limited transactions, rights and stock |
+//! | `tickets`, `orders` | tills and gates, and what they read |
+
+mod device;
+mod error;
+mod limits;
+mod loan;
+mod orders;
+mod queries;
+mod rows;
+mod tickets;
+
+uniffi::setup_scaffolding!("seamline");
+
+/// Lets a type cross as text. Text that does not parse fails the call with `InvalidArgument`.
+macro_rules! crosses_as_text {
+    ($name:ident) => {
+        uniffi::custom_type!($name, String, {
+            remote,
+            lower: |value| value.to_string(),
+            try_lift: |text| Ok(crate::error::parse::<$name>(&text)?),
+        });
+    };
+}
+use crosses_as_text;

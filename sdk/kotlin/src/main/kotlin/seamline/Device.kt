@@ -1,0 +1,172 @@
+package seamline
+
+import java.io.File
+import kotlin.time.Duration
+import kotlin.time.toJavaDuration
+import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.withContext
+
+/**
+ * A replica of part of the store, which syncs by itself until it is closed. Any thread may call it.
+ *
+ * Lambdas run on a background thread with the device locked. Keep them short, and use their receiver, not the
+ * device. If one throws, nothing is written and the caller gets its exception. Cancelling a call never undoes it:
+ * a transaction whose lambda has run is committed.
+ */
+class Device private constructor(internal val raw: RawDevice) {
+    /** What people call it. */
+    val name: String = raw.name()
+
+    /** The scope whose hosts it syncs through. */
+    val home: Scope = raw.home()
+
+    /** The scope that every server hosts. */
+    val root: Scope = raw.root()
+
+    companion object {
+        /**
+         * Opens the device in a directory. Only the first time needs the [token], and a network.
+         *
+         * The [witness] is the file that tells a restart from a restored backup: put it where backups don't reach.
+         */
+        suspend fun open(directory: File, token: String? = null, witness: File? = null, proxy: String? = null) =
+            offload { Device(rawOpen(directory.path, token, witness?.path, proxy)) }
+    }
+
+    /** Finishes saving what has been committed, and frees the directory, even in a cancelled coroutine. */
+    suspend fun close() = withContext(NonCancellable) { offload { raw.shutDown() } }
+
+    /** Runs a block and then closes the device. */
+    suspend inline fun <T> use(block: (Device) -> T): T = try { block(this) } finally { close() }
+
+    // Writing
+
+    /** Commits a lambda's edits as one group, and returns once that is saved. It needs no network. */
+    suspend fun <T> transact(edits: Transaction.() -> T): Commit<T> = commit(edits).also { it.saved() }
+
+    /** Like [transact] without the wait, for loading in bulk. Tell nobody until [Commit.saved]. */
+    suspend fun <T> commit(edits: Transaction.() -> T): Commit<T> =
+        Closure { edits() }.during { Commit(raw.commit(it), it.value) }
+
+    /** Throws if a transaction could not be committed now, and commits nothing. */
+    suspend fun <T> rehearse(edits: Transaction.() -> T): T = Closure { edits() }.during { raw.rehearse(it); it.value }
+
+    /** Drops every memo whose name has a prefix. */
+    suspend fun forgetMemos(prefix: String) = offload { raw.forgetMemos(prefix) }
+
+    // Reading
+
+    /**
+     * Keeps the rows under a prefix on this device, also after a restart.
+     *
+     * With [every], their changes may be held back for that long and sent together, which costs less.
+     */
+    suspend fun watch(scope: Scope, prefix: String, every: Duration? = null) =
+        offload { raw.watch(scope, prefix, every?.toJavaDuration()) }
+
+    /** Waits until a watched prefix can be read. Only the first time needs a server. */
+    suspend fun held(scope: Scope, prefix: String) = offload { raw.held(scope, prefix) }
+
+    /** Drops a shape's rows from this device. Nothing is removed anywhere else. */
+    suspend fun unwatch(scope: Scope, prefix: String) = offload { raw.unwatch(scope, prefix) }
+
+    /** The shapes that it watches. */
+    suspend fun shapes(): List<Shape> = offload { raw.shapes() }
+
+    /** Reads from one state of the view, however many keys that takes. */
+    suspend fun <T> read(reads: View.() -> T): T = Closure { reads() }.during { raw.read(it); it.value }
+
+    /**
+     * All the rows under some watched prefixes, and then those that change. Never half a group.
+     *
+     * Each collector has its own query. A slow one gets fewer, larger deliveries, so don't conflate them.
+     */
+    fun live(vararg shapes: Shape): Flow<Changes> = flow {
+        offload { raw.live(shapes.toList()) }.use { query ->
+            while (true) emit(offload { query.next() })
+        }
+    }
+
+    /** Declares an index over watched rows. If [keysOf] ever throws, so does every lookup from then on. */
+    suspend fun index(scope: Scope, prefix: String, keysOf: (Entry) -> List<String>): Index =
+        offload { Index(raw, Shape(scope, prefix), keysOf) }
+
+    /** A detached read: asks a server for rows of any scope. The answer stays out of the view. */
+    suspend fun fetch(scope: Scope, keys: List<String> = emptyList(), prefixes: List<String> = emptyList()): Fetched =
+        offload { raw.fetch(scope, keys, prefixes) }
+
+    // Syncing
+
+    /** How its syncing stands, and what it is waiting for. */
+    suspend fun status(): Status = offload { raw.status() }
+
+    /** Waits until all that has been committed so far is on two servers. */
+    suspend fun received() = offload { raw.received() }
+
+    /** Waits until it has nothing to send, and has all that its server had when this was called. */
+    suspend fun sync() = offload { raw.sync() }
+
+    // Limits
+
+    /**
+     * Commits a lambda's edits in one group with the sale of all the needs, or does nothing. It is never pending.
+     *
+     * With the rights in hand it needs no network. Without, it waits for a seam, by default for four seconds.
+     */
+    suspend fun <T> spend(needs: List<Need>, wait: Duration? = null, edits: Transaction.(List<Spent>) -> T): Outcome<T> =
+        Closure { edits(it.spent.orEmpty()) }.during { raw.spend(needs, wait?.toJavaDuration(), it).outcome(it) }
+
+    /** Like [spend], but if no seam can be asked the lambda gets null, and [key] gets a pending row. */
+    suspend fun <T> spendOrDefer(
+        needs: List<Need>,
+        key: String,
+        intent: ByteArray = byteArrayOf(),
+        wait: Duration? = null,
+        edits: Transaction.(List<Spent>?) -> T,
+    ): Outcome<T> =
+        Closure { edits(it.spent) }.during { raw.spendOrDefer(needs, wait?.toJavaDuration(), key, intent, it).outcome(it) }
+
+    /** Waits for a pending transaction's answer, and commits the lambda's edits with it. Call it in a loop. */
+    suspend fun <T> settle(edits: Transaction.(Settlement) -> T): Commit<T> =
+        Closure { edits(it.settlement()) }.during { Commit(raw.settle(it), it.value) }
+
+    /** Its transactions that are still pending, oldest first. */
+    suspend fun pendings(): List<PendingTransaction> = offload { raw.pendings() }
+
+    /** Gets ready to sell offline, and returns how many units of each item it then holds. */
+    suspend fun prepare(forecasts: List<Forecast>): List<Long> = offload { raw.prepare(forecasts) }
+
+    /** Gets particular units to sell later, or says why not. */
+    suspend fun hold(need: Need, wait: Duration? = null): Refused? = offload { raw.hold(need, wait?.toJavaDuration()) }
+
+    /** What it can sell right now with no network. */
+    suspend fun holdings(): List<Holding> = offload { raw.holdings() }
+
+    /** Puts its unsold units of an item back on sale. */
+    suspend fun handBack(scope: Scope, item: String): Commit<Unit> = offload { Commit(raw.handBack(scope, item), Unit) }
+
+    /** Hands back everything. Wait for [Commit.received]: no timeout ever frees a right. */
+    suspend fun endShift(): Commit<Unit> = offload { Commit(raw.endShift(), Unit) }
+
+    // Stock. Only an operator may change it.
+
+    /** Creates an item with a stock, or with rows of seats. Creating the same again does nothing. */
+    suspend fun createItem(scope: Scope, item: String, stock: Long = 0, seats: List<List<String>> = emptyList()) =
+        offload { raw.createItem(scope, item, stock, seats) }
+
+    /** Adds units to an item. */
+    suspend fun addStock(scope: Scope, item: String, stock: Long = 0, seats: List<List<String>> = emptyList()) =
+        offload { raw.addStock(scope, item, stock, seats) }
+
+    /** Takes free units off sale for good. */
+    suspend fun withdrawStock(units: Need) = offload { raw.withdrawStock(units) }
+
+    /** Where an item's units are. Null if there is no such item. */
+    suspend fun itemReport(scope: Scope, item: String): ItemReport? = offload { raw.itemReport(scope, item) }
+
+    /** The same for all of a scope's items, or for those that are not wholly free. */
+    suspend fun stockReport(scope: Scope, touchedOnly: Boolean = false): List<ItemReport> =
+        offload { raw.stockReport(scope, touchedOnly) }
+}

@@ -1,0 +1,84 @@
+// A sale is named `<site>/<day>/<stall>/<id>`, which is what its barcode holds. Money is in pence, cents or the like.
+package seamline
+
+import kotlin.time.Duration
+import kotlin.time.toJavaDuration
+
+/** A device that sells. Make one for each device. */
+class Till(private val device: Device) {
+    private val raw = RawTill(device.raw)
+
+    /** Keeps a day's orders on the device, to refund and find them offline. The first time needs a server. */
+    suspend fun watchOrders(day: Name, stall: Name? = null): Shape = device.keep(raw.ordersShape(day, stall))
+
+    /**
+     * Sells all the offers or none, under a new name. It admits at its own site and day, unless [gate] says.
+     *
+     * With [mayPend], a sale for which no seam can be asked is saved as pending instead of refused.
+     * A cancelled call may have sold: try again under the same name, which throws [SeamlineException.NameInUse] if so.
+     */
+    suspend fun sell(
+        sale: SaleName,
+        offers: List<Offer>,
+        customer: Map<String, String> = emptyMap(),
+        gate: GateList? = null,
+        mayPend: Boolean = false,
+        wait: Duration? = null,
+    ): Answer = offload { raw.sell(sale, offers, customer, gate, wait?.toJavaDuration(), mayPend) }
+
+    /** Waits for a pending sale's answer, and records it. A till that uses `mayPend` calls this in a loop. */
+    suspend fun settle(): Settled = checkNotNull(offload { raw.settle(null) })
+
+    /** For an app that also defers transactions of its own: [other] settles those, and the result is then null. */
+    suspend fun settle(other: Transaction.(Settlement) -> Unit): Settled? =
+        Closure { other(it.settlement()) }.during { raw.settle(it) }
+
+    /** An order of any site: from the device if it watches it, or else from a server. */
+    suspend fun order(sale: SaleName): Order = offload { raw.order(sale) }
+
+    /** Refunds the lines with these ids, or with none named all that are valid. */
+    suspend fun refund(sale: SaleName, lines: List<Name> = emptyList()): Receipt = offload { raw.refund(sale, lines) }
+
+    /** Ends a line, by default the first valid one, and sells another. If that is refused, the old one stays. */
+    suspend fun upgrade(sale: SaleName, to: Offer, line: Name? = null, wait: Duration? = null): Answer =
+        offload { raw.upgrade(sale, to, line, wait?.toJavaDuration()) }
+
+    /** Adds a note to an order of any site. It needs neither a network nor the order. */
+    suspend fun note(sale: SaleName, text: String, id: Name = randomName()) = offload { raw.note(sale, id, text) }
+
+    /** Indexes watched orders by a field of their customer, such as `email`. */
+    suspend fun ordersByCustomer(field: String, day: Name, stall: Name? = null): OrdersByCustomer =
+        offload { OrdersByCustomer(raw.ordersByCustomer(field, day, stall)) }
+
+    /** Drops all that this device keeps of a day's orders. */
+    suspend fun forgetDay(day: Name) = offload { raw.forgetDay(day) }
+}
+
+/** An index of orders by one of their customer's fields, until it is closed. */
+class OrdersByCustomer internal constructor(private val raw: RawOrdersByCustomer) : AutoCloseable {
+    /** The confirmed and pending orders whose field is exactly this. It needs no network. */
+    suspend fun find(value: String): List<Order> = offload { raw.find(value) }
+
+    override fun close() = raw.close()
+}
+
+/** A device at its home's gates on one day. [shape] is its list's rows, to follow live or to unwatch. */
+class Gate private constructor(private val raw: RawGate, val shape: Shape) {
+    companion object {
+        /** Watches the day's list, and waits until the device holds it. Only the first time needs a server. */
+        suspend fun open(device: Device, day: Name): Gate =
+            RawGate(device.raw, day).let { Gate(it, device.keep(it.shape())) }
+    }
+
+    /** A sale's entry. Null if it is for another site or day, is not confirmed, or has not reached this gate. */
+    suspend fun ticket(sale: SaleName): Ticket? = offload { raw.ticket(sale) }
+
+    /** Judges a ticket and saves the scan. Null if it is not on the list. The same [id] gets the same verdict. */
+    suspend fun scan(sale: SaleName, id: Name = randomName()): Verdict? = offload { raw.scan(sale, id) }
+}
+
+private suspend fun Device.keep(shape: Shape): Shape {
+    watch(shape.scope, shape.prefix)
+    held(shape.scope, shape.prefix)
+    return shape
+}

@@ -1,0 +1,117 @@
+// What a closure is given, and how its result or its exception gets back to the caller.
+package seamline
+
+import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.withContext
+
+/**
+ * One state of all that the device holds. It works only inside the closure that is given it.
+ *
+ * Reading outside the held shapes throws [SeamlineException.NotHeld], so null always means that there is no such row.
+ */
+open class View internal constructor(internal val loan: RawLoan) {
+    /** Whether a key, or every key with that prefix, can be read. */
+    fun holds(scope: Scope, key: String): Boolean = loan.holds(scope, key)
+
+    /** A register's value. [entry] has its concurrent writes too. */
+    operator fun get(scope: Scope, key: String): ByteArray? = loan.get(scope, key)
+
+    /** A counter's sum, which starts at 0. */
+    fun count(scope: Scope, key: String): Long = loan.count(scope, key)
+
+    /** Whether a set has a member. */
+    fun contains(scope: Scope, key: String, member: String): Boolean = loan.contains(scope, key, member)
+
+    /** A set's members, in order. */
+    fun members(scope: Scope, key: String): List<String> = loan.members(scope, key)
+
+    /** All that there is under a key. */
+    fun entry(scope: Scope, key: String): Entry? = loan.entry(scope, key)
+
+    /** The rows whose keys have a prefix, in key order. */
+    fun scan(scope: Scope, prefix: String, after: String? = null, limit: Int? = null): List<Entry> =
+        loan.scan(scope, prefix, after, limit?.toLong())
+
+    /** Whether an earlier transaction left this [Transaction.memo]. */
+    fun hasMemo(name: String): Boolean = loan.hasMemo(name)
+}
+
+/** Edits that every replica will show all at once. Its reads include them. */
+class Transaction internal constructor(loan: RawLoan) : View(loan) {
+    /** The name that the group will have, which makes a good id for what it creates. */
+    val dot: String get() = loan.dot()
+
+    /** Writes a register. */
+    fun put(scope: Scope, key: String, value: ByteArray) = loan.put(scope, key, value)
+
+    /** Writes a register, as UTF-8. */
+    fun put(scope: Scope, key: String, value: String) = put(scope, key, value.encodeToByteArray())
+
+    /** Removes a register. A concurrent write survives. */
+    fun remove(scope: Scope, key: String) = loan.remove(scope, key)
+
+    /** Adds to a counter. */
+    fun add(scope: Scope, key: String, amount: Long) = loan.add(scope, key, amount)
+
+    /** Puts a member in a set. */
+    fun insertMember(scope: Scope, key: String, member: String) = loan.insertMember(scope, key, member)
+
+    /** Takes a member out of a set. If another device inserts it concurrently, it stays. */
+    fun removeMember(scope: Scope, key: String, member: String) = loan.removeMember(scope, key, member)
+
+    /** Writes a register in place of just what was seen, perhaps by a detached read. */
+    fun putOver(seen: Entry, value: ByteArray) = loan.putOver(seen, value)
+
+    /** Removes just what was seen, perhaps by a detached read. */
+    fun removeSeen(seen: Entry) = loan.removeSeen(seen)
+
+    /** Puts the units of a [Spent] back on sale: once, however often and wherever this is called. */
+    fun refund(voucher: ByteArray) = loan.refund(voucher)
+
+    /** Leaves a memo on this device alone, saved with the group or not at all. */
+    fun memo(name: String) = loan.memo(name)
+}
+
+/** The answer to a pending transaction. */
+sealed interface Settlement {
+    val pending: PendingTransaction
+
+    /** It has its units, need by need. */
+    data class Confirmed(override val pending: PendingTransaction, val spent: List<Spent>) : Settlement
+
+    /** It never will. */
+    data class Declined(override val pending: PendingTransaction, val refused: Refused) : Settlement
+}
+
+internal fun RawGiven.settlement(): Settlement {
+    val pending = checkNotNull(pending)
+    return if (refused == null) Settlement.Confirmed(pending, spent.orEmpty()) else Settlement.Declined(pending, refused)
+}
+
+/** An app's lambda, as Rust calls it. */
+internal class Closure<T>(private val body: Transaction.(RawGiven) -> T) : RawClosure {
+    private var result: Result<T>? = null
+
+    /** What the lambda returned, once it has. */
+    val value: T get() = checkNotNull(result).getOrThrow()
+
+    override fun run(loan: RawLoan, given: RawGiven): Boolean =
+        runCatching { Transaction(loan).body(given) }.also { result = it }.isSuccess
+
+    /** Makes the call that runs this, and throws whatever the lambda did. */
+    suspend fun <R> during(call: suspend (Closure<T>) -> R): R =
+        try {
+            offload { call(this) }
+        } catch (abandoned: SeamlineException.Abandoned) {
+            throw result?.exceptionOrNull() ?: abandoned
+        }
+}
+
+/**
+ * Every call goes through here. Calls take the device's lock and touch its disk, which is no work for a main thread.
+ * And Rust wakes a call while it holds that lock, so it must resume on a dispatcher, never in place.
+ */
+internal suspend fun <T> offload(call: suspend () -> T): T {
+    rawCheckUnlocked()
+    return withContext(Dispatchers.IO) { call() }
+}

@@ -1,0 +1,65 @@
+package seamline
+
+import kotlin.test.*
+import kotlinx.coroutines.withTimeoutOrNull
+import main as exampleTill
+
+class SellingTest : ClusterTest() {
+    @Test
+    fun `offline it sells what it holds and defers the rest`() = withDevices { _, operator ->
+        operator.createItem("north", name, stock = 1000)
+        val directory = enrolled { device ->
+            device.sync()
+            assertTrue(device.prepare(listOf(Forecast("north", name, units = 5))).single() >= 5)
+        }
+        val held = Device.open(directory, proxy = NO_NETWORK).use { device ->
+            val everything = listOf(Need("north", name, count = device.holdings().single().count))
+            val sale = assertIs<Outcome.Confirmed<Spent>>(device.spend(everything) { it.single() })
+            assertNull(withTimeoutOrNull(50) { sale.commit.received() })
+            assertEquals(1, device.status().unreceivedGroups)
+            assertEquals(Outcome.Refused(0, Refusal.OFFLINE), device.spend(everything) {})
+            assertIs<Outcome.Pending<*>>(device.spendOrDefer(everything, key = name) { assertNull(it) })
+            sale.commit.value.count
+        }
+        Device.open(directory).use { device ->
+            val settled = assertIs<Settlement.Confirmed>(device.settle { it }.value)
+            assertEquals(name to held, settled.pending.key to settled.spent.single().count)
+            device.endShift().received()
+        }
+    }
+
+    @Test
+    fun `a ticket from till to gate`() = withDevices { device, operator ->
+        fun seat(label: String, price: Long) = Offer(Need("north", name, seats = listOf(label)), price)
+        operator.createItem("north", name, seats = listOf(listOf("1A", "1B")))
+        val (till, gate, sale) = Triple(Till(device), Gate.open(operator, name), "north/$name/box/1")
+        assertIs<Answer.Confirmed>(till.sell(sale, listOf(seat("1A", 4500)), wait = DEADLINE))
+        assertFailsWith<SeamlineException.NameInUse> { till.sell(sale, listOf(seat("1B", 4500))) }
+        assertIs<Answer.Refused>(till.sell("${sale}0", listOf(seat("1A", 4500)), wait = DEADLINE))
+        assertEquals(1500, assertIs<Answer.Confirmed>(till.upgrade(sale, seat("1B", 6000), wait = DEADLINE)).receipt.total)
+
+        device.sync()
+        operator.sync()
+        assertEquals(listOf(Verdict.ADMITTED, Verdict.DUPLICATE, null), listOf(sale, sale, "${sale}0").map { gate.scan(it) })
+        assertEquals(-6000, till.refund(sale).total)
+    }
+
+    @Test
+    fun `a customer finds a pending sale before and after it settles`() = withDevices { _, _ ->
+        val directory = enrolled { Till(it).watchOrders(name) }
+        suspend fun Till.states() = ordersByCustomer("name", name).use { it.find("Ada") }.map { it.state }
+        Device.open(directory, proxy = NO_NETWORK).use { device ->
+            val (till, shirt) = Till(device) to Offer(Need("tour", "t-shirt"), 1500)
+            assertEquals(Answer.Pending, till.sell("north/$name/box/1", listOf(shirt), mapOf("name" to "Ada"), mayPend = true))
+            assertEquals(listOf(OrderState.PENDING), till.states())
+        }
+        Device.open(directory).use { device ->
+            val till = Till(device)
+            assertIs<Settled.Confirmed>(till.settle())
+            assertEquals(listOf(OrderState.CONFIRMED), till.states())
+        }
+    }
+
+    @Test
+    fun `the example till`() = withDevices { _, _ -> exampleTill(arrayOf(folder.newFolder().path, token())) }
+}

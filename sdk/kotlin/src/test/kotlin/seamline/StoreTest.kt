@@ -1,0 +1,84 @@
+package seamline
+
+import kotlin.test.*
+import kotlin.time.Duration.Companion.milliseconds
+import kotlinx.coroutines.*
+import kotlinx.coroutines.flow.produceIn
+
+class StoreTest : ClusterTest() {
+    @Test
+    fun `a group reaches another device whole`() = withDevices { device, operator ->
+        operator.watch("north", name, every = 50.milliseconds)
+        val deliveries = operator.live(Shape("north", name)).produceIn(this)
+        assertTrue(deliveries.receive().reset)
+        val commit = device.transact {
+            put("north", "$name/locker", "Ada")
+            add("north", "$name/taken", 2)
+            insertMember("north", "$name/vips", "Ada")
+            dot
+        }
+        commit.received()
+        assertEquals(commit.dot, commit.value)
+        assertEquals(3, deliveries.receive().entries.size)
+        deliveries.cancel()
+        operator.read {
+            assertEquals("Ada", get("north", "$name/locker")?.decodeToString())
+            assertEquals(2, count("north", "$name/taken"))
+            assertEquals(listOf("Ada"), members("north", "$name/vips"))
+        }
+    }
+
+    @Test
+    fun `a detached read can be replaced`() = withDevices { device, operator ->
+        operator.transact { put("north", name, "theirs") }
+        operator.sync()
+        assertFailsWith<SeamlineException.NotHeld> { device.read { get("north", name) } }
+        device.sync()
+        val seen = device.fetch("north", keys = listOf(name)).entries.single()
+        device.transact { putOver(seen, "ours".encodeToByteArray()) }
+        device.sync()
+        val entry = device.fetch("north", keys = listOf(name)).entries.single()
+        assertEquals("ours" to emptyList(), entry.value?.decodeToString() to entry.conflicts)
+    }
+
+    @Test
+    fun `a lambda that throws or is misused writes nothing`() = withDevices { device, _ ->
+        device.watch("north", name)
+        device.held("north", name)
+        assertFailsWith<ArithmeticException> {
+            device.transact {
+                put("north", name, "half")
+                throw ArithmeticException()
+            }
+        }
+        assertFailsWith<SeamlineException.Misuse> { device.transact { runBlocking { device.status() } } }
+        val kept = device.transact { this }.value
+        assertFailsWith<SeamlineException.Misuse> { kept.put("north", name, "late") }
+        device.rehearse { put("north", name, "rehearsed") }
+        assertEquals(emptyList(), device.read { scan("north", name) })
+    }
+
+    @Test
+    fun `coroutines share a device, even unconfined ones`() = withDevices { device, _ ->
+        device.watch("north", name)
+        device.held("north", name)
+        List(200) { launch(Dispatchers.Unconfined) { device.transact { add("north", name, 1) }.received() } }.joinAll()
+        assertEquals(200, device.read { count("north", name) })
+    }
+
+    @Test
+    fun `an index follows the view`() = withDevices { device, operator ->
+        device.watch("north", name)
+        device.index("north", name) { it.value!!.decodeToString(throwOnInvalidSequence = true).split(" ") }.use { byOwner ->
+            device.commit { put("north", "$name/1", "ada bob") }
+            operator.transact { put("north", "$name/2", "adam") }
+            operator.sync()
+            device.sync()
+            assertEquals(listOf("$name/1"), byOwner.find("ada").map { it.key })
+            assertEquals(2, byOwner.findPrefix("ada").size)
+
+            device.commit { put("north", "$name/3", byteArrayOf(-1)) }
+            repeat(2) { assertFailsWith<CharacterCodingException> { byOwner.find("ada") } }
+        }
+    }
+}

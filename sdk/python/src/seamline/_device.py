@@ -1,0 +1,264 @@
+"""The device, and the answers that it gives."""
+
+import os
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, Self, TypeAlias, TypeVar
+
+from ._native import seamline as native
+from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Need, PendingTransaction
+from ._native.seamline import Refused, Shape, Spent, Status
+from ._queries import Index, LiveQuery
+from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
+from ._waiting import duration, wait_for
+
+T = TypeVar("T")
+Path: TypeAlias = str | os.PathLike[str]
+
+
+class Commit(Generic[T]):
+    """A committed transaction, on its way to being safe."""
+
+    def __init__(self, raw: native.RawCommit, value: T) -> None:
+        self._raw = raw
+        self.value = value
+        """What its closure returned."""
+
+    @property
+    def dot(self) -> str | None:
+        """The group's name. `None` if the transaction made no edits."""
+        return self._raw.dot()
+
+    def saved(self) -> Self:
+        """Waits until the group is on this device's disk."""
+        wait_for(self._raw.saved())
+        return self
+
+    def received(self, timeout: float | None = None) -> Self:
+        """Waits until the group is on two servers. After a `TimeoutError` it is still on its way."""
+        wait_for(self._raw.received(), timeout)
+        return self
+
+
+@dataclass(frozen=True)
+class Confirmed(Generic[T]):
+    """Sold and saved. This is never revoked."""
+
+    commit: Commit[T]
+
+
+@dataclass(frozen=True)
+class Pending(Generic[T]):
+    """Saved, to be settled later. It is not a sale yet."""
+
+    commit: Commit[T]
+
+
+Outcome: TypeAlias = Confirmed[T] | Refused | Pending[T]
+
+
+class Device:
+    """A replica of part of the store, which syncs by itself until it is closed.
+
+    Closures run with the device locked, and perhaps on another thread. Keep them short, and use what they are
+    given, not the device: that raises `Misuse`. If one raises, nothing is written and the caller gets its exception.
+    All times are in seconds.
+    """
+
+    def __init__(
+        self, directory: Path, *, token: str | None = None, witness: Path | None = None, proxy: str | None = None
+    ) -> None:
+        """Opens the device in a directory. Only the first time needs the token, and a network.
+
+        The witness is the file that tells a restart from a restored backup: put it where backups don't reach.
+        """
+        witness = None if witness is None else os.fspath(witness)
+        self._raw: native.RawDevice = wait_for(native.raw_open(os.fspath(directory), token, witness, proxy))
+        self.name: str = self._raw.name()
+        """What people call it."""
+        self.home: str = self._raw.home()
+        """The scope whose hosts it syncs through."""
+        self.root: str = self._raw.root()
+        """The scope that every server hosts."""
+
+    def close(self) -> None:
+        """Finishes saving what has been committed, and frees the directory."""
+        wait_for(self._raw.shut_down())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    # Writing
+
+    def transact(self, transaction: Callable[[Transaction], T]) -> Commit[T]:
+        """Commits a closure's edits as one group, and returns once that is saved. It needs no network."""
+        return self.commit(transaction).saved()
+
+    def commit(self, transaction: Callable[[Transaction], T]) -> Commit[T]:
+        """Like `transact` without the wait, for loading in bulk. Tell nobody until `Commit.saved`."""
+        with Closure(lambda tx, _: transaction(tx)) as closure:
+            return Commit(self._raw.commit(closure), closure.value)
+
+    def rehearse(self, transaction: Callable[[Transaction], T]) -> T:
+        """Raises if a transaction could not be committed now, and commits nothing."""
+        with Closure(lambda tx, _: transaction(tx)) as closure:
+            self._raw.rehearse(closure)
+            return closure.value
+
+    def forget_memos(self, prefix: str) -> None:
+        """Drops every memo whose name has a prefix."""
+        wait_for(self._raw.forget_memos(prefix))
+
+    # Reading
+
+    def watch(self, scope: str, prefix: str, *, every: float | None = None) -> None:
+        """Keeps the rows under a prefix on this device, also after a restart.
+
+        With `every`, their changes may be held back for that long and sent together, which costs less.
+        """
+        self._raw.watch(scope, prefix, duration(every))
+
+    def held(self, scope: str, prefix: str, timeout: float | None = None) -> None:
+        """Waits until a watched prefix can be read. Only the first time needs a server."""
+        wait_for(self._raw.held(scope, prefix), timeout)
+
+    def unwatch(self, scope: str, prefix: str) -> None:
+        """Drops a shape's rows from this device. Nothing is removed anywhere else."""
+        self._raw.unwatch(scope, prefix)
+
+    def shapes(self) -> list[Shape]:
+        """The shapes that it watches."""
+        return self._raw.shapes()
+
+    def read(self, read: Callable[[View], T]) -> T:
+        """Reads from one state of the view, however many keys that takes."""
+        with Closure(lambda view, _: read(view)) as closure:
+            self._raw.read(closure)
+            return closure.value
+
+    def live(self, *shapes: Shape) -> LiveQuery:
+        """Follows the rows under some prefixes, each of which a watched shape must cover."""
+        return LiveQuery(self._raw.live(list(shapes)))
+
+    def index(self, scope: str, prefix: str, keys_of: Callable[[Entry], Iterable[str]]) -> Index:
+        """Declares an index over watched rows. If `keys_of` ever raises, so does every lookup from then on."""
+        return Index(self._raw, Shape(scope=scope, prefix=prefix), keys_of)
+
+    def fetch(self, scope: str, *, keys: Sequence[str] = (), prefixes: Sequence[str] = ()) -> Fetched:
+        """A detached read: asks a server for rows of any scope. The answer stays out of the view."""
+        return wait_for(self._raw.fetch(scope, listed(keys), listed(prefixes)))
+
+    # Syncing
+
+    def status(self) -> Status:
+        """How its syncing stands, and what it is waiting for."""
+        return self._raw.status()
+
+    def received(self, timeout: float | None = None) -> None:
+        """Waits until all that has been committed so far is on two servers."""
+        wait_for(self._raw.received(), timeout)
+
+    def sync(self, timeout: float | None = None) -> None:
+        """Waits until it has nothing to send, and has all that its server had when this was called."""
+        wait_for(self._raw.sync(), timeout)
+
+    # Limits
+
+    def spend(
+        self,
+        needs: Iterable[Need],
+        transaction: Callable[[Transaction, list[Spent]], T],
+        *,
+        wait: float | None = None,
+    ) -> Confirmed[T] | Refused:
+        """Commits a closure's edits in one group with the sale of all the needs, or does nothing.
+
+        With the rights in hand it needs no network. Without, it waits for a seam, by default for four seconds.
+        """
+        with Closure(lambda tx, given: transaction(tx, given.spent or [])) as closure:
+            outcome = _outcome(wait_for(self._raw.spend(list(needs), duration(wait), closure)), closure)
+        assert not isinstance(outcome, Pending)
+        return outcome
+
+    def spend_or_defer(
+        self,
+        needs: Iterable[Need],
+        transaction: Callable[[Transaction, list[Spent] | None], T],
+        *,
+        key: str,
+        intent: bytes | str = b"",
+        wait: float | None = None,
+    ) -> Outcome[T]:
+        """Like `spend`, but if no seam can be asked the closure gets `None`, and `key` gets a pending row."""
+        with Closure(lambda tx, given: transaction(tx, given.spent)) as closure:
+            call = self._raw.spend_or_defer(list(needs), duration(wait), key, as_bytes(intent), closure)
+            return _outcome(wait_for(call), closure)
+
+    def settle(self, settlement: Settlement[T]) -> Commit[T]:
+        """Waits for a pending transaction's answer, and commits the closure's edits with it. Call it in a loop."""
+        with settling(settlement) as closure:
+            return Commit(wait_for(self._raw.settle(closure)), closure.value)
+
+    def pendings(self) -> list[PendingTransaction]:
+        """Its transactions that are still pending, oldest first."""
+        return self._raw.pendings()
+
+    def prepare(self, forecasts: Iterable[Forecast]) -> list[int]:
+        """Gets ready to sell offline, and returns how many units of each item it then holds."""
+        return wait_for(self._raw.prepare(list(forecasts)))
+
+    def hold(self, need: Need, *, wait: float | None = None) -> Refused | None:
+        """Gets particular units to sell later, or says why not."""
+        return wait_for(self._raw.hold(need, duration(wait)))
+
+    def holdings(self) -> list[Holding]:
+        """What it can sell right now with no network."""
+        return self._raw.holdings()
+
+    def hand_back(self, scope: str, item: str) -> Commit[None]:
+        """Puts its unsold units of an item back on sale."""
+        return Commit(wait_for(self._raw.hand_back(scope, item)), None)
+
+    def end_shift(self) -> Commit[None]:
+        """Hands back everything. Wait for `Commit.received`: no timeout ever frees a right."""
+        return Commit(wait_for(self._raw.end_shift()), None)
+
+    # Stock. Only an operator may change it.
+
+    def create_item(self, scope: str, item: str, *, stock: int = 0, seats: Iterable[Sequence[str]] = ()) -> None:
+        """Creates an item with a stock, or with rows of seats. Creating the same again does nothing."""
+        wait_for(self._raw.create_item(scope, item, stock, [listed(row) for row in seats]))
+
+    def add_stock(self, scope: str, item: str, *, stock: int = 0, seats: Iterable[Sequence[str]] = ()) -> None:
+        """Adds units to an item."""
+        wait_for(self._raw.add_stock(scope, item, stock, [listed(row) for row in seats]))
+
+    def withdraw_stock(self, units: Need) -> None:
+        """Takes free units off sale for good."""
+        wait_for(self._raw.withdraw_stock(units))
+
+    def item_report(self, scope: str, item: str) -> ItemReport | None:
+        """Where an item's units are. `None` if there is no such item."""
+        return wait_for(self._raw.item_report(scope, item))
+
+    def stock_report(self, scope: str, *, touched_only: bool = False) -> list[ItemReport]:
+        """The same for all of a scope's items, or for those that are not wholly free."""
+        return wait_for(self._raw.stock_report(scope, touched_only))
+
+
+def listed(names: Sequence[str]) -> list[str]:
+    """A string is a sequence of strings too, but never the one that was meant."""
+    if isinstance(names, str):
+        raise TypeError(f"give a list of names, such as [{names!r}]")
+    return list(names)
+
+
+def _outcome(raw: Any, closure: Closure[T]) -> Outcome[T]:
+    if raw.is_refused():
+        refused: Refused = raw.refused
+        return refused
+    commit = Commit(raw.commit, closure.value)
+    return Confirmed(commit) if raw.is_confirmed() else Pending(commit)

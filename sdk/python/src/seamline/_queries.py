@@ -1,0 +1,108 @@
+"""Live queries and indexes. Each lasts until it is closed or collected."""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import CancelledError, Future
+from typing import Generic, Self, TypeVar
+
+from . import errors
+from ._native.seamline import Changes, Entry, RawDevice, RawIndex, RawIndexKeys, RawLiveQuery, Shape
+from ._waiting import start, wait_for
+
+Raw = TypeVar("Raw")
+
+
+class Closeable(Generic[Raw]):
+    def __init__(self, raw: Raw) -> None:
+        self._handle: Raw | None = raw
+
+    @property
+    def _raw(self) -> Raw:
+        if (raw := self._handle) is None:
+            raise errors.Stopped(f"this {type(self).__name__} is closed")
+        return raw
+
+    def close(self) -> None:
+        """Ends it. Its shapes stay watched."""
+        self._handle = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class LiveQuery(Closeable[RawLiveQuery]):
+    """An iterator, for one thread at a time: first all the rows, then those that change. Never half a group."""
+
+    def __init__(self, raw: RawLiveQuery) -> None:
+        super().__init__(raw)
+        self._delivery: Future[Changes] | None = None
+
+    def next(self, timeout: float | None = None) -> Changes:
+        """Waits for the next delivery. After a `TimeoutError` the same wait goes on, so nothing is lost."""
+        delivery = self._delivery = self._delivery or start(self._raw.next())
+        # `close` may have come from another thread just now, too early to see this wait.
+        if self._handle is None:
+            delivery.cancel()
+        try:
+            delivery.exception(timeout)
+        except CancelledError:
+            raise errors.Stopped("this LiveQuery is closed") from None
+        self._delivery = None
+        return delivery.result()
+
+    def close(self) -> None:
+        """Ends it, and any loop over it in another thread. Its shapes stay watched."""
+        super().close()
+        if delivery := self._delivery:
+            delivery.cancel()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Changes:
+        try:
+            return self.next()
+        except errors.Stopped:
+            if self._handle is None:
+                raise StopIteration from None
+            raise
+
+
+class Index(Closeable[RawIndex]):
+    """Finds rows by the keys that an app's function gives them. A lookup agrees with the view."""
+
+    def __init__(self, device: RawDevice, shape: Shape, keys_of: Callable[[Entry], Iterable[str]]) -> None:
+        self._keys = _IndexKeys(keys_of)
+        super().__init__(device.index(shape, self._keys))
+
+    def find(self, key: str) -> list[Entry]:
+        """The rows that have an index key, in order of their own keys."""
+        return self._keys.vouch_for(wait_for(self._raw.find(key)))
+
+    def find_prefix(self, prefix: str) -> list[Entry]:
+        """The rows that have an index key with a prefix, in order of those."""
+        return self._keys.vouch_for(wait_for(self._raw.find_prefix(prefix)))
+
+
+class _IndexKeys(RawIndexKeys):
+    def __init__(self, keys_of: Callable[[Entry], Iterable[str]]) -> None:
+        self._keys_of = keys_of
+        self._failure: BaseException | None = None
+
+    def keys(self, entry: Entry) -> list[str]:
+        try:
+            keys = self._keys_of(entry)
+            if isinstance(keys, str):
+                raise TypeError("an index function returns a list of keys, even if there is one")
+            return list(keys)
+        except BaseException as failure:
+            self._failure = self._failure or failure
+            return []
+
+    def vouch_for(self, found: list[Entry]) -> list[Entry]:
+        """Once the function has failed a row is missing, so no answer can be trusted."""
+        if self._failure is not None:
+            raise self._failure
+        return found

@@ -1,0 +1,136 @@
+"""What a closure is given, and how its result or its exception gets back to the caller."""
+
+from collections.abc import Callable
+from types import TracebackType
+from typing import Generic, Self, TypeAlias, TypeVar
+
+from ._native.seamline import Entry, PendingTransaction, RawClosure, RawGiven, RawLoan, Refused, Spent
+
+T = TypeVar("T")
+
+
+class View:
+    """One state of all that the device holds. It works only inside the closure that is given it.
+
+    Reading outside the held shapes raises `NotHeld`, so `None` always means that there is no such row.
+    """
+
+    def __init__(self, loan: RawLoan) -> None:
+        self._loan = loan
+
+    def holds(self, scope: str, key: str) -> bool:
+        """Whether a key, or every key with that prefix, can be read."""
+        return self._loan.holds(scope, key)
+
+    def get(self, scope: str, key: str) -> bytes | None:
+        """A register's value. `entry` has its concurrent writes too."""
+        return self._loan.get(scope, key)
+
+    def count(self, scope: str, key: str) -> int:
+        """A counter's sum, which starts at 0."""
+        return self._loan.count(scope, key)
+
+    def contains(self, scope: str, key: str, member: str) -> bool:
+        """Whether a set has a member."""
+        return self._loan.contains(scope, key, member)
+
+    def members(self, scope: str, key: str) -> list[str]:
+        """A set's members, in order."""
+        return self._loan.members(scope, key)
+
+    def entry(self, scope: str, key: str) -> Entry | None:
+        """All that there is under a key."""
+        return self._loan.entry(scope, key)
+
+    def scan(self, scope: str, prefix: str, *, after: str | None = None, limit: int | None = None) -> list[Entry]:
+        """The rows whose keys have a prefix, in key order."""
+        return self._loan.scan(scope, prefix, after, limit)
+
+    def has_memo(self, name: str) -> bool:
+        """Whether an earlier transaction left this memo."""
+        return self._loan.has_memo(name)
+
+
+class Transaction(View):
+    """Edits that every replica will show all at once. Its reads include them. Text is stored as UTF-8."""
+
+    @property
+    def dot(self) -> str:
+        """The name that the group will have, which makes a good id for what it creates."""
+        return self._loan.dot()
+
+    def put(self, scope: str, key: str, value: bytes | str) -> None:
+        """Writes a register."""
+        self._loan.put(scope, key, as_bytes(value))
+
+    def remove(self, scope: str, key: str) -> None:
+        """Removes a register. A concurrent write survives."""
+        self._loan.remove(scope, key)
+
+    def add(self, scope: str, key: str, amount: int) -> None:
+        """Adds to a counter."""
+        self._loan.add(scope, key, amount)
+
+    def insert_member(self, scope: str, key: str, member: str) -> None:
+        """Puts a member in a set."""
+        self._loan.insert_member(scope, key, member)
+
+    def remove_member(self, scope: str, key: str, member: str) -> None:
+        """Takes a member out of a set. If another device inserts it concurrently, it stays."""
+        self._loan.remove_member(scope, key, member)
+
+    def put_over(self, seen: Entry, value: bytes | str) -> None:
+        """Writes a register in place of just what was seen, perhaps by a detached read."""
+        self._loan.put_over(seen, as_bytes(value))
+
+    def remove_seen(self, seen: Entry) -> None:
+        """Removes just what was seen, perhaps by a detached read."""
+        self._loan.remove_seen(seen)
+
+    def refund(self, voucher: bytes) -> None:
+        """Puts the units of a `Spent` back on sale: once, however often and wherever this is called."""
+        self._loan.refund(voucher)
+
+    def memo(self, name: str) -> None:
+        """Leaves a memo on this device alone, saved with the group or not at all."""
+        self._loan.memo(name)
+
+
+Settlement: TypeAlias = Callable[[Transaction, PendingTransaction, list[Spent] | Refused], T]
+"""Writes the end of a pending transaction, given its units or the reason why it has none."""
+
+
+class Closure(RawClosure, Generic[T]):
+    """An app's function, as Rust calls it. Make that call inside `with`, which raises what the function did."""
+
+    value: T
+
+    def __init__(self, function: Callable[[Transaction, RawGiven], T]) -> None:
+        self._function = function
+        self._failure: BaseException | None = None
+
+    def run(self, loan: RawLoan, given: RawGiven) -> bool:
+        try:
+            self.value = self._function(Transaction(loan), given)
+        except BaseException as failure:
+            self._failure = failure
+        return self._failure is None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
+        if self._failure is not None:
+            raise self._failure from self._failure.__cause__
+
+
+def settling(settlement: Settlement[T]) -> Closure[T]:
+    def settle(transaction: Transaction, given: RawGiven) -> T:
+        assert given.pending is not None
+        return settlement(transaction, given.pending, given.refused or given.spent or [])
+
+    return Closure(settle)
+
+
+def as_bytes(value: bytes | str) -> bytes:
+    return value.encode() if isinstance(value, str) else value

@@ -1,0 +1,103 @@
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from conftest import DEADLINE, NO_NETWORK, token
+
+from seamline import Confirmed, Device, Forecast, Need, Pending, Refusal, Refused, Spent, Transaction, errors, tickets
+from seamline.tickets import Gate, Offer, OrderState, Till, Verdict
+
+
+def test_a_seat_is_sold_once_until_it_is_refunded(device: Device, operator: Device, name: str) -> None:
+    def fail(tx: Transaction, spent: list[Spent]) -> None:
+        raise ValueError
+
+    with pytest.raises(errors.Rejected):
+        device.create_item("north", name, stock=1)
+    operator.create_item("north", name, seats=[["1A"]])
+    seat = [Need(scope="north", item=name, seats=["1A"])]
+    with pytest.raises(ValueError):
+        device.spend([Need(scope="tour", item="t-shirt")], fail, wait=DEADLINE)
+    sale = device.spend(seat, lambda _, spent: spent[0], wait=DEADLINE)
+    assert isinstance(sale, Confirmed) and sale.commit.value.seats == ["1A"]
+    device.sync(DEADLINE)
+    assert isinstance(operator.spend(seat, fail, wait=DEADLINE), Refused)
+    report = operator.item_report("north", name)
+    assert report and report.sold == 1
+
+    operator.transact(lambda tx: tx.refund(sale.commit.value.voucher))
+    deadline = time.monotonic() + DEADLINE
+    while operator.hold(seat[0]) is not None:
+        assert time.monotonic() < deadline, "the seat never went back on sale"
+        time.sleep(0.05)
+
+
+def test_offline_it_sells_what_it_holds_and_defers_the_rest(tmp_path: Path, operator: Device, name: str) -> None:
+    operator.create_item("north", name, stock=1000)
+    with Device(tmp_path, token=token()) as device:
+        device.sync(DEADLINE)
+        [held] = device.prepare([Forecast(scope="north", item=name, units=5)])
+        assert held >= 5
+
+    with Device(tmp_path, proxy=NO_NETWORK) as device:
+        [holding] = device.holdings()
+        everything = [Need(scope="north", item=name, count=holding.count)]
+        assert isinstance(device.spend(everything, lambda *_: None), Confirmed)
+        assert device.spend(everything, lambda *_: None) == Refused(need=0, reason=Refusal.OFFLINE)
+        assert isinstance(device.spend_or_defer(everything, lambda *_: None, key=name, intent="Ada"), Pending)
+
+    with Device(tmp_path) as device:
+        intent, spent = device.settle(lambda _, pending, answer: (pending.intent, answer)).value
+        assert intent == b"Ada" and isinstance(spent, list) and spent[0].count == holding.count
+        assert device.pendings() == []
+        device.end_shift().received(DEADLINE)
+
+
+def test_a_ticket_from_till_to_gate(device: Device, operator: Device, name: str) -> None:
+    def seat(label: str, price: int) -> Offer:
+        return Offer(need=Need(scope="north", item=name, seats=[label]), price=price)
+
+    operator.create_item("north", name, seats=[["1A", "1B"]])
+    till, gate, sale = Till(device), Gate(operator, name, DEADLINE), f"north/{name}/box/1"
+    assert isinstance(till.sell(sale, [seat("1A", 4500)], wait=DEADLINE), tickets.Confirmed)
+    with pytest.raises(errors.NameInUse):
+        till.sell(sale, [seat("1B", 4500)])
+    upgrade = till.upgrade(sale, seat("1B", 6000), wait=DEADLINE)
+    assert isinstance(upgrade, tickets.Confirmed) and upgrade.receipt.total == 1500
+    till.note(sale, "aisle, please", id="n")
+    assert till.order(sale).notes == {"n": "aisle, please"}
+
+    device.sync(DEADLINE)
+    operator.sync(DEADLINE)
+    assert [gate.scan(sale), gate.scan(sale), gate.scan(f"{sale}0")] == [Verdict.ADMITTED, Verdict.DUPLICATE, None]
+    assert till.refund(sale).total == -6000
+    with pytest.raises(errors.OrderState):
+        till.refund(sale)
+
+
+def test_a_customer_finds_a_pending_sale_before_and_after_it_settles(tmp_path: Path, name: str) -> None:
+    sale, shirt = f"north/{name}/box/1", Offer(need=Need(scope="tour", item="t-shirt"), price=1500)
+    with Device(tmp_path, token=token()) as device:
+        Till(device).watch_orders(name, timeout=DEADLINE)
+    with Device(tmp_path, proxy=NO_NETWORK) as device:
+        till = Till(device)
+        assert till.sell(sale, [shirt], customer={"email": "ada@example.com"}, may_pend=True) == tickets.Pending()
+        [order] = till.orders_by_customer("email", name).find("ada@example.com")
+        assert order.state == OrderState.PENDING
+
+    with Device(tmp_path) as device:
+        till = Till(device)
+        with till.orders_by_customer("email", name) as by_email:
+            assert len(by_email.find("ada@example.com")) == 1
+            assert isinstance(till.settle(), tickets.Confirmed)
+            till.note(sale, "a gift")
+            [order] = by_email.find("ada@example.com")
+            assert (order.sale, order.state, len(order.notes)) == (sale, OrderState.CONFIRMED, 1)
+            assert by_email.find("bob@example.com") == []
+
+
+def test_the_example_till(tmp_path: Path) -> None:
+    example = Path(__file__).parent / "../example/till.py"
+    assert "for 3000 pence" in subprocess.check_output([sys.executable, example, tmp_path, token()], text=True)
