@@ -66,6 +66,7 @@ impl RawDevice {
             runs: vec![RUN],
             life: LifeId(1),
             incarnation: Incarnation::FIRST,
+            backlog: 0,
             topology_version: 1,
         };
         in_time("a welcome", async {
