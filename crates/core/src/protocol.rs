@@ -108,8 +108,6 @@ pub struct Hello {
     pub shapes: Vec<Watched>,
     /// The runs that it will upload on this connection. Cuts report their marks.
     pub runs: Vec<RunId>,
-    /// How many groups are in its outbox. A server takes a large backlog at a pace that watchers can follow.
-    pub backlog: u64,
     /// Names the holder that its claims are for.
     pub life: LifeId,
     /// The incarnation of the cluster that all the above is about. Only a server of that one welcomes it.

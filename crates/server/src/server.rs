@@ -148,7 +148,7 @@ impl Server {
         let seams_at = self.seams.poll(is_serving, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
-            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes, now));
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
             let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
             self.sessions.on_sealed(position);
         }
@@ -235,9 +235,7 @@ impl Server {
     }
 
     fn seal_at(&self) -> Option<Moment> {
-        let groups_at =
-            if self.seams.has_groups() { Some(Moment::default()) } else { self.sessions.groups_at() };
-        self.lanes.seal_at(groups_at, &self.output.awaited)
+        self.lanes.seal_at(self.sessions.has_groups() || self.seams.has_groups(), &self.output.awaited)
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {

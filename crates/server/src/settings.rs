@@ -33,9 +33,6 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// A batch names no more new causes than this, so that a healed backlog doesn't hold up fresh groups.
     pub causes_bytes: usize,
-    /// How fast a server takes what devices saved while they were away. Gates show cuts in order, so a backlog
-    /// that came faster than they can store it would hold up every live sale behind it.
-    pub backlog_groups_per_s: u32,
     /// The least time between two cuts to one device, unless the second brings a right.
     #[serde(rename = "cut_interval_ms", deserialize_with = "milliseconds")]
     pub cut_interval: Duration,
@@ -76,7 +73,6 @@ impl Tuning {
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
-            ("backlog_groups_per_s", self.backlog_groups_per_s.into(), 1 << 30),
             ("page_bytes", self.page_bytes as u64, 1 << 20),
             ("tombstones", self.tombstones, 1 << 32),
             ("segment_bytes", self.segment_bytes, 1 << 30),
@@ -98,7 +94,6 @@ impl Default for Tuning {
             seal_interval: Duration::from_millis(4),
             batch_bytes: 256 << 10,
             causes_bytes: 1 << 20,
-            backlog_groups_per_s: 5000,
             cut_interval: Duration::from_millis(25),
             page_bytes: 256 << 10,
             recent_bytes: 16 << 20,

@@ -36,7 +36,6 @@ impl<S: Storage> Replica<S> {
             shown: self.shown.clone(),
             shapes: self.shapes.for_hello(),
             runs,
-            backlog: self.outbox.last.0 - self.outbox.covered.0,
             life: self.life.id,
             incarnation: self.topology.incarnation,
             topology_version: self.topology.version,

@@ -248,9 +248,9 @@ impl Lanes {
         Ok(())
     }
 
-    /// When the next batch should be sealed, given from when groups are waiting for one.
-    pub fn seal_at(&self, groups_at: Option<Moment>, awaited: &Frontier) -> Option<Moment> {
-        self.own.seal_at(groups_at, awaited, self.log.held(), &self.tuning)
+    /// When the next batch should be sealed, given whether groups are waiting for one.
+    pub fn seal_at(&self, has_groups: bool, awaited: &Frontier) -> Option<Moment> {
+        self.own.seal_at(has_groups, awaited, self.log.held(), &self.tuning)
     }
 
     /// Appends a batch to this server's lane, and sends it out while it is still being synced here.

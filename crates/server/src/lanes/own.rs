@@ -135,7 +135,7 @@ impl OwnLane {
     /// An empty batch of another lane is never a reason, or two quiet servers would answer each other for ever.
     pub fn seal_at(
         &self,
-        groups_at: Option<Moment>,
+        has_groups: bool,
         awaited: &Frontier,
         held: &Frontier,
         tuning: &Tuning,
@@ -152,12 +152,11 @@ impl OwnLane {
         let is_awaited = awaited
             .beyond(&self.named)
             .any(|Position { lane, .. }| lane != self.id && held.number(lane) > self.named.number(lane));
-        let earliest = self.sealed_at + tuning.seal_interval;
-        if is_awaited || is_unnamed(self.last_news) {
-            return Some(earliest);
+        if has_groups || is_awaited || is_unnamed(self.last_news) {
+            Some(self.sealed_at + tuning.seal_interval)
+        } else {
+            is_unnamed(self.last_groups).then_some(self.sealed_at + IDLE_SEAL_DELAY)
         }
-        let idle_at = is_unnamed(self.last_groups).then_some(self.sealed_at + IDLE_SEAL_DELAY);
-        groups_at.map(|at| at.max(earliest)).into_iter().chain(idle_at).min()
     }
 
     /// Adds a batch to the lane, and returns its position and the positions that it comes after.

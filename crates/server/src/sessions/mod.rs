@@ -92,7 +92,7 @@ impl Sessions {
         Self {
             sessions: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            uploads: Uploads::new(Clerk::new(lane), tuning.backlog_groups_per_s),
+            uploads: Uploads::new(Clerk::new(lane)),
             allowances: Allowances::default(),
             cuts: Cuts::new(tuning.clone()),
             reads: Reads::new(tuning.page_bytes),
@@ -288,14 +288,13 @@ impl Sessions {
         self.reads.on_message(from, message, now);
     }
 
-    /// From when there are groups for a batch.
-    pub fn groups_at(&self) -> Option<Moment> {
-        self.uploads.ready_at()
+    pub fn has_groups(&self) -> bool {
+        self.uploads.has_groups()
     }
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
-    pub fn take_groups(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
-        self.uploads.take(bytes_max, now)
+    pub fn take_groups(&mut self, bytes_max: usize) -> Vec<Group> {
+        self.uploads.take(bytes_max)
     }
 
     pub fn on_sealed(&mut self, position: Position) {

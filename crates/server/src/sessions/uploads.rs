@@ -1,43 +1,29 @@
 //! Groups on their way from devices into this server's lane.
 //!
 //! Each device has its own short queue, and batches are filled from the queues in turn. A device that has just
-//! made one sale goes first, so nobody else's uploads delay it by more than one batch.
-//!
-//! That is not enough when a site comes back with hours of backlog. Every gate there must store all of it before it
-//! can show a later sale, and servers are much faster than gates. So a backlog is also taken at a limited rate.
+//! made one sale goes first, so a site that drains hours of backlog delays it by one batch at most.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
 use seamline_core::rights::Right;
-use seamline_core::{Dot, Edit, Group, Identity, Moment, Op, Position, WriterId, check_edits, codec};
+use seamline_core::{Dot, Edit, Group, Identity, Op, Position, WriterId, check_edits, codec};
 
 use super::Trouble;
 use crate::SessionId;
 use crate::access::{Clerk, Custody, Terms};
 use crate::event::Context;
 
-/// How many groups a device gets into a batch at each turn.
+/// How many groups a device with a backlog gets into a batch at each turn.
 const GROUPS_PER_TURN: usize = 8;
-/// An outbox no larger than this is no backlog: its device has only changed servers.
-const BACKLOG_GROUPS_MIN: u64 = 32;
-/// Every device with a backlog gets a turn about this often, or it would take its server for stalled.
-const BACKLOG_ROUND: Duration = Duration::from_millis(400);
-/// How much of the backlog's rate may be saved up, since batches are not sealed on the dot.
-const BACKLOG_CREDIT: Duration = Duration::from_millis(20);
 
 pub(super) struct Uploads {
     pub clerk: Clerk,
     queues: BTreeMap<SessionId, Queue>,
-    /// Sessions with groups to seal: those that had none until just now, those with more, and those with a backlog.
+    /// Sessions with groups to seal: those that had none until just now, and the rest.
     fresh: VecDeque<SessionId>,
-    busy: VecDeque<SessionId>,
     backlogged: VecDeque<SessionId>,
-    /// When the next of the last kind may have a turn, and how much later each group makes that.
-    backlog_turn_at: Moment,
-    backlog_pace: Duration,
     /// What was taken for the batch being sealed, and then for each sealed batch that is not yet applied.
     taken: Vec<Owed>,
     sealed: VecDeque<(Position, Vec<Owed>)>,
@@ -48,8 +34,6 @@ struct Queue {
     groups: VecDeque<(Group, usize)>,
     /// For each of the device's runs, the last group known to be in this lane or its past.
     admitted: BTreeMap<WriterId, u64>,
-    /// How much is left of the backlog that the device came with.
-    backlog: u64,
     /// Uploaded and not yet given a receipt.
     window_groups: usize,
     window_bytes: usize,
@@ -66,16 +50,14 @@ struct Owed {
 }
 
 impl Uploads {
-    pub fn new(clerk: Clerk, backlog_groups_per_s: u32) -> Self {
-        let (queues, fresh, busy, backlogged, backlog_turn_at, taken, sealed) = Default::default();
-        let backlog_pace = Duration::from_secs(1) / backlog_groups_per_s;
-        Self { clerk, queues, fresh, busy, backlogged, backlog_turn_at, backlog_pace, taken, sealed }
+    pub fn new(clerk: Clerk) -> Self {
+        let (queues, fresh, backlogged, taken, sealed) = Default::default();
+        Self { clerk, queues, fresh, backlogged, taken, sealed }
     }
 
-    pub fn open(&mut self, session: SessionId, writers: &[WriterId], backlog: u64, custody: Option<Custody>) {
+    pub fn open(&mut self, session: SessionId, writers: &[WriterId], custody: Option<Custody>) {
         let admitted = writers.iter().map(|&writer| (writer, 0)).collect();
-        let backlog = backlog.saturating_sub(BACKLOG_GROUPS_MIN);
-        self.queues.insert(session, Queue { admitted, backlog, custody, ..Queue::default() });
+        self.queues.insert(session, Queue { admitted, custody, ..Queue::default() });
     }
 
     /// Drops what is not yet sealed. The device still has it.
@@ -126,56 +108,26 @@ impl Uploads {
             }
             groups.push((Group { dot, home, edits }, bytes));
         }
-        let was_idle = queue.groups.is_empty();
-        queue.groups.extend(groups);
-        if was_idle {
-            self.line_up(session);
+        if queue.groups.is_empty() && !groups.is_empty() {
+            let is_fresh = queue.window_groups <= GROUPS_PER_TURN;
+            if is_fresh { &mut self.fresh } else { &mut self.backlogged }.push_back(session);
         }
+        queue.groups.extend(groups);
         Ok(())
     }
 
-    fn line_up(&mut self, session: SessionId) {
-        match &self.queues[&session] {
-            queue if queue.groups.is_empty() => {}
-            queue if queue.backlog > 0 => self.backlogged.push_back(session),
-            queue if queue.window_groups > GROUPS_PER_TURN => self.busy.push_back(session),
-            _ => self.fresh.push_back(session),
-        }
-    }
-
-    /// From when there are groups for a batch.
-    pub fn ready_at(&self) -> Option<Moment> {
-        let is_ready = !self.fresh.is_empty() || !self.busy.is_empty() || !self.clerk.accepted.is_empty();
-        if is_ready { Some(Moment::default()) } else { self.backlogged.front().map(|_| self.backlog_turn_at) }
-    }
-
-    /// Whose turn it is, and for how many groups.
-    fn next_turn(&mut self, now: Moment) -> Option<(SessionId, usize)> {
-        if let Some(session) = self.fresh.pop_front() {
-            return Some((session, GROUPS_PER_TURN));
-        }
-        if self.backlog_turn_at <= now
-            && let Some(session) = self.backlogged.pop_front()
-        {
-            let share =
-                (BACKLOG_ROUND / (self.backlogged.len() as u32 + 1)).div_duration_f64(self.backlog_pace);
-            let groups = (share as usize).clamp(1, GROUPS_PER_TURN);
-            let earliest = Moment(now.0.saturating_sub(BACKLOG_CREDIT));
-            self.backlog_turn_at = self.backlog_turn_at.max(earliest) + self.backlog_pace * groups as u32;
-            return Some((session, groups));
-        }
-        self.busy.pop_front().map(|session| (session, GROUPS_PER_TURN))
+    pub fn has_groups(&self) -> bool {
+        !self.fresh.is_empty() || !self.backlogged.is_empty() || !self.clerk.accepted.is_empty()
     }
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
-    pub fn take(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
+    pub fn take(&mut self, bytes_max: usize) -> Vec<Group> {
         let (mut groups, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max
-            && let Some((session, count)) = self.next_turn(now)
+            && let Some(session) = self.fresh.pop_front().or_else(|| self.backlogged.pop_front())
         {
             let Some(queue) = self.queues.get_mut(&session) else { continue };
-            let turn: Vec<_> = queue.groups.drain(..queue.groups.len().min(count)).collect();
-            queue.backlog = queue.backlog.saturating_sub(turn.len() as u64);
+            let turn: Vec<_> = queue.groups.drain(..queue.groups.len().min(GROUPS_PER_TURN)).collect();
             let (last, _) = turn.last().expect("a session waits for its turn only with groups");
             let turn_bytes = turn.iter().map(|(_, bytes)| bytes).sum();
             self.taken.push(Owed { session, dot: last.dot, groups: turn.len(), bytes: turn_bytes });
@@ -184,7 +136,9 @@ impl Uploads {
                 let dot = if queue.custody.is_some() { self.clerk.next_dot() } else { group.dot };
                 groups.push(Group { dot, ..group });
             }
-            self.line_up(session);
+            if !queue.groups.is_empty() {
+                self.backlogged.push_back(session);
+            }
         }
         while bytes < bytes_max
             && let Some(group) = self.clerk.accepted.pop_front()

@@ -35,7 +35,6 @@ impl World {
             runs: Vec::new(),
             life: LifeId(0),
             incarnation: Incarnation::FIRST,
-            backlog: 0,
             topology_version: self.plan.topology.version,
         };
         let events = [

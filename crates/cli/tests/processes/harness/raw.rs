@@ -66,7 +66,6 @@ impl RawDevice {
             runs: vec![RUN],
             life: LifeId(1),
             incarnation: Incarnation::FIRST,
-            backlog: 0,
             topology_version: 1,
         };
         in_time("a welcome", async {
