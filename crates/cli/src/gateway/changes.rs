@@ -18,7 +18,6 @@ use futures::stream::try_unfold;
 use seamline_device::{Device, Entry, Error, LiveQuery, Shape};
 use seamline_tickets::{Books, Parts, Sample};
 use serde::Deserialize;
-use serde_json::{Value, json};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -144,10 +143,9 @@ impl Follower {
             self.position = Some(position);
             if !self.has_begun || !things.is_empty() {
                 self.has_begun = true;
-                let token = position.to_string();
-                let mut data = json!({ "token": token, "reset": reset });
-                data[self.subject.field()] = things.into();
-                return Ok(Some((Event::default().id(token).data(data.to_string()), self)));
+                let (field, things) = (self.subject.field(), things.join(","));
+                let data = format!(r#"{{"token":"{position}","reset":{reset},"{field}":[{things}]}}"#);
+                return Ok(Some((Event::default().id(position.to_string()).data(data), self)));
             }
             if self.recorded.changed().await.is_err() {
                 return Ok(None);
@@ -170,25 +168,28 @@ async fn with_feed<T>(feed: &Mutex<Feed>, work: impl FnOnce(&mut Feed) -> T) -> 
     block_in_place(|| work(&mut feed))
 }
 
-/// The feed's position, whether it takes a reset to get there, and what has changed on the way.
-fn read(feed: &Feed, subject: Subject, after: Option<Position>) -> Result<(Position, bool, Vec<Value>)> {
+/// The feed's position, whether it takes a reset to get there, and what has changed on the way. Each thing is
+/// turned into text at once, since a tree of JSON takes ten times the memory.
+fn read(feed: &Feed, subject: Subject, after: Option<Position>) -> Result<(Position, bool, Vec<String>)> {
     let changes = feed.changes_after(after)?;
     let things = match subject {
-        Subject::Rows => changes.entries.iter().map(show::row).collect(),
+        Subject::Rows => changes.entries.iter().map(|entry| show::row(entry).to_string()).collect(),
         Subject::Sales => whole_sales(feed, &changes.entries)?,
     };
     Ok((feed.position(), changes.reset, things))
 }
 
 /// Leaves out other sites' sales, of which this site has only the entry on its gate list.
-fn whole_sales(feed: &Feed, changed: &[Entry]) -> Result<Vec<Value>> {
+fn whole_sales(feed: &Feed, changed: &[Entry]) -> Result<Vec<String>> {
     let own_sale = |entry: &Entry| Books::sale_of(entry).filter(|sale| sale.site == entry.scope);
     let mut sales = Vec::new();
     for sale in BTreeSet::from_iter(changed.iter().filter_map(own_sale)) {
         let sample = Sample::sale(&sale);
         let books =
             sample.all_books().iter().map(|book| feed.scan(&book.prefix)).collect::<Result<Vec<_>>>()?;
-        sales.extend(Parts::read_all(&sample, &books.concat()).into_iter().map(show::parts));
+        sales.extend(
+            Parts::read_all(&sample, &books.concat()).into_iter().map(|parts| show::parts(parts).to_string()),
+        );
     }
     Ok(sales)
 }
