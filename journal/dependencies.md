@@ -1,6 +1,7 @@
 # Checking dependencies
 
-`scripts/check-dependencies` runs cargo-deny with `deny.toml`. Every crate has a permissive licence among its choices, so there are no exceptions for licences, and all come from the one registry.
+`scripts/check-dependencies` runs cargo-deny with `deny.toml`. Every crate comes from the one registry. All have a permissive licence among their choices except UniFFI's,
+which are MPL-2.0 and are only in the SDKs.
 
 **The advisories have so far been checked only against a copy of the RustSec database from 24 February 2025**, since the live one was out of reach. It flagged nothing. That says little about anything published
 later, so run the script with a network before a release. The same goes for yanked versions, which an offline run cannot be trusted to know.
