@@ -22,6 +22,13 @@ pub(crate) enum Topic {
     Placement(PlacementMessage),
 }
 
+impl PeerMessage {
+    /// Whether it can wait a moment for others, since its sender needs no answer.
+    pub fn is_unhurried(&self) -> bool {
+        matches!(self.0, Topic::Lanes(LaneMessage::Batch { wants_ack: false, .. } | LaneMessage::Gossip(_)))
+    }
+}
+
 impl From<LaneMessage> for PeerMessage {
     fn from(message: LaneMessage) -> Self {
         Self(Topic::Lanes(message))

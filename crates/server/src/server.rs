@@ -256,6 +256,7 @@ impl Server {
         let (root, is_serving) = (self.topology().root, self.refusal().is_none());
         let context = context!(self, now);
         let overview = self.placing.tick(is_serving, &mut self.seams, context)?;
+        self.lanes.follow(overview.leader(root), context);
         if self.seams.leads(root) {
             let checkpoints = self.keeping.checkpoints(&self.lanes, context);
             let step = placement::next_step(&overview, self.keeping.floor(), &checkpoints);

@@ -53,8 +53,13 @@ fn mask_of(scopes: &[Scope], is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
 impl Batch {
     /// Whether this is the next batch of its lane for someone who holds `held`, and they hold all its causes.
     pub fn follows(&self, held: &Frontier) -> bool {
-        held.number(self.position.lane) + 1 == self.position.number
-            && self.after.iter().all(|&cause| held.includes(cause))
+        !held.includes(self.position) && self.missing_cause(held).is_none()
+    }
+
+    /// One of its causes that is not in `held`.
+    pub fn missing_cause(&self, held: &Frontier) -> Option<Position> {
+        let previous = Position { number: self.position.number.saturating_sub(1), ..self.position };
+        [previous].iter().chain(&self.after).copied().find(|&cause| !held.includes(cause))
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{LaneId, Moment, ServerId};
+use seamline_core::{LaneId, Moment, Position, ServerId};
 
 use super::{Batch, Frontier};
 
@@ -27,6 +27,18 @@ struct Waiting {
     batch: Arc<Batch>,
     sender: ServerId,
     since: Moment,
+    /// The cause that was last found missing. Every append looks at every stuck lane, and this keeps that cheap.
+    missing: Option<Position>,
+}
+
+impl Waiting {
+    /// Whether it can be appended, is held by now, or has waited too long.
+    fn is_over(&mut self, held: &Frontier, now: Moment) -> bool {
+        if self.missing.is_none_or(|cause| held.includes(cause)) {
+            self.missing = self.batch.missing_cause(held);
+        }
+        self.missing.is_none() || now - self.since > PATIENCE || held.includes(self.batch.position)
+    }
 }
 
 impl Early {
@@ -38,7 +50,7 @@ impl Early {
         let index = lane.binary_search_by_key(&batch.position.number, |other| other.batch.position.number);
         if let (Err(index), true) = (index, lane.len() < BATCHES_PER_LANE_MAX) {
             self.bytes += batch.contents.body.len();
-            lane.insert(index, Waiting { batch, sender, since: now });
+            lane.insert(index, Waiting { batch, sender, since: now, missing: None });
         }
     }
 
@@ -46,12 +58,7 @@ impl Early {
     pub fn take_ready(&mut self, held: &Frontier, now: Moment) -> Option<Arc<Batch>> {
         let mut ready = None;
         self.lanes.retain(|_, lane| {
-            let is_over = |first: &Waiting| {
-                first.batch.follows(held)
-                    || held.includes(first.batch.position)
-                    || now - first.since > PATIENCE
-            };
-            while ready.is_none() && lane.front().is_some_and(is_over) {
+            while ready.is_none() && lane.front_mut().is_some_and(|first| first.is_over(held, now)) {
                 let Waiting { batch, .. } = lane.pop_front().expect("the lane has a first batch");
                 self.bytes -= batch.contents.body.len();
                 ready = batch.follows(held).then_some(batch);

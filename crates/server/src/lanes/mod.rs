@@ -14,6 +14,7 @@ mod own;
 mod pace;
 mod peers;
 mod repair;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::own::OwnLane;
 use self::pace::Lag;
 use self::peers::{Peers, PullId};
 use self::repair::Repair;
+use self::spread::Spread;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
@@ -40,8 +42,6 @@ use crate::records::Unchecked;
 use crate::state::State;
 use crate::{Condition, Edition, PeerStatus, Tuning};
 
-/// How long a batch waits for its causes to come by themselves before its sender is asked for them.
-const CAUSE_GRACE: Duration = Duration::from_millis(15);
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
 /// A server whose batches go unacknowledged for this long sends its devices elsewhere.
@@ -87,6 +87,7 @@ pub(crate) struct Lanes {
     peers: Peers,
     repair: Repair,
     lag: Lag,
+    spread: Spread,
     packer: Packer,
     /// Lanes whose servers wait for an acknowledgement.
     acks_owed: BTreeSet<LaneId>,
@@ -133,6 +134,7 @@ impl Lanes {
             peers: Peers::default(),
             repair: Repair::default(),
             lag: Lag::new(now),
+            spread: Spread::default(),
             packer: Packer::default(),
             acks_owed: BTreeSet::new(),
             needs_sync: true,
@@ -267,18 +269,13 @@ impl Lanes {
         self.log.append(&batch)?;
         self.needs_sync = true;
 
-        let peers = context.peers();
-        if peers.is_empty() {
+        if context.topology.servers.keys().all(|&server| server == context.me) {
             // A cluster of one has no second disk. It is for trying things out.
             self.own.on_acknowledged(position.number);
         }
-        let (me, topology, now) = (context.me, context.topology, context.now);
-        let near_will_do = self.own.stalled_for(now) < NEAR_ACK_PATIENCE
-            && peers.iter().any(|&peer| topology.are_near(me, peer) && self.peers.is_present(peer, now));
-        for peer in peers {
-            let wants_ack = !near_will_do || topology.are_near(me, peer);
-            context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack }.into());
-        }
+        let now = context.now;
+        let is_moving = self.own.stalled_for(now) < NEAR_ACK_PATIENCE;
+        self.spread.send(batch, |peer| is_moving && self.peers.is_present(peer, now), context);
         Ok(position)
     }
 
@@ -370,7 +367,7 @@ impl Lanes {
         self.peers.reports(now).filter_map(|(peer, report)| Some((peer, report.checkpoint(floor)?))).collect()
     }
 
-    /// Syncs the log and asks for overdue causes. Returns when it next wants to be called.
+    /// Syncs the log, sends what was held back and asks for overdue causes. Returns when it next wants to be called.
     pub fn poll(&mut self, context: &mut Context) -> Option<Moment> {
         if self.needs_sync
             && let Some(action) = self.log.start_sync()
@@ -379,9 +376,9 @@ impl Lanes {
             self.lag.on_sync_started(context.now);
             context.output.actions.push(action);
         }
-        let mut wake_at = None;
+        let mut wake_at = self.spread.poll(context);
         for (sender, since) in self.early.senders() {
-            let overdue_at = since + CAUSE_GRACE;
+            let overdue_at = since + self.spread.grace_for(sender);
             if overdue_at <= context.now {
                 self.peers.pull(sender, self.log.held(), context);
             } else {
@@ -423,6 +420,11 @@ impl Lanes {
             self.condition = condition;
         }
         Ok(())
+    }
+
+    /// Decides afresh who gets each new batch at once. Must be called before the first is sealed.
+    pub fn follow(&mut self, root_leader: Option<ServerId>, context: &mut Context) {
+        self.spread.follow(root_leader, context);
     }
 
     /// Caught up means having applied all that every reachable peer held when this server came back.

@@ -38,7 +38,7 @@ const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct PeerLinks {
     dialer: Dialer,
     runtime: Handle,
-    links: BTreeMap<ServerId, (String, mpsc::Sender<PeerMessage>)>,
+    links: BTreeMap<ServerId, (String, mpsc::Sender<Vec<PeerMessage>>)>,
     traffic: SharedTraffic,
 }
 
@@ -77,9 +77,10 @@ impl PeerLinks {
         }
     }
 
-    pub fn send(&self, peer: ServerId, message: PeerMessage) {
+    /// What is handed over together leaves in one write.
+    pub fn send(&self, peer: ServerId, messages: Vec<PeerMessage>) {
         if let Some((_, link)) = self.links.get(&peer) {
-            link.try_send(message).ok();
+            link.try_send(messages).ok();
         }
     }
 
@@ -94,7 +95,7 @@ struct Outgoing {
     peer: ServerId,
     address: String,
     dialer: Dialer,
-    channel: mpsc::Receiver<PeerMessage>,
+    channel: mpsc::Receiver<Vec<PeerMessage>>,
     traffic: SharedTraffic,
     last_failure: Option<String>,
 }
@@ -141,7 +142,7 @@ impl Outgoing {
     async fn write(&mut self, sender: &mut Sender<Bytes>) -> Result<(), LinkError> {
         let mut encoder = PeerEncoder::default();
         while let Some(messages) = outlet::next_messages(&mut self.channel, sender).await? {
-            for message in messages {
+            for message in messages.into_iter().flatten() {
                 if sender.queued_bytes() <= QUEUED_BYTES_MAX {
                     sender.queue(&encoder.encode(&message).into());
                 }

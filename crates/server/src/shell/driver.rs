@@ -55,9 +55,7 @@ impl Driver<'_> {
         loop {
             let (actions, wake_at) = self.server.poll(self.clock.now())?;
             self.peers.follow(&self.server);
-            for action in actions {
-                self.carry_out(action);
-            }
+            self.carry_out(actions);
             if let Some(announce) = on_serving.take_if(|_| self.report().serving) {
                 announce();
             }
@@ -105,16 +103,20 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn carry_out(&mut self, action: Action) {
-        match action {
-            Action::Device(session, message) => self.tell_device(session, message),
-            Action::Close(session) => drop(self.replies.remove(&session)),
-            Action::Renew(session) => self.renew(session),
-            Action::Enrolled(session, verdict) => self.tell_newcomer(session, verdict),
-            Action::Peer(peer, message) => self.peers.send(peer, message),
-            // If its thread has ended, the failure that ended it is already in the inbox.
-            Action::Sync(volume) => drop(self.syncs[&volume].send(())),
+    fn carry_out(&mut self, actions: Vec<Action>) {
+        let mut to_peers = BTreeMap::<_, Vec<_>>::new();
+        for action in actions {
+            match action {
+                Action::Device(session, message) => self.tell_device(session, message),
+                Action::Close(session) => drop(self.replies.remove(&session)),
+                Action::Enrolled(session, verdict) => self.tell_newcomer(session, verdict),
+                Action::Renew(session) => self.renew(session),
+                Action::Peer(peer, message) => to_peers.entry(peer).or_default().push(message),
+                // If its thread has ended, the failure that ended it is already in the inbox.
+                Action::Sync(volume) => drop(self.syncs[&volume].send(())),
+            }
         }
+        to_peers.into_iter().for_each(|(peer, messages)| self.peers.send(peer, messages));
     }
 
     /// A device never misses one message and gets the next: if its channel is full, its session ends.

@@ -4,8 +4,8 @@
 //! taken in full. Devices bring new work, so each turn takes only a helping of theirs. Each kind of caller has a
 //! budget of bytes; when it is spent their connections stop reading, and TCP passes the wait back to them.
 //!
-//! Waking the thread costs more than most messages do. So once devices have had a turn, what they say next
-//! gathers for a moment. A server that was idle is woken at once, and so is any by a peer or a sync.
+//! Waking the thread costs more than most messages do. So on a busy server, what devices say and what peers need
+//! no answer to gathers for a moment. One that was idle is woken at once.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -58,7 +58,7 @@ pub(crate) struct Inbox {
 pub(super) struct Inputs {
     urgent: mpsc::Receiver<Queued>,
     devices: mpsc::Receiver<Queued>,
-    /// Whether the reader will soon look for devices' inputs without being woken.
+    /// Whether the reader will soon look for inputs without being woken.
     is_gathering: Arc<AtomicBool>,
 }
 
@@ -79,26 +79,28 @@ pub(super) fn open() -> (Inbox, Inputs) {
 impl Inbox {
     /// For the shell's own inputs, of which only a few can be outstanding.
     pub fn post(&self, input: Input) {
-        self.push_urgent((input, None));
+        self.urgent.send((input, None)).ok();
+        self.reader.unpark();
     }
 
     pub async fn post_from_peer(&self, peer: ServerId, message: PeerMessage, bytes: usize) {
         let share = self.peer_budget.take(bytes).await;
-        self.push_urgent((Input::Event(Event::Peer(peer, message)), Some(share)));
+        let is_unhurried = message.is_unhurried();
+        self.urgent.send((Input::Event(Event::Peer(peer, message)), Some(share))).ok();
+        if is_unhurried { self.wake_soon() } else { self.reader.unpark() }
     }
 
     /// Callers wait their turn in order, so one that floods gets no more turns than any other.
     pub async fn post_from_caller(&self, input: Input, bytes: usize) {
         let share = self.device_budget.take(bytes).await;
         self.devices.send((input, Some(share))).ok();
+        self.wake_soon();
+    }
+
+    fn wake_soon(&self) {
         if !self.is_gathering.swap(true, SeqCst) {
             self.reader.unpark();
         }
-    }
-
-    fn push_urgent(&self, queued: Queued) {
-        self.urgent.send(queued).ok();
-        self.reader.unpark();
     }
 }
 
