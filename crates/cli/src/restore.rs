@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use seamline_server::shell::Backup;
+use seamline_server::Backup;
 use tempfile::TempDir;
 
 use crate::cluster::{ClusterDirectory, Config, DEFAULT_DIRECTORY};

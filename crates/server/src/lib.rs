@@ -44,7 +44,7 @@ pub use access::{
     AccessOrder, AccessRefusal, DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Ruling,
     Rulings,
 };
-pub use backup::{BackupAnswer, BackupRequest};
+pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use message::PeerMessage;
 pub use placement::{

@@ -14,6 +14,7 @@
 
 mod coverage;
 mod dice;
+mod disaster;
 mod machine;
 mod metadata;
 mod oracle;

@@ -41,6 +41,7 @@ pub(crate) struct Plan {
     pub change_gap: Duration,
     pub turmoil_time: Duration,
     pub has_standoff: bool,
+    pub has_disaster: bool,
     /// What befalls every machine in the famine, if there is one.
     pub famine: Option<Starvation>,
     /// One way: within a region, between regions, and between a device and a server.
@@ -80,6 +81,7 @@ impl Plan {
                 pause_max: dice.millis(200..=2000),
                 sync_max: dice.millis(500..=3000),
             }),
+            has_disaster: false,
             topology,
             homes,
             stock,
@@ -90,6 +92,8 @@ impl Plan {
             plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
             plan.actions.extend(some_of(&Action::LIMITED, dice).into_iter().chain([Action::Sell; 4]));
         }
+        plan.faults.extend(some_of(&[Fault::StateSetAside], dice));
+        plan.has_disaster = dice.percent(15);
         plan
     }
 
@@ -124,6 +128,7 @@ impl Plan {
             change_gap: Duration::ZERO,
             turmoil_time: Duration::ZERO,
             has_standoff: false,
+            has_disaster: false,
             famine: None,
             near_delay: Duration::from_micros(500),
             far_delay: Duration::from_millis(40),

@@ -7,6 +7,7 @@
 //! 5. **Famine**, in some runs. Every machine is starved of CPU and has a slow disk. Work must go on, and then heal.
 //! 6. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
 //! 7. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
+//! 8. **[Disaster](crate::disaster)**, in some runs. The cluster is backed up, destroyed and restored.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,14 +18,15 @@ use seamline_core::{Dot, ServerId, Shape, Units};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
-use crate::oracle::{Bucket, Holders};
+use crate::disaster::disaster;
+use crate::oracle::{Bucket, Copies, Holders};
 use crate::plan::Plan;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::World;
 
 /// Long enough for the most patient device to give up on a silent server, twice over.
-const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
+pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
 /// How long healthy servers and devices may take over a group, with no timeout to wait for.
 const SPREAD_TIME_MAX: Duration = Duration::from_secs(15);
 /// Longer than any delay that a server puts before a batch of its own accord.
@@ -35,7 +37,7 @@ const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const FOR_GOOD: Duration = Duration::from_secs(3600);
+pub(crate) const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 /// How a run went.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -87,6 +89,9 @@ fn tell(world: &mut World) -> Verdict {
     audit(world, true)?;
     sell_off(world)?;
     audit(world, true)?;
+    if world.plan.has_disaster {
+        disaster(world)?;
+    }
     world.servers().into_iter().for_each(|server| world.note_counters(server));
     Ok(())
 }
@@ -217,7 +222,7 @@ fn famine(world: &mut World) -> Verdict {
     Ok(())
 }
 
-fn heal(world: &mut World) -> Verdict {
+pub(crate) fn heal(world: &mut World) -> Verdict {
     tracing::warn!("healing");
     world.has_traffic = false;
     world.mend_servers();
@@ -293,13 +298,18 @@ fn come_to_rest(world: &mut World) -> Verdict {
     Ok(())
 }
 
-fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
+pub(crate) fn copies(world: &mut World) -> Verdict<Copies> {
     let topology = world.plan.topology.clone();
     let mut copies = BTreeMap::new();
     for &scope in topology.scopes.keys() {
         let copy = |host| Ok((host, world.inspect(host, scope)?));
         copies.insert(scope, topology.hosts(scope).into_iter().map(copy).collect::<Verdict<_>>()?);
     }
+    Ok(copies)
+}
+
+fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
+    let copies = copies(world)?;
     let survivors =
         || world.handhelds.iter().filter_map(|handheld| Some((handheld.run.as_ref()?, &handheld.memory)));
     let saved: Vec<_> = survivors().flat_map(|(_, memory)| memory.saved.clone()).collect();
@@ -313,7 +323,11 @@ fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
 }
 
 /// Lets time pass until `obstacle` finds none.
-fn wait(world: &mut World, limit: Duration, obstacle: impl Fn(&World) -> Option<String>) -> Verdict {
+pub(crate) fn wait(
+    world: &mut World,
+    limit: Duration,
+    obstacle: impl Fn(&World) -> Option<String>,
+) -> Verdict {
     let deadline = world.now + limit;
     loop {
         world.run_for(CHECK_INTERVAL)?;
@@ -325,7 +339,7 @@ fn wait(world: &mut World, limit: Duration, obstacle: impl Fn(&World) -> Option<
     }
 }
 
-fn unfit_server(world: &World) -> Option<String> {
+pub(crate) fn unfit_server(world: &World) -> Option<String> {
     let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_gone && !host.is_fit(world.now))?;
     let Some(status) = host.status(world.now) else { return Some(format!("server {server} never starts")) };
     let missing: Vec<_> =

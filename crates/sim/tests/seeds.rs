@@ -6,7 +6,9 @@ use rayon::prelude::*;
 use seamline_sim::{Coverage, run};
 
 /// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
-const RARE_PATHS: [&str; 22] = [
+const RARE_PATHS: &[&str] = &[
+    "backup: interrupted",
+    "backup: restored",
     "change: scope added",
     "change: scope moved",
     "change: seam forced",
@@ -15,6 +17,8 @@ const RARE_PATHS: [&str; 22] = [
     "device: found itself restored",
     "device: lost unsynced writes",
     "device: resumed a catch-up",
+    "famines",
+    "fault: damaged state set aside",
     "fault: server and device destroyed at a receipt",
     "fault: server rolled back",
     "sale: from a site's slice",

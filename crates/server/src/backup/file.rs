@@ -3,59 +3,22 @@
 //! It is written under another name and renamed when whole. Nothing that is read from it is used until the stream's
 //! checksum has held, and each scope has added up to the digest that its host had.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use seamline_core::{Group, Position, Scope, ServerId, Topology, codec};
+use seamline_core::{ServerId, Topology, codec};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use crate::disk::DiskError;
-use crate::state::{Digest, Entries};
+use super::contents::{Content, damaged};
+use super::{Backup, BackupError, Label, Piece};
+use crate::disk::{self, Store};
+use crate::storage::{self, Database, Syncer};
 
 const FORMAT: &[u8] = b"seamline backup, format 1\n";
 const OWNER_ONLY: u32 = 0o600;
-
-/// Why a backup could not be taken or restored.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message is its variant's documentation")]
-pub enum BackupError {
-    #[error("no host of scope {0} is serving: start one, and try again")]
-    NoHost(Scope),
-    #[error("server {0} failed the backup ({1}): try again")]
-    Interrupted(ServerId, String),
-    #[error("this is no backup, or is one in a format that this release cannot read")]
-    UnknownFormat,
-    #[error("the backup is damaged or cut short ({0}): use another")]
-    Damaged(String),
-    #[error("the configuration must have the backup's root, and all its scopes: {0} is not as it was")]
-    MissingScope(Scope),
-    #[error(transparent)]
-    Disk(#[from] DiskError),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-/// What a backup is of.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Label {
-    /// The cut.
-    pub cut: Position,
-    /// The cluster as it then was.
-    pub topology: Topology,
-    pub(super) digests: BTreeMap<Scope, Digest>,
-}
-
-/// What follows the label. Each scope's rows come before any of its groups.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Piece {
-    Rows(Scope, Entries),
-    Groups(Scope, Vec<Group>),
-    End,
-}
 
 pub(super) struct Writer {
     stream: zstd::Encoder<'static, File>,
@@ -63,7 +26,7 @@ pub(super) struct Writer {
     path: PathBuf,
 }
 
-pub(super) struct Reader(zstd::Decoder<'static, BufReader<File>>);
+struct Reader(zstd::Decoder<'static, BufReader<File>>);
 
 impl Writer {
     pub fn create(path: &Path, label: &Label) -> io::Result<Self> {
@@ -84,8 +47,7 @@ impl Writer {
         self.stream.write_all(&bytes)
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
-        self.write(&Piece::End)?;
+    pub fn finish(self) -> io::Result<()> {
         self.stream.finish()?.sync_all()?;
         fs::rename(self.draft, &self.path)?;
         self.path.parent().map_or(Ok(()), |directory| File::open(directory)?.sync_all())
@@ -105,8 +67,8 @@ impl Reader {
 
     /// The next piece. Before it returns the last, it verifies the checksum.
     pub fn next(&mut self) -> Result<Piece, BackupError> {
-        let piece = self.read()?;
-        if matches!(piece, Piece::End) && self.0.read(&mut [0]).map_err(damaged)? > 0 {
+        let piece: Piece = self.read()?;
+        if matches!(piece.0, Content::End) && self.0.read(&mut [0]).map_err(damaged)? > 0 {
             return Err(damaged("it goes on after its end"));
         }
         Ok(piece)
@@ -120,6 +82,29 @@ impl Reader {
     }
 }
 
-pub(super) fn damaged(reason: impl ToString) -> BackupError {
-    BackupError::Damaged(reason.to_string())
+impl Backup {
+    /// Loads a backup into a scratch directory, which must be empty, and is the caller's to delete.
+    pub fn load(path: &Path, scratch: &Path) -> Result<Self, BackupError> {
+        // Merging takes its input on trust, so the checksum is verified first.
+        let (mut reader, _) = Reader::open(path)?;
+        while !matches!(reader.next()?.0, Content::End) {}
+
+        let (mut reader, label) = Reader::open(path)?;
+        Self::assemble(label, std::iter::repeat_with(|| reader.next()), open_store(scratch)?.0)
+    }
+
+    /// Like [`Self::restore_onto`], and makes each server's data directory.
+    pub fn restore<P: AsRef<Path>>(
+        self,
+        topology: &Topology,
+        directory_of: impl Fn(ServerId) -> P,
+    ) -> Result<u64, BackupError> {
+        self.restore_onto(topology, |server| open_store(directory_of(server).as_ref()))
+    }
+}
+
+fn open_store(directory: &Path) -> disk::Result<(Box<dyn Store>, Syncer)> {
+    let database = Database::open(&directory.join(storage::STATE_FOLDER))?;
+    let sync = database.syncer();
+    Ok((Box::new(database), sync))
 }

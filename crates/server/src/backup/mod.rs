@@ -4,11 +4,13 @@
 //! of its hosts, and the root's last, from a server whose cut includes all the others. That server's log then supplies
 //! the groups between each snapshot and its own cut. Merged into the snapshots, they put every scope at that one cut.
 //!
-//! This file is a server's part in that. `take` is the operator's, `file` is the result, and `restore` the way back.
+//! This file is a server's part in that. `course` is the operator's, `contents` the result, and `restore` the way back.
+//! `take` and `file` do the I/O for those.
 
+mod contents;
+mod course;
 #[cfg(feature = "shell")]
 mod file;
-#[cfg(feature = "shell")]
 mod restore;
 #[cfg(feature = "shell")]
 mod take;
@@ -19,9 +21,8 @@ use bytes::Bytes;
 use seamline_core::{Group, Incarnation, LaneId, Position, Scope, ServerId, Topology};
 use serde::{Deserialize, Serialize};
 
-#[cfg(feature = "shell")]
-pub use self::file::{BackupError, Label};
-#[cfg(feature = "shell")]
+pub use self::contents::{BackupError, Label, Piece};
+pub use self::course::Course;
 pub use self::restore::Backup;
 #[cfg(feature = "shell")]
 pub use self::take::take_backup;

@@ -5,24 +5,21 @@
 //! the cut named [`genesis`].
 
 use std::ops::ControlFlow;
-use std::path::Path;
 
 use bytes::Bytes;
 use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Item, Loan, NOTICE_PREFIX, Slice};
 use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId, codec};
 
-use super::file::{BackupError, Label, Piece, Reader, damaged};
+use super::contents::{BackupError, Content, Label, Piece, damaged};
 use super::genesis;
 use crate::Tuning;
-use crate::disk::Result;
-use crate::disk::Volume;
+use crate::disk::{Result, Store, Volume};
 use crate::keeping::{FLOOR_KEY, Floor};
 use crate::lanes::{Frontier, Step};
 use crate::placement::{Atlas, PLACEMENT_KEY, Placement};
 use crate::seam::decide::{Book, Decree, Draft, decided_value};
 use crate::seam::{CHARTER_KEY, with_rows};
 use crate::state::{Stage, State};
-use crate::storage::{self, Database, Syncer};
 
 /// How many rows go into one decision.
 const ROWS_PER_DECISION: usize = 1024;
@@ -34,21 +31,21 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Loads a backup into a scratch directory, which must be empty, and is the caller's to delete.
-    pub fn load(path: &Path, scratch: &Path) -> std::result::Result<Self, BackupError> {
-        // Merging takes its input on trust, so the checksum is verified first.
-        let (mut reader, _) = Reader::open(path)?;
-        while !matches!(reader.next()?, Piece::End) {}
-
-        let (mut reader, label) = Reader::open(path)?;
-        let (mut state, _) = open_state(scratch)?;
+    /// Puts a backup's pieces together in an empty store. Their checksum must have been verified.
+    pub fn assemble(
+        label: Label,
+        mut pieces: impl Iterator<Item = std::result::Result<Piece, BackupError>>,
+        scratch: Box<dyn Store>,
+    ) -> std::result::Result<Self, BackupError> {
+        let mut next = || pieces.next().ok_or_else(|| damaged("it has no end"))?.map(|piece| piece.0);
+        let mut state = open_state(scratch)?;
         state.expect_orphans();
         let loading = || Stage::Replaying(Frontier::default());
         label.digests.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
-        let mut piece = reader.next()?;
-        while let Piece::Rows(scope, entries) = piece {
+        let mut piece = next()?;
+        while let Content::Rows(scope, entries) = piece {
             state.copy_in(scope, entries, loading())?;
-            piece = reader.next()?;
+            piece = next()?;
         }
         for (&scope, &digest) in &label.digests {
             if state.digest(scope) != Some(digest) {
@@ -56,9 +53,9 @@ impl Backup {
             }
             state.replay(scope, Vec::new(), Frontier::default())?;
         }
-        while let Piece::Groups(scope, groups) = piece {
+        while let Content::Groups(scope, groups) = piece {
             state.replay(scope, groups, Frontier::default())?;
-            piece = reader.next()?;
+            piece = next()?;
         }
         Ok(Self { label, state })
     }
@@ -68,13 +65,14 @@ impl Backup {
         &self.label
     }
 
-    /// Freezes all stock, and makes each server's data directory. Returns how many items there are.
+    /// Freezes all stock, and fills an empty store for each server. `open` gives that, and the means to sync it.
+    /// Returns how many items there are.
     ///
     /// The topology must be a founding one of a new incarnation. Its servers may be any, and it may have more scopes.
-    pub fn restore<P: AsRef<Path>>(
+    pub fn restore_onto<Sync: FnOnce() -> Result<()>>(
         mut self,
         topology: &Topology,
-        directory_of: impl Fn(ServerId) -> P,
+        mut open: impl FnMut(ServerId) -> Result<(Box<dyn Store>, Sync)>,
     ) -> std::result::Result<u64, BackupError> {
         let old = &self.label.topology;
         assert!(topology.incarnation > old.incarnation, "old servers and devices must be able to tell");
@@ -94,7 +92,10 @@ impl Backup {
         }
         self.state.apply(first_step(topology))?;
         for &server in topology.servers.keys() {
-            self.equip(server, &placement, directory_of(server).as_ref())?;
+            let (store, sync) = open(server)?;
+            let mut state = open_state(store)?;
+            self.equip(server, &placement, &mut state)?;
+            sync()?;
         }
         Ok(items)
     }
@@ -112,8 +113,8 @@ impl Backup {
         Ok(placement)
     }
 
-    fn equip(&self, server: ServerId, placement: &Placement, directory: &Path) -> Result<()> {
-        let ((mut state, sync), topology) = (open_state(directory)?, &placement.topology);
+    fn equip(&self, server: ServerId, placement: &Placement, state: &mut State) -> Result<()> {
+        let topology = &placement.topology;
         state.apply(first_step(topology))?;
         if placement.row_value().is_some() {
             state.store_atlas(&Atlas { placement: placement.clone(), charters: placement.births.clone() })?;
@@ -129,14 +130,12 @@ impl Backup {
             }
             assert_eq!(state.digest(scope), Some(snapshot.digest), "a copy adds up to its source");
         }
-        sync()
+        Ok(())
     }
 }
 
-fn open_state(directory: &Path) -> Result<(State, Syncer)> {
-    let database = Database::open(&directory.join(storage::STATE_FOLDER))?;
-    let sync = database.syncer();
-    Ok((State::open(Box::new(database), Tuning::default().tombstones)?, sync))
+fn open_state(store: Box<dyn Store>) -> Result<State> {
+    State::open(store, Tuning::default().tombstones)
 }
 
 fn first_step(topology: &Topology) -> Step {

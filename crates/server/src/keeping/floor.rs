@@ -126,7 +126,6 @@ impl Floor {
     }
 
     /// The rows of a restored cluster's first floor.
-    #[cfg(feature = "shell")]
     pub fn first_rows(genesis: Position, topology_version: u64) -> Vec<(String, Bytes)> {
         rows(&[genesis], Edition { number: 1, topology_version })
     }

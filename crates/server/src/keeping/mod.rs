@@ -21,9 +21,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
-#[cfg(feature = "shell")]
-pub(crate) use floor::FLOOR_KEY;
-pub(crate) use floor::{Checkpoint, Floor};
+pub(crate) use floor::{Checkpoint, FLOOR_KEY, Floor};
 use seamline_core::{Moment, Scope, ServerId};
 
 use self::copy::{Ask, Copier};

@@ -29,7 +29,7 @@ use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
 use self::recovery::{Recovery, Run};
 pub use crate::admin::{DiskReport, Report};
-pub use crate::backup::{Backup, BackupError, Label, take_backup};
+pub use crate::backup::take_backup;
 use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
 pub use crate::net::{OperatorAnswer, OperatorCall};

@@ -44,6 +44,11 @@ impl Map {
         self.undo.drain(..self.undo.len().saturating_sub(unsynced));
     }
 
+    pub fn sync(&mut self) {
+        self.begin_sync();
+        self.end_sync();
+    }
+
     /// Takes back the newest unsynced writes: none, some or all. Returns whether it took back any.
     pub fn fall_back(&mut self, dice: &mut Dice) -> bool {
         let some = dice.within(0..=self.undo.len());

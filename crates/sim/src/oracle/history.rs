@@ -13,7 +13,7 @@ use std::fmt;
 
 use seamline_core::{Bytes, Dot, Row, Scope, Version, WriterId};
 
-use super::{GroupId, Past};
+use super::{GroupId, Past, Rows};
 use crate::violation::{Rule, Verdict, Violation};
 
 /// The keys of one scope that start with one letter. A device holds a bucket whole or not at all.
@@ -135,6 +135,24 @@ impl History {
     /// The past of a writer's last known group up to `dot`. The library commits hand-backs without the app.
     pub fn past_through(&self, dot: Dot) -> Option<&Past> {
         self.pasts.range(Dot { sequence: 0, ..dot }..=dot).next_back().map(|(_, past)| past)
+    }
+
+    /// Every group so far.
+    pub fn everything(&self) -> Past {
+        let mut all = Past::default();
+        self.pasts.values().for_each(|past| all.join(past));
+        all
+    }
+
+    /// Whether each of a group's tracers shows that group, or a later one of its writer's.
+    pub fn has_arrived(&self, dot: Dot, scopes: &BTreeMap<Scope, Rows>) -> bool {
+        self.buckets.iter().all(|(bucket, keys)| {
+            let key = bucket.tracer_key(dot.writer);
+            let is_traced =
+                keys.get(&key).is_some_and(|it| it.writes.iter().any(|write| write.version.dot == dot));
+            let shown = scopes[&bucket.scope].get(&key).map(Row::dots).unwrap_or_default();
+            !is_traced || shown.iter().any(|shown| shown.sequence >= dot.sequence)
+        })
     }
 
     /// A group that `due` has and `past` lacks, if there is one.

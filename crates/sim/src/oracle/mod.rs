@@ -21,6 +21,8 @@ use crate::violation::{Rule, Verdict};
 
 /// All the rows of one scope, system rows included.
 pub(crate) type Rows = BTreeMap<String, Row>;
+/// Every host's rows of every scope.
+pub(crate) type Copies = BTreeMap<Scope, Vec<(ServerId, Rows)>>;
 
 #[derive(Default)]
 pub(crate) struct Oracle {
@@ -28,6 +30,8 @@ pub(crate) struct Oracle {
     pub sales: Sales,
     /// What must outlive any device: all that got a receipt, or was shown to anyone but its author.
     promised: Past,
+    /// After a restore, groups may show without their causes.
+    has_lost_causes: bool,
 }
 
 /// What happened before a device's next group. It goes back in time when the device's disk does.
@@ -68,29 +72,21 @@ impl Oracle {
         reader: &dyn fmt::Display,
     ) -> Verdict<Past> {
         readings.iter().try_for_each(|reading| self.history.learn(reading, &mut past, |_| true))?;
-        readings.iter().try_for_each(|reading| self.history.check(reading, &past, reader))?;
-        Ok(past)
+        self.check_readings(readings, &past, reader).map(|()| past)
+    }
+
+    /// Requires readings to be the merge of exactly these groups.
+    pub fn check_readings(&self, readings: &[Reading], past: &Past, reader: &dyn fmt::Display) -> Verdict {
+        if self.has_lost_causes {
+            return Ok(());
+        }
+        readings.iter().try_for_each(|reading| self.history.check(reading, past, reader))
     }
 
     /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.
-    pub fn audit(
-        &self,
-        copies: BTreeMap<Scope, Vec<(ServerId, Rows)>>,
-        saved: &[Dot],
-        holders: &Holders,
-    ) -> Verdict<Past> {
-        let agreed = |(scope, copies)| Ok((scope, agreed_rows(scope, copies)?));
-        let scopes: BTreeMap<Scope, Rows> = copies.into_iter().map(agreed).collect::<Verdict<_>>()?;
-        let read = |bucket: Bucket| {
-            let rows = with_prefix(&scopes[&bucket.scope], &bucket.prefix());
-            Reading {
-                bucket,
-                rows: rows.map(|(key, row)| (key.clone(), row.clone())).collect(),
-                stopped_at: None,
-            }
-        };
-        let readings: Vec<_> = scopes.keys().flat_map(|&scope| Bucket::all_in(scope)).map(read).collect();
-        let kept = self.check_state(&readings, Past::default(), &"every server")?;
+    pub fn audit(&self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
+        let scopes = agreed_scopes(copies)?;
+        let kept = self.check_scopes(&scopes)?;
 
         if let Some(dot) = self.history.missing(&self.promised, &kept) {
             return Err(Rule::Durability.broken(format!("{dot} got a receipt or was shown, and is gone")));
@@ -105,6 +101,31 @@ impl Oracle {
         books::audit(&scopes, &self.sales, &is_kept, holders)?;
         Ok(kept)
     }
+
+    /// Judges a cluster that has just been restored, before any device has reached it.
+    pub fn on_restored(&mut self, copies: Copies) -> Verdict {
+        self.check_scopes(&agreed_scopes(copies)?)?;
+        self.has_lost_causes = true;
+        Ok(())
+    }
+
+    fn check_scopes(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict<Past> {
+        let read = |bucket: Bucket| {
+            let rows = with_prefix(&scopes[&bucket.scope], &bucket.prefix());
+            Reading {
+                bucket,
+                rows: rows.map(|(key, row)| (key.clone(), row.clone())).collect(),
+                stopped_at: None,
+            }
+        };
+        let readings: Vec<_> = scopes.keys().flat_map(|&scope| Bucket::all_in(scope)).map(read).collect();
+        self.check_state(&readings, Past::default(), &"every server")
+    }
+}
+
+/// Requires the hosts of each scope to have the same rows.
+pub(crate) fn agreed_scopes(copies: Copies) -> Verdict<BTreeMap<Scope, Rows>> {
+    copies.into_iter().map(|(scope, copies)| Ok((scope, agreed_rows(scope, copies)?))).collect()
 }
 
 fn agreed_rows(scope: Scope, mut copies: Vec<(ServerId, Rows)>) -> Verdict<Rows> {
@@ -118,6 +139,9 @@ fn agreed_rows(scope: Scope, mut copies: Vec<(ServerId, Rows)>) -> Verdict<Rows>
     Ok(rows)
 }
 
-fn with_prefix<'a>(rows: &'a Rows, prefix: &str) -> impl Iterator<Item = (&'a String, &'a Row)> + use<'a> {
+pub(crate) fn with_prefix<'a>(
+    rows: &'a Rows,
+    prefix: &str,
+) -> impl Iterator<Item = (&'a String, &'a Row)> + use<'a> {
     rows.range(prefix.to_owned()..format!("{prefix}{}", char::MAX))
 }

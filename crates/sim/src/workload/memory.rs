@@ -59,8 +59,7 @@ impl Memory {
 
     pub fn back_up(&mut self) {
         let mut disk = self.disk.borrow().clone();
-        disk.begin_sync();
-        disk.end_sync();
+        disk.sync();
         self.backup = Some(Backup { disk, known: self.known.clone(), saved: self.saved.clone() });
     }
 

@@ -11,13 +11,13 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) use memory::Memory;
 use seamline_core::protocol::RequestId;
 use seamline_core::rights::Refusal;
-use seamline_core::{Dot, Moment, Shape};
+use seamline_core::{Dot, Moment, Scope, Shape};
 use seamline_device::{BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::machine::OpenMap;
-use crate::oracle::{Bucket, Effect, Oracle, Past, Reading};
+use crate::oracle::{Bucket, Effect, Oracle, Past, Reading, Rows, with_prefix};
 use crate::violation::{Rule, Verdict};
 
 /// Something that a person does with a device.
@@ -155,6 +155,16 @@ impl App<'_> {
         self.require_view(&self.read_view()?, past)
     }
 
+    /// Requires the view to have just the rows that the servers have.
+    pub fn check_view_is_of(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
+        self.read_view()?.iter().try_for_each(|Reading { bucket, rows, .. }| {
+            let is_same = with_prefix(&scopes[&bucket.scope], &bucket.prefix())
+                .eq(rows.iter().map(|(key, row)| (key, row)));
+            let name = &self.run.replica.identity().name;
+            Rule::Convergence.require(is_same, || format!("{name} and the servers differ in {bucket}"))
+        })
+    }
+
     pub fn watch(&mut self, shape: Shape) -> Verdict {
         // Some shapes ask for their changes promptly, and some at leisure.
         let interval = Duration::from_millis(if shape.prefix.len().is_multiple_of(2) { 0 } else { 200 });
@@ -163,8 +173,7 @@ impl App<'_> {
     }
 
     fn require_view(&self, readings: &[Reading], past: &Past) -> Verdict {
-        let name = &self.run.replica.identity().name;
-        readings.iter().try_for_each(|reading| self.oracle.history.check(reading, past, name))
+        self.oracle.check_readings(readings, past, &self.run.replica.identity().name)
     }
 
     fn read_view(&self) -> Verdict<Vec<Reading>> {

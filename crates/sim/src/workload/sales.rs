@@ -21,6 +21,15 @@ impl App<'_> {
         self.change_stock(index, change, 0)
     }
 
+    /// Asks for as many units again as a counted item began with.
+    pub fn replenish(&mut self, index: usize) -> Verdict {
+        let stock = &self.oracle.sales.stock[index];
+        if stock.is_seated {
+            return Ok(());
+        }
+        self.change_stock(index, StockChange::Add(Supply::Count(stock.created)), stock.created as i64)
+    }
+
     pub(super) fn restock(&mut self) -> Verdict {
         let (index, units) = (self.dice.within(0..self.oracle.sales.stock.len()), self.dice.scale(1..=8));
         if self.oracle.sales.stock[index].is_seated || self.dice.percent(50) {

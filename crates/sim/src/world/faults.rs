@@ -3,6 +3,7 @@
 //! Any number of processes may crash, at any time. Losing data that was synced is different: the promises cover
 //! one server's disk at a time, so the next waits until the last reports that it is whole again.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::ServerId;
@@ -34,6 +35,8 @@ pub(crate) enum Fault {
     ServerWiped,
     ServerRolledBack,
     FlippedBit,
+    /// A server finds its state damaged and sets it aside. Its logs stay. Not in [`Self::ALL`]: it is drawn apart.
+    StateSetAside,
     /// A server and a device are both destroyed just as the one gives the other a receipt.
     Ambush,
     /// See [`super::plots`].
@@ -270,6 +273,11 @@ impl World {
                     self.stop_server(server, time / 4);
                 }
                 "fault: bit flipped in a log"
+            }
+            Fault::StateSetAside if self.claim_casualty(server) => {
+                self.stop_server(server, time / 4);
+                self.host(server).volumes.state = Rc::default();
+                "fault: damaged state set aside"
             }
             Fault::Ambush => {
                 self.is_ambush_set = true;

@@ -1,7 +1,7 @@
 //! Reads all that one server holds, through the device protocol and with no time passing.
 
 use seamline_core::protocol::{Hello, Page, Read, RequestId, ToDevice, ToServer};
-use seamline_core::{DeviceId, Identity, Incarnation, LifeId, Role, Scope, ServerId, key};
+use seamline_core::{DeviceId, Identity, LifeId, Role, Scope, ServerId, key};
 use seamline_server::{Action, Event, SessionId};
 
 use super::World;
@@ -34,7 +34,7 @@ impl World {
             shapes: Vec::new(),
             runs: Vec::new(),
             life: LifeId(0),
-            incarnation: Incarnation::FIRST,
+            incarnation: self.plan.topology.incarnation,
             topology_version: self.plan.topology.version,
         };
         let events = [

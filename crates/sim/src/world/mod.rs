@@ -4,6 +4,7 @@
 //! carries out what it asks, as slowly and as unreliably as their contracts allow.
 
 mod agenda;
+mod backups;
 mod devices;
 mod faults;
 mod inspector;
@@ -21,8 +22,8 @@ pub(crate) use faults::Fault;
 pub(crate) use operator::Change;
 use seamline_core::ServerId;
 use seamline_device::Witness;
-use seamline_server::PeerMessage;
 use seamline_server::disk::Volume;
+use seamline_server::{Label, PeerMessage, Piece};
 
 use self::agenda::Agenda;
 pub(crate) use self::devices::Handheld;
@@ -77,6 +78,8 @@ enum Happening {
     },
     /// The second act of [`Fault::Amnesia`].
     Amnesia(plots::Cast),
+    /// The next round of a backup.
+    Backup(Box<backups::Attempt>),
     /// Someone uses a device, or something goes wrong. Each schedules the next.
     Action,
     Fault,
@@ -94,6 +97,8 @@ pub(crate) struct World {
     pub has_traffic: bool,
     pub has_faults: bool,
     pub links: Links,
+    /// A whole backup of the cluster, once there is one.
+    pub backup: Option<(Label, Vec<Piece>)>,
     wires: Vec<Wire>,
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
@@ -116,6 +121,7 @@ impl World {
             has_traffic: false,
             has_faults: false,
             links: Links::default(),
+            backup: None,
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,
@@ -193,6 +199,7 @@ impl World {
                 self.write_witness(device, incarnation, witness)
             }
             Happening::Amnesia(cast) => self.finish_amnesia(cast),
+            Happening::Backup(attempt) => self.continue_backup(attempt),
             Happening::Action if self.has_traffic => {
                 self.agenda.schedule(self.now + self.dice.up_to(self.plan.action_gap * 2), Happening::Action);
                 self.use_some_device();

@@ -67,6 +67,11 @@ impl Host {
         }
     }
 
+    /// Makes it a server of a cluster that has yet to be founded.
+    pub(super) fn refound(&mut self, configured: Topology, volumes: Volumes) {
+        (self.configured, self.volumes, self.backup, self.was_founded) = (configured, volumes, None, false);
+    }
+
     pub fn status(&self, now: Duration) -> Option<Status> {
         self.server.as_ref().map(|server| server.status(self.machine.clock.read(now)))
     }

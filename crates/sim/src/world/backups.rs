@@ -1,0 +1,95 @@
+//! An operator who backs the cluster up while faults go on, and later founds a new incarnation from that.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use seamline_core::{Scope, ServerId, Topology};
+use seamline_server::disk::Store;
+use seamline_server::{Backup, Course, Event, FOUNDING_VERSION, Label, Piece, SessionId};
+
+use super::servers::Volumes;
+use super::{Happening, Node, World};
+use crate::machine::{Map, OpenMap};
+use crate::violation::{Rule, Verdict};
+
+/// After so many rounds, the operator stops waiting for a snapshot.
+const SNAPSHOT_ROUNDS_MAX: u32 = 50;
+/// Any time would do. This is in 2027.
+const RESTORED_AT: Duration = Duration::from_secs(1_800_000_000);
+
+/// A backup that is under way.
+pub(super) struct Attempt {
+    course: Course,
+    lines: BTreeMap<Scope, (ServerId, SessionId)>,
+    pieces: Vec<Piece>,
+    rounds: u32,
+}
+
+impl World {
+    /// Tries to take a backup, from any hosts, until one is whole.
+    pub fn begin_backup(&mut self) {
+        let topology = self.plan.topology.clone();
+        let line = |(&scope, number)| {
+            let host = self.dice.pick(&topology.hosts(scope)).expect("every scope has a host");
+            // No wire ever has such a number.
+            (scope, (host, SessionId(u64::MAX - number)))
+        };
+        let lines = topology.scopes.keys().zip(1..).map(line).collect();
+        let attempt = Attempt { course: Course::new(topology), lines, pieces: Vec::new(), rounds: 0 };
+        self.agenda.schedule(self.now + self.dice.millis(1..=2000), Happening::Backup(Box::new(attempt)));
+    }
+
+    pub(super) fn continue_backup(&mut self, mut attempt: Box<Attempt>) {
+        let requests = attempt.course.requests();
+        let is_over = requests.is_empty();
+        let is_answered = requests.into_iter().all(|(scope, request)| {
+            let (id, session) = attempt.lines[&scope];
+            self.wake(Node::Server(id), self.now);
+            let now = self.hosts[&id].machine.clock.read(self.now);
+            let answer = self.host(id).server.as_mut().and_then(|it| it.back_up(session, request, now).ok());
+            let piece = answer.and_then(|answer| attempt.course.on_answer(scope, answer).ok());
+            piece.map(|piece| attempt.pieces.extend(piece)).is_some()
+        });
+        attempt.rounds += 1;
+        let label = attempt.course.label();
+        if !is_over && is_answered && (label.is_some() || attempt.rounds < SNAPSHOT_ROUNDS_MAX) {
+            let pause = if label.is_some() { self.dice.millis(1..=10) } else { self.dice.millis(1..=300) };
+            return self.agenda.schedule(self.now + pause, Happening::Backup(attempt));
+        }
+        let Attempt { course, lines, mut pieces, .. } = *attempt;
+        lines.into_values().for_each(|(id, session)| self.tell_server(id, Event::Disconnected(session)));
+        if let Some(label) = label.filter(|_| is_over) {
+            tracing::warn!(cut = %label.cut, "backed up");
+            pieces.extend(course.finish());
+            self.backup = Some((label, pieces));
+        } else {
+            self.coverage.note("backup: interrupted");
+            self.begin_backup();
+        }
+    }
+
+    /// Gives every server, all of which must be down, a new disk that is made from a backup. Starts them.
+    pub fn restore_cluster(&mut self, (label, pieces): (Label, Vec<Piece>)) -> Verdict {
+        let incarnation = label.topology.incarnation.next(RESTORED_AT);
+        let topology = Topology { incarnation, version: FOUNDING_VERSION, ..self.plan.topology.clone() };
+        let open = |map: &Rc<RefCell<Map>>| Box::new(OpenMap(map.clone())) as Box<dyn Store>;
+        let equip = |server| {
+            let volumes = Volumes::default();
+            let state = volumes.state.clone();
+            self.host(server).refound(topology.clone(), volumes);
+            Ok((open(&state), move || {
+                state.borrow_mut().sync();
+                Ok(())
+            }))
+        };
+        Backup::assemble(label, pieces.into_iter().map(Ok), open(&Rc::default()))
+            .and_then(|backup| backup.restore_onto(&topology, equip))
+            .map_err(|error| Rule::Soundness.broken(format!("a backup cannot be restored: {error}")))?;
+        self.coverage.note("backup: restored");
+        (self.plan.topology, self.casualty) = (topology, None);
+        self.mend_servers();
+        Ok(())
+    }
+}
