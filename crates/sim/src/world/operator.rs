@@ -7,6 +7,7 @@ use seamline_server::{Order, Overview};
 
 use super::{Happening, Host, Node, World};
 use crate::machine::Machine;
+use crate::oracle::Stock;
 use crate::plan::scope;
 
 const SERVERS_MAX: usize = 8;
@@ -24,8 +25,8 @@ pub(crate) enum Change {
     ReplaceSoon,
     /// A server is destroyed, and never comes back.
     LoseServer,
-    /// Forces a seam whose voters may only be cut off. That may sell units twice, so it spares seams with stock.
-    /// It may also undo the root's latest changes, so it spares the root if scopes are being added.
+    /// Forces a seam whose voters may only be cut off. That may sell units twice, so it spares seams with stock,
+    /// and sites that may be dealt some. It may also undo the root's latest changes, so it spares the root if scopes are being added.
     ForceRashly,
 }
 
@@ -94,9 +95,11 @@ impl World {
     /// Forces every seam that any server takes to have no leader. And now and then, cuts one voter of `scope` off
     /// from the others for long enough, with some company.
     fn force_rashly(&mut self, scope: Scope, overview: &Overview) {
+        let root = self.plan.topology.root;
         let is_spared = |scope: &Scope| {
-            (*scope == self.plan.topology.root && self.plan.changes.contains(&Change::AddScope))
-                || self.plan.stock.iter().any(|stock| stock.scope == *scope)
+            let may_lend = |stock: &Stock| stock.scope == *scope || (stock.scope == root && !stock.is_seated);
+            (*scope == root && self.plan.changes.contains(&Change::AddScope))
+                || self.plan.stock.iter().any(may_lend)
         };
         let charters = overview.charters.iter().filter(|(scope, _)| !is_spared(scope));
         let orders: Vec<_> =
