@@ -106,7 +106,12 @@ impl Host {
 
     async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
         let reads = stream::iter(reads).map(async |(device, request)| read(device, request).await);
-        let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
+        let outcomes: Vec<Result<usize>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
+        let retried = outcomes.iter().flatten().filter(|&&attempts| attempts > 1).count();
+        if retried > 0 {
+            self.stage
+                .say(format_args!("{retried} final reads failed at first, though the faults were over"));
+        }
         let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         if let Some(first) = failures.first() {
             self.stage.say(format_args!("{} final reads failed, such as: {first:#}", failures.len()));
@@ -114,16 +119,16 @@ impl Host {
     }
 }
 
-/// Asks again if the device was between servers just then. Every attempt is in the record.
-async fn read(device: &DeviceHandle, request: Value) -> Result<()> {
+/// Asks again if the device was between servers just then. Every attempt is in the record. Returns how many it took.
+async fn read(device: &DeviceHandle, request: Value) -> Result<usize> {
     let attempt = async || timeout(READ_TIMEOUT, device.ask(request.clone())).await;
-    for _ in 1..READ_ATTEMPTS_MAX {
+    for attempts in 1..READ_ATTEMPTS_MAX {
         if attempt().await?.is_ok() {
-            return Ok(());
+            return Ok(attempts);
         }
         sleep(READ_RETRY_DELAY).await;
     }
-    attempt().await?
+    attempt().await?.map(|()| READ_ATTEMPTS_MAX)
 }
 
 /// Succeeds once a device has answered everything, settled its pending sales, and had it all received.

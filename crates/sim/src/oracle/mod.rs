@@ -15,7 +15,7 @@ pub(crate) use books::{Holders, Stock};
 pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen};
 pub(crate) use past::{GroupId, Past};
 pub(crate) use sales::Sales;
-use seamline_core::{Dot, Row, Scope, ServerId, WriterId};
+use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
 
 use crate::violation::{Rule, Verdict};
 
@@ -103,7 +103,11 @@ impl Oracle {
     }
 
     /// Judges a cluster that has just been restored, before any device has reached it.
-    pub fn on_restored(&mut self, copies: Copies) -> Verdict {
+    pub fn on_restored(&mut self, mut copies: Copies) -> Verdict {
+        // The seams are already at work on their own rows.
+        for (_, rows) in copies.values_mut().flatten() {
+            rows.retain(|key, _| !key.starts_with(key::SYSTEM));
+        }
         self.check_scopes(&agreed_scopes(copies)?)?;
         self.has_lost_causes = true;
         Ok(())
@@ -132,7 +136,9 @@ fn agreed_rows(scope: Scope, mut copies: Vec<(ServerId, Rows)>) -> Verdict<Rows>
     let (host, rows) = copies.pop().expect("every scope has a host");
     for (other_host, other) in &copies {
         if let Some(key) = rows.keys().chain(other.keys()).find(|&key| rows.get(key) != other.get(key)) {
-            let evidence = format!("servers {other_host} and {host} differ on {scope}:{key:?}");
+            let (ours, theirs) = (rows.get(key).map(Row::dots), other.get(key).map(Row::dots));
+            let evidence =
+                format!("servers {other_host} and {host} differ on {scope}:{key:?}: {theirs:?} and {ours:?}");
             return Err(Rule::Convergence.broken(evidence));
         }
     }

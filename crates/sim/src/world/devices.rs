@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{DeviceId, Identity, Role, Scope, codec};
+use seamline_core::{DeviceId, Identity, Role, Scope, Topology, codec};
 use seamline_device::{ConnectionId, Event, Output, Replica, Setup, Status, SyncFailure, Witness};
 
 use super::wires::{End, Packet, WireId};
@@ -19,6 +19,8 @@ const IDLE_TURNS_MAX: u32 = 1000;
 /// A device's machine, whether or not its app is running.
 pub(crate) struct Handheld {
     pub identity: Identity,
+    /// What it is opened with. It must learn of a restore for itself.
+    enrolled_in: Topology,
     pub machine: Machine,
     pub run: Option<Run>,
     pub memory: Memory,
@@ -55,6 +57,7 @@ impl World {
             Default::default();
         self.handhelds.push(Handheld {
             identity: Identity { device, name: format!("device {index}"), home, role: Role::Operator },
+            enrolled_in: self.plan.topology.clone(),
             machine: Machine::new(self.now, &mut self.dice),
             run,
             memory,
@@ -95,9 +98,12 @@ impl World {
         }
         let is_full = self.now < handheld.machine.full_until;
         handheld.memory.disk.borrow_mut().is_full = is_full;
+        if handheld.enrolled_in.incarnation == self.plan.topology.incarnation {
+            handheld.enrolled_in.clone_from(&self.plan.topology);
+        }
         let setup = Setup {
             identity: handheld.identity.clone(),
-            topology: self.plan.topology.clone(),
+            topology: handheld.enrolled_in.clone(),
             witness: handheld.witness,
             seed: self.dice.number(),
             unix_time: Duration::from_secs(self.dice.within(0..4_000_000_000)),
