@@ -27,11 +27,21 @@ Each was fixed at its root. The seeds are in `crates/sim/tests/failed-seeds.txt`
 | A device had been shown a cut that no server had any more. `repaired` rested on gossip, which may be stale and omits what is unsynced: just after a restart, everything. That cause was found by reading, not traced in the seed. | 1 in 2,000 | A starting server asks each peer what it holds (`lanes/repair.rs`), and nobody gossips before its first sync. |
 | With a tiny `causes_bytes`, starting servers kept each other behind with their own empty batches. | 1 in 2,000, then 2 in 10,000 | Empty batches weigh nothing. The first fix only left them out of "am I current?", and a far server still could not name them fast enough. |
 | A far server below the floor was sent to the start of a peer's log, which had moved on by the time it asked again. | 2 in 10,000 | It is sent to the floor. |
-| A voter crashed while a new epoch was founded, and so had no memory of it. One lost disk then looked like two, and the seam stopped. | 1 in 10,000 | A voter syncs an empty memory before it helps to found. A voter that is still copying the scope does not, so a forced epoch can still meet this. |
+| A voter crashed while a new epoch was founded, and so had no memory of it. One lost disk then looked like two, and the seam stopped. | 1 in 10,000 | A voter syncs an empty memory before it helps to found. One that is still copying the scope asks the others whether the epoch is new. That last case was found by reading. |
+| A restarted server stayed `catching_up` while traffic lasted: with a tiny `causes_bytes`, it named less than the others wrote. | 1 in 10,000 | The limit grows while a backlog lasts, up to 1 MiB. |
+| A far server with tiny pages pulled a few kilobytes a round trip, and held up the only other survivor. | 1 in 8,000 | Replies grow while there is more, up to 1 MiB. |
+| `repaired` left out the seams, and a wiped server could report it before it knew that it was a voter. The simulator had hidden the first by looking at the seams itself. | by reading | It includes them, and a peer's answer counts only if both have the same atlas. The simulator now goes by `repaired` alone. |
+| With every machine slow, no server stayed in service. | see [slow-everywhere](slow-everywhere.md) | Timeouts stretch. |
+| `cluster move` returned, and `cluster show` then asked a server that had the placement but not the seam's last charter. | once, in a test on processes; cause by reading | A change is done only when every serving server knows of it. |
 
 Twice the simulator itself was wrong, and judged too early: while a device's connection was silently dead, and while a server
 was still pulling a backlog. It now waits for both to end, within the same time limit. One early stall, a seam that stayed in
 takeover (seed 1629), was never traced: the code changed under it, and it has not come back.
+
+It was wrong a third time when stock began to be dealt to sites. It forces seams across partitions only where that cannot sell a unit twice,
+took a site with no items of its own for such a place, and so met the double sale that the runbook warns of (seed 21478).
+
+Backups and restores were added last, by moving their I/O out of `backup/course.rs` and `restore.rs`. They have shown no bug in the system so far.
 
 ## Wrong guesses
 - That any failing seed shows a mutant to be caught. The first mutant of the upload wait was "caught" by a stall that the
