@@ -37,7 +37,7 @@ pub(crate) struct Account {
     stock: u64,
     /// What each of them can grant.
     pub free: Vec<Units>,
-    /// Whether any has an open loan.
+    /// Whether any has a loan that a refusal should blame: for seats any open one, and else one for later.
     pub is_held: bool,
     pub topped_up_slices: u64,
     pub gathered_slices: u64,
@@ -93,7 +93,10 @@ impl Stock {
     pub fn account(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict<Account> {
         let key = Item::key(&self.item);
         let item: Item = decode(&key, scopes[&self.scope].get(&key))?;
-        let (mut free, mut is_held) = (vec![item.free], item.open.count > 0);
+        let has_held = |item: &Item| {
+            if item.seated { item.open.count > 0 } else { item.idle.count + item.recalled.count > 0 }
+        };
+        let (mut is_held, mut free) = (has_held(&item), vec![item.free]);
         let (mut topped_up_slices, mut gathered_slices) = (0, 0);
         for site in item.deal.sites() {
             let (slice, key) = (item.deal.slice(site), Item::key(&Slice::name(self.scope, &self.item)));
@@ -103,7 +106,7 @@ impl Stock {
                 None => free.push(slice.units()),
                 row => {
                     let part: Item = decode(&key, row)?;
-                    is_held |= part.open.count > 0;
+                    is_held |= has_held(&part);
                     free.push(part.free);
                 }
             }
