@@ -87,6 +87,8 @@ impl Server {
             server.state.expect_orphans();
             server.lanes.skip_to(&[backup::genesis(topology.incarnation)].into_iter().collect())?;
         }
+        // A crash can come between a cut and the atlas that follows it, and no peer need know better.
+        server.learn(None, now)?;
         server.keep(now)?;
         Ok(server)
     }
