@@ -26,7 +26,8 @@ impl<S: Storage> Replica<S> {
         let server = self.dialer.connected(connection, &mut self.outputs).filter(|_| self.stopped.is_none());
         let Some(server) = server else { return self.outputs.push(Output::Close(connection)) };
         if let Err(error) = self.drop_forbidden_shapes() {
-            self.last_error = Some(error.to_string());
+            self.session = Some(Session::new(now, connection, server));
+            return self.leave(now, error);
         }
         let mut session = Session::new(now, connection, server);
         let runs;
@@ -260,6 +261,7 @@ impl<S: Storage> Replica<S> {
             self.durability.want_sync();
             self.dialer.set_hosts(&self.identity, &topology);
             self.topology = topology;
+            self.drop_forbidden_shapes()?;
         }
         Ok(())
     }

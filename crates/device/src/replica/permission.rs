@@ -25,8 +25,8 @@ impl<S: Storage> Replica<S> {
         self.bar.map_or(Ok(()), |bar| Err(Error::Barred(bar)))
     }
 
-    /// Forgets the shapes that the role no longer allows, with their rows. A server ends a session whose role
-    /// changes, so it is enough to do this before each greeting.
+    /// Forgets the shapes that the role no longer allows, with their rows. This follows each new topology,
+    /// and precedes each greeting in case a crash or a full disk came in between.
     pub(super) fn drop_forbidden_shapes(&mut self) -> Result<(), Error> {
         let mut shapes = self.shapes();
         shapes.retain(|shape| self.permit().check_watch(shape.scope, &shape.prefix).is_err());
