@@ -26,5 +26,5 @@ mod world;
 
 pub use coverage::Coverage;
 pub use metadata::{Metadata, measure_metadata};
-pub use story::{Outcome, run};
+pub use story::{FIRST_ACCESS_SEED, Outcome, run};
 pub use violation::{Rule, Violation};

@@ -14,7 +14,7 @@ use crate::dice::Dice;
 use crate::machine::Starvation;
 use crate::oracle::Stock;
 use crate::workload::Action;
-use crate::world::{Change, Fault};
+use crate::world::{AccessChange, Change, Fault};
 
 const SITES: [&str; 3] = ["north", "south", "west"];
 /// A busy run is cut short after about this many actions.
@@ -95,6 +95,15 @@ impl Plan {
         plan.faults.extend(some_of(&[Fault::StateSetAside], dice));
         plan.has_disaster = dice.percent(15);
         plan
+    }
+
+    /// The same plan, with an operator who also changes what devices may do.
+    pub fn with_access_changes(mut self) -> Self {
+        self.topology.roles = AccessChange::first_roles();
+        // That may undo the root's latest changes, and with them an edition that devices have committed under.
+        self.changes.retain(|&change| change != Change::ForceRashly);
+        self.changes.extend(AccessChange::ALL.map(Change::Access));
+        self
     }
 
     /// Six servers in two regions, each region with one site, and devices that do nothing by themselves.

@@ -25,6 +25,9 @@ use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::World;
 
+/// From this seed on, an operator also changes roles and revokes devices.
+pub const FIRST_ACCESS_SEED: u64 = 1_000_000_000;
+
 /// Long enough for the most patient device to give up on a silent server, twice over.
 pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
 /// How long healthy servers and devices may take over a group, with no timeout to wait for.
@@ -58,6 +61,7 @@ pub struct Outcome {
 pub fn run(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let plan = Plan::draw(&mut dice.fork());
+    let plan = if seed >= FIRST_ACCESS_SEED { plan.with_access_changes() } else { plan };
     tracing::warn!(?plan);
     let mut world = World::new(plan, dice);
     let verdict = catch_unwind(AssertUnwindSafe(|| tell(&mut world))).unwrap_or_else(|panic| {
@@ -113,7 +117,8 @@ fn finish_changes(world: &mut World) -> Verdict {
     let (started, mut tidy_since) = (world.now, world.now);
     while world.now - tidy_since < QUIET_TIME {
         world.run_for(CHECK_INTERVAL)?;
-        if let Some(obstacle) = world.tidy_cluster(world.now - started > SPREAD_TIME_MAX) {
+        let obstacle = world.tidy_cluster(world.now - started > SPREAD_TIME_MAX);
+        if let Some(obstacle) = obstacle.or_else(|| world.restore_access()) {
             tidy_since = world.now;
             Rule::Progress.require(world.now - started < RECOVERY_TIME_MAX, || obstacle)?;
         }

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use rayon::prelude::*;
-use seamline_sim::{Coverage, run};
+use seamline_sim::{Coverage, FIRST_ACCESS_SEED, run};
 
 /// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
 const RARE_PATHS: &[&str] = &[
@@ -48,6 +48,14 @@ fn assert_clean(seeds: Vec<u64>) -> Coverage {
 fn the_first_seeds_are_clean_and_reach_the_rare_paths() {
     let coverage = assert_clean((0..300).collect());
     for path in RARE_PATHS {
+        assert!(coverage.times(path) > 0, "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn seeds_with_role_changes_and_revocations_are_clean() {
+    let coverage = assert_clean((FIRST_ACCESS_SEED..FIRST_ACCESS_SEED + 100).collect());
+    for path in ["access: accepted from quarantine", "access: taken under an earlier edition"] {
         assert!(coverage.times(path) > 0, "no seed reached {path:?}");
     }
 }

@@ -223,7 +223,7 @@ impl App<'_> {
         self.check_view().map(|()| dot)
     }
 
-    /// Only a full disk, or too many requests at once, is a reason for a call to fail.
+    /// Only a full disk, too many requests at once, the narrow role or a revocation is a reason for a call to fail.
     fn tolerate<T>(&mut self, outcome: Result<T, Error>) -> Verdict<Option<T>> {
         match outcome {
             Ok(value) => Ok(Some(value)),
@@ -231,6 +231,11 @@ impl App<'_> {
                 self.coverage.note("device: a call failed on a full disk");
                 Ok(None)
             }
+            Err(Error::Forbidden(_)) if !self.run.replica.permit().permissions.refund => {
+                self.coverage.note("access: the library refused a call");
+                Ok(None)
+            }
+            Err(Error::Barred(_)) if self.run.replica.status(self.now).barred.is_some() => Ok(None),
             Err(Error::Busy) if self.run.is_waiting() => Ok(None),
             Err(error) => Err(Rule::NeverRefused.broken(error.to_string())),
         }

@@ -55,8 +55,9 @@ impl World {
         let (index, device) = (self.handhelds.len(), DeviceId(self.dice.number()));
         let (run, memory, witness, offline_until, is_gone, start_at, wires, inbox, idle_turns) =
             Default::default();
+        let role = self.plan.topology.roles.defined().next().map_or(Role::Operator, |(role, _)| role);
         self.handhelds.push(Handheld {
-            identity: Identity { device, name: format!("device {index}"), home, role: Role::Operator },
+            identity: Identity { device, name: format!("device {index}"), home, role },
             enrolled_in: self.plan.topology.clone(),
             machine: Machine::new(self.now, &mut self.dice),
             run,

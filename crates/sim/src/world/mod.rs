@@ -3,6 +3,7 @@
 //! This is the counterpart of the production shells. It hands each state machine its events, polls it, and
 //! carries out what it asks, as slowly and as unreliably as their contracts allow.
 
+mod access;
 mod agenda;
 mod backups;
 mod devices;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+pub(crate) use access::AccessChange;
 pub(crate) use faults::Fault;
 pub(crate) use operator::Change;
 use seamline_core::ServerId;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use seamline_core::{Scope, ServerId, ServerInfo};
 use seamline_server::{Order, Overview};
 
-use super::{Happening, Host, Node, World};
+use super::{AccessChange, Happening, Host, Node, World};
 use crate::machine::Machine;
 use crate::oracle::Stock;
 use crate::plan::scope;
@@ -28,6 +28,7 @@ pub(crate) enum Change {
     /// Forces a seam whose voters may only be cut off. That may sell units twice, so it spares seams with stock,
     /// and sites that may be dealt some. It may also undo the root's latest changes, so it spares the root if scopes are being added.
     ForceRashly,
+    Access(AccessChange),
 }
 
 impl Change {
@@ -53,6 +54,9 @@ impl World {
     /// Gives one order to any server, however stale its view is. It may be refused or lost.
     pub(super) fn change_cluster(&mut self, change: Change) {
         let server = self.dice.pick(&self.servers()).expect("there is a server");
+        if let Change::Access(change) = change {
+            return self.change_access(server, change);
+        }
         let Some(overview) = self.give_order(server, &Order::Show) else { return };
         if let Some(order) = self.draw_order(change, &overview) {
             tracing::warn!(%server, ?order, "order");
@@ -89,6 +93,7 @@ impl World {
                 self.force_rashly(some_scope, overview);
                 None
             }
+            Change::Access(_) => None,
         }
     }
 
@@ -210,7 +215,7 @@ impl World {
     }
 
     /// Returns the server's overview, if it is running. New devices get the latest topology that was seen so.
-    fn give_order(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
+    pub(super) fn give_order(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
         let now = self.hosts[&id].machine.clock.read(self.now);
         let answer = self.host(id).server.as_mut()?.order(order, now);
         let (_, overview) = answer.expect("an order only reads the state, which no fault harms");

@@ -188,6 +188,9 @@ impl World {
         self.coverage.add("server: pulled missing batches", status.counters.pulls);
         self.coverage.add("server: seam decisions", status.counters.seam_entries);
         self.coverage.add("server: copied a scope", status.counters.scopes_copied);
+        self.coverage.add("access: quarantined", status.counters.quarantined_groups);
+        self.coverage.add("access: taken under an earlier edition", status.counters.outdated_groups);
+        self.coverage.add("access: claims screened out", status.counters.screened_claims);
         self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
