@@ -15,7 +15,7 @@ pub fn is_system(key: &str) -> bool {
 
 /// Whether a prefix selects a key. The empty prefix leaves the system keys out.
 pub fn has_prefix(key: &str, prefix: &str) -> bool {
-    key.starts_with(prefix) && !(prefix.is_empty() && is_system(key))
+    if prefix.is_empty() { !is_system(key) } else { key.starts_with(prefix) }
 }
 
 /// The key of the row that says `member` is in `set`. With an empty member, the prefix of them all.
