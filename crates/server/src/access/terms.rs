@@ -32,6 +32,8 @@ pub(crate) struct Terms {
     edition: usize,
     /// How old the device's latest certificate was, and when.
     age: (Duration, Moment),
+    /// Whether it has uploaded what only an earlier edition allows. That is logged once.
+    is_outdated: bool,
 }
 
 impl Terms {
@@ -42,6 +44,7 @@ impl Terms {
             bar: bar(identity, presented, &context.atlas.placement)?,
             edition: context.topology.roles.edition(identity.role),
             age: (age, context.now),
+            is_outdated: false,
             presented,
         })
     }
@@ -66,7 +69,7 @@ impl Terms {
 
     /// Checks a group against every edition of the role that the device can have known when it committed it.
     pub fn check_group(
-        &self,
+        &mut self,
         identity: &Identity,
         edits: &[Edit],
         context: &mut Context,
@@ -78,7 +81,9 @@ impl Terms {
             if !known.any(|permissions| Permit { permissions, ..current }.check_group(edits).is_ok()) {
                 return Err(forbidden);
             }
-            tracing::debug!(device = %identity.device, %forbidden, "took a group under an earlier edition");
+            if !std::mem::replace(&mut self.is_outdated, true) {
+                tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
+            }
             context.output.counters.outdated_groups += 1;
             Ok(())
         })

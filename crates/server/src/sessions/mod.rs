@@ -212,7 +212,7 @@ impl Sessions {
             }
             (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
             (Phase::Open(_) | Phase::Barred, ToServer::Upload(upload)) => {
-                self.uploads.admit(id, (&session.identity, &session.terms), upload, context)?
+                self.uploads.admit(id, (&session.identity, &mut session.terms), upload, context)?
             }
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {

@@ -68,7 +68,7 @@ impl Uploads {
     pub fn admit(
         &mut self,
         session: SessionId,
-        (identity, terms): (&Identity, &Terms),
+        (identity, terms): (&Identity, &mut Terms),
         upload: Upload,
         context: &mut Context,
     ) -> Result<(), Trouble> {
