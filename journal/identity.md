@@ -26,12 +26,12 @@ These were reasoned about, not measured. Only the choice was built.
 - A device's certificate carries its whole `Identity`, so accepting a connection reads no table.
 - A **token** is signed terms: the identity, an expiry, the root certificate and the hosts' addresses. The home's seam binds it
   to the first public key that presents it. The same key may ask again, because the answer can be lost.
-- Certificates are checked as of one fixed date. A token's expiry is the only use of a wall clock: a server's, over days, and
+- Certificates are checked as of one fixed date. A token's expiry goes by a wall clock: a server's, over days, and
   a device that is told "expired" still asks the other hosts.
 - The wire's version is agreed by ALPN, so a mismatch is a clear error before any frame is decoded, and costs no round trip.
 
 ## What it costs
-- Certificates do not expire, and nothing revokes one yet. Revocation must be a replicated fact, not a date.
+- TLS never finds a certificate expired or revoked. A device's session judges that: see [permissions](permissions.md).
 - A stolen server can mint devices, operators included. It could already write any row.
 - A token is long, since it holds the root certificate: paste it or scan it.
 - In TLS 1.3 the caller finishes first, so a refused certificate shows at its first receive, not at `connect`.
