@@ -65,6 +65,8 @@ pub struct Status {
     pub last_error: Option<String>,
     /// Whether this run found the database to be a restored copy, and so gave up the rights in it.
     pub restored: bool,
+    /// Whether it has been told that it is revoked. Its sales may then be discarded, so stop selling.
+    pub revoked: bool,
 }
 
 impl Entry {
@@ -109,6 +111,7 @@ impl From<seamline_device::Status> for Status {
             pending: signed(status.pending),
             last_error: status.last_error,
             restored: status.restored,
+            revoked: status.barred == Some(seamline_device::Bar::Revoked),
         }
     }
 }
