@@ -56,17 +56,6 @@ impl Batch {
         !held.includes(self.position) && self.missing_cause(held).is_none()
     }
 
-    /// The batch as it is sent to a server that hosts none of its scopes, once those that do have it.
-    pub fn without_body(&self) -> Self {
-        let contents = Contents { body: Bytes::new(), ..self.contents.clone() };
-        Self { position: self.position, after: self.after.clone(), contents }
-    }
-
-    /// Whether it has groups, but this server was not sent them.
-    pub fn lacks_body(&self) -> bool {
-        self.contents.groups > 0 && self.contents.body.is_empty()
-    }
-
     /// One of its causes that is not in `held`.
     pub fn missing_cause(&self, held: &Frontier) -> Option<Position> {
         let previous = Position { number: self.position.number.saturating_sub(1), ..self.position };

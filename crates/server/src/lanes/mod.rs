@@ -208,9 +208,7 @@ impl Lanes {
     }
 
     fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
-        if batch.lacks_body() && is_news(&batch, context.state) {
-            // A host must have it from another host. Gossip will lead there.
-        } else if batch.follows(self.log.held()) {
+        if batch.follows(self.log.held()) {
             self.append(&batch, context)?;
             self.append_early(context)?;
         } else if !self.log.held().includes(batch.position) {
@@ -298,9 +296,6 @@ impl Lanes {
         let mut groups = Vec::new();
         for cause in sealed.causes.iter().filter(|cause| cause.is_news) {
             let batch = cause.batch.clone().map_or_else(|| self.log.read(cause.position), Ok)?;
-            if batch.lacks_body() && !is_news(&batch, state) {
-                continue;
-            }
             let unpacked = self.packer.unpack(&batch.contents, |scope| state.hosts(scope));
             groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
         }
@@ -327,9 +322,6 @@ impl Lanes {
             let batch = self.log.read(position)?;
             bytes += codec::encoded_len(&batch);
             if batch.contents.scopes.contains(&scope) {
-                if batch.lacks_body() {
-                    return Ok(None);
-                }
                 bytes += batch.contents.bytes as usize;
                 let unpacked = self.packer.unpack(&batch.contents, |other| other == scope);
                 groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
@@ -384,7 +376,6 @@ impl Lanes {
             self.lag.on_sync_started(context.now);
             context.output.actions.push(action);
         }
-        self.spread.acknowledged = self.own.acknowledged;
         let mut wake_at = self.spread.poll(context);
         for (sender, since) in self.early.senders() {
             let overdue_at = since + self.spread.grace_for(sender);
@@ -433,7 +424,6 @@ impl Lanes {
 
     /// Decides afresh who gets each new batch at once. Must be called before the first is sealed.
     pub fn follow(&mut self, root_leader: Option<ServerId>, context: &mut Context) {
-        self.spread.are_all_present = context.peers().iter().all(|&peer| self.is_present(peer, context.now));
         self.spread.follow(root_leader, context);
     }
 

@@ -52,7 +52,7 @@ pub(super) struct OwnLane {
     pub id: LaneId,
     /// The number of the last batch sealed, and of the last that a peer has acknowledged.
     sealed_number: u64,
-    pub acknowledged: u64,
+    acknowledged: u64,
     sealed_at: Moment,
     progress_at: Moment,
     sealed: VecDeque<Sealed>,

@@ -37,9 +37,6 @@ pub(super) struct Spread {
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
     due_at: Option<Moment>,
-    /// Bodies go to everyone while a server is away, and until a host has acknowledged them.
-    pub are_all_present: bool,
-    pub acknowledged: u64,
 }
 
 impl Spread {
@@ -102,14 +99,6 @@ impl Spread {
     fn send_bundle(&mut self, wants_ack: bool, context: &mut Context) {
         for &peer in &self.patient {
             for batch in &self.bundle {
-                let is_host =
-                    batch.contents.scopes.iter().any(|&scope| context.topology.is_host(peer, scope));
-                let is_with_hosts = self.are_all_present && batch.position.number <= self.acknowledged;
-                let batch = if is_host || wants_ack || !is_with_hosts {
-                    batch
-                } else {
-                    &Arc::new(batch.without_body())
-                };
                 context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack }.into());
             }
         }
