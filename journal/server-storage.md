@@ -23,7 +23,8 @@ run of at most 60 s, on a 32-core machine that others were compiling on. Caches 
 fjall and SQLite were not tuned, so this is fairer to RocksDB than to them. All the data fitted the page cache.
 
 ## The choice
-RocksDB, in one column family, with both filters and without its WAL. Its memtables and cache are capped at 384 MiB.
+RocksDB, in one column family, with both filters and without its WAL. [Later](server-cost.md), a layer of our own took over from its memtables,
+and the filters left the cache.
 The logs are plain append-only files, synced on their own threads, so a compaction never sits inside a receipt's sync call.
 
 ## Wrong guesses

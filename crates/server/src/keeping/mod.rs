@@ -37,6 +37,8 @@ use crate::{Action, Tuning};
 
 /// The least time between two attempts to raise the floor.
 const RAISE_INTERVAL: Duration = Duration::from_secs(1);
+/// An answer in a copy is this many pages, since each costs a round trip.
+const COPY_PAGES: usize = 2;
 
 pub(crate) struct Keeping {
     floor: Floor,
@@ -166,7 +168,7 @@ impl Keeping {
     }
 
     pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) -> Result<()> {
-        self.source.on_ask(from, scope, ask, self.tuning.page_bytes, context)
+        self.source.on_ask(from, scope, ask, COPY_PAGES * self.tuning.page_bytes, context)
     }
 
     /// Returns whether that completed a copy.

@@ -6,6 +6,7 @@
 //!
 //! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one.
 
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
@@ -104,8 +105,16 @@ impl Store for Database {
         if is_full { self.start_filing() } else { Ok(()) }
     }
 
-    /// It is rare, so it may wait for the layers to be filed.
+    /// It waits for the layers to be filed. That is rare: every scope that arrives is cleared, but few have keys.
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        let mut is_empty = true;
+        self.scan(from, to, &mut |_, _| {
+            is_empty = false;
+            ControlFlow::Break(())
+        })?;
+        if is_empty {
+            return Ok(());
+        }
         self.shared.file()?;
         self.shared.rocks.clear(from, to)
     }
@@ -141,7 +150,6 @@ impl Snapshot for DatabaseSnapshot {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-    use std::ops::ControlFlow;
 
     use proptest::prelude::*;
 
