@@ -23,6 +23,10 @@ The 49 famines of the first 500 seeds, without stretching (the mutant `slowdown`
 | the same, most | not in 183 | 30.5 |
 | times that a server took itself for isolated | 972 | 15 |
 
+## What failed
+At first a server that had heard from nobody also took new devices for the whole stretched time. In 1 of 6,000 seeds it was really cut off, and
+showed a newcomer a cut that no reachable server had. It now keeps its devices while in doubt, but takes no more. The table is from before that.
+
 ## Wrong guess
 That fixed timeouts would stop nearly every famine. Only one of the 49 never finished: mostly a lucky quiet second let the work through.
 So this may not be all that went wrong in that lab run, which has not been repeated.

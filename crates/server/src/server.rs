@@ -99,6 +99,7 @@ impl Server {
         let context = context!(self, now);
         match event {
             Event::Connected(session, identity, presented) => {
+                let refusal = refusal.or(self.lanes.is_in_doubt(context).then_some(Goodbye::Isolated));
                 match refusal.filter(|_| context.topology.is_host(self.id, identity.home)) {
                     None => self.sessions.on_connected(session, identity, presented, context),
                     Some(reason) => self.sessions.dismiss(session, reason, context),

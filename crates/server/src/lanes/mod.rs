@@ -455,6 +455,12 @@ impl Lanes {
         self.condition
     }
 
+    /// Whether it may be cut off, and is only being patient. It then keeps its devices, but must take no more: one
+    /// that it showed a cut to could be served nowhere else.
+    pub fn is_in_doubt(&self, context: &Context) -> bool {
+        context.topology.servers.len() > 1 && !self.peers.is_any_prompt(context.now)
+    }
+
     /// How far to stretch any timeout that gives up on a server.
     pub fn slowdown(&self) -> Slowdown {
         self.peers.slowdown

@@ -124,6 +124,11 @@ impl Peers {
         self.known.get(&peer).is_some_and(|peer| peer.is_present(self.slowdown, now))
     }
 
+    /// Whether any peer has been heard from within the usual time, however slow they all were before.
+    pub fn is_any_prompt(&self, now: Moment) -> bool {
+        self.known.values().any(|peer| peer.is_present(Slowdown::default(), now))
+    }
+
     /// Goes by the quickest peer that devices might turn to: one of this region, if that has a scope's worth.
     pub fn judge_slowdown(&mut self, own: Slowdown, context: &Context) {
         let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(Slowdown::MAX, context.now));
