@@ -28,8 +28,8 @@ mod sale;
 mod till;
 
 pub use books::{
-    Account, Admission, Books, Broken, Customer, GateList, Line, News, Order, Parts, Purchase, Sample, Scan,
-    State, Taken, Ticket, Verdict,
+    Account, Admission, Books, Broken, Customer, GateList, Landmark, Line, News, Order, Parts, Purchase,
+    Sample, Scan, State, Taken, Ticket, Verdict,
 };
 pub use catalog::{Catalog, Checked};
 pub use customers::OrdersByCustomer;

@@ -96,6 +96,7 @@ pub fn report(report: ItemReport) -> Value {
         frozen_units,
         holders,
         alarms,
+        ..
     } = report;
     json!({
         "scope": scope, "item": item, "stock": stock, "free": free, "held": held, "sold": sold, "frozen": frozen,

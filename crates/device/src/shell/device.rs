@@ -10,6 +10,7 @@ use seamline_link::Dialer;
 use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::task::JoinHandle;
 
+use super::RowSource;
 use super::Sqlite;
 use super::driver::{Disk, Driver};
 use super::shared::Shared;
@@ -53,6 +54,14 @@ pub struct Fetched {
     pub entries: Vec<Entry>,
     /// How many answers it took. If that is 1, all the rows are from one cut.
     pub pages: usize,
+}
+
+impl RowSource for Device {
+    type Error = Error;
+
+    async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
+        Self::fetch_page(self, read).await
+    }
 }
 
 impl Device {

@@ -9,18 +9,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice};
 use seamline_core::{DeviceId, HolderId, Row, Scope, Units, codec};
 use serde::de::DeserializeOwned;
 
-use super::Device;
+use super::{Device, RowSource};
 use crate::{Entry, Error};
 
-/// Most sites are a backbone away, so several are read at once.
-const SITES_AT_ONCE: usize = 8;
+/// Sites are far apart, so several are asked together.
+const READS_AT_ONCE: usize = 8;
 const REREAD_ITEMS: usize = 32;
 /// An item with more open loans than fit a page, and selling hard, may never hold still. Its report is then
 /// off by the loans that came or went between two pages.
@@ -33,6 +33,8 @@ pub struct ItemReport {
     pub scope: Scope,
     /// The item.
     pub item: String,
+    /// Whether its units are named seats.
+    pub seated: bool,
     /// All that was added, less what was withdrawn.
     pub stock: u64,
     /// How many units a seam can grant: its own, or a site's that was dealt them.
@@ -112,12 +114,12 @@ impl Ledger {
 impl Device {
     /// Reports on one item. None if there is no such item.
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
-        let read = |scope, name: &str| {
-            let prefixes = vec![Loan::open_prefix(name), Loan::closed_prefix(name)];
-            Read { scope, keys: vec![Item::key(name)], prefixes, after: None }
+        let read = |scope, start: &str| {
+            let name = format!("{start}{item}");
+            let prefixes = vec![Loan::open_prefix(&name), Loan::closed_prefix(&name)];
+            Read { scope, keys: vec![Item::key(&name)], prefixes, after: None }
         };
-        let ledger = self.read_with_slices((scope, item), read, |_| true).await?;
-        Ok(self.report(scope, ledger).await?.pop())
+        Ok(Stocktaking(self).run(scope, &read, &|_| true).await?.pop())
     }
 
     /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
@@ -127,47 +129,54 @@ impl Device {
             let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].map(|prefix| format!("{prefix}{start}"));
             Read { scope, keys: Vec::new(), prefixes: prefixes.into(), after: None }
         };
-        let keep = |item: &Item| !touched_only || item.free.len() != item.stock;
-        let mut ledger = self.read_with_slices((scope, ""), read, keep).await?;
+        Stocktaking(self).run(scope, &read, &|item| !touched_only || item.free.len() != item.stock).await
+    }
+}
+
+/// Reports on those of a few items that exist, in order of name. It reads no closed loans, so its cost does not grow
+/// with what has been sold, and it raises alarms only for open ones.
+pub async fn report_on_items<S: RowSource>(
+    source: &S,
+    scope: Scope,
+    items: &[String],
+) -> Result<Vec<ItemReport>, S::Error> {
+    let read = |scope, start: &str| open_books(scope, items.iter().map(|item| format!("{start}{item}")));
+    Stocktaking(source).run(scope, &read, &|_| true).await
+}
+
+fn open_books(scope: Scope, names: impl Iterator<Item = String>) -> Read {
+    let (keys, prefixes) = names.map(|name| (Item::key(&name), Loan::open_prefix(&name))).unzip();
+    Read { scope, keys, prefixes, after: None }
+}
+
+/// Selects the rows of the wanted items in one scope's books, where their names have something put before them.
+type Select<'a> = &'a (dyn Fn(Scope, &str) -> Read + Sync);
+type Keep<'a> = &'a (dyn Fn(&Item) -> bool + Sync);
+
+struct Stocktaking<'a, S>(&'a S);
+
+impl<S: RowSource> Stocktaking<'_, S> {
+    /// Reads some items of a scope, and then their slices at the sites.
+    async fn run(&self, scope: Scope, read: Select<'_>, keep: Keep<'_>) -> Result<Vec<ItemReport>, S::Error> {
+        let mut ledger = self.read_whole(read(scope, ""), &|item| item.slice.is_none() && keep(item)).await?;
+        ledger.pool_slices();
+        let sites: BTreeSet<_> = ledger.items.values().flat_map(|item| item.deal.sites()).collect();
+        for sites in Vec::from_iter(sites).chunks(READS_AT_ONCE) {
+            let slices = sites.iter().map(|&site| self.read_whole(read(site, &Slice::name(scope, "")), keep));
+            try_join_all(slices).await?.into_iter().for_each(|slices| ledger.join(slices));
+        }
         ledger.items.retain(|_, item| keep(item));
         self.report(scope, ledger).await
     }
 
-    /// Reads some items of a scope, and then their slices at the sites. `read` selects the rows for a name.
-    async fn read_with_slices(
-        &self,
-        (scope, name): (Scope, &str),
-        read: impl Fn(Scope, &str) -> Read,
-        keep: impl Fn(&Item) -> bool,
-    ) -> Result<Ledger, Error> {
-        let mut ledger =
-            self.read_ledger(read(scope, name), |item| item.slice.is_none() && keep(item)).await?;
-        self.mend(scope, &mut ledger).await?;
-        ledger.pool_slices();
-        let sites: BTreeSet<_> = ledger.items.values().flat_map(|item| item.deal.sites()).collect();
-        let keep = &keep;
-        let read_site = |site| {
-            let read = read(site, &Slice::name(scope, name));
-            async move {
-                let mut slices = self.read_ledger(read, keep).await?;
-                self.mend(site, &mut slices).await.map(|()| slices)
-            }
-        };
-        let mut sites = stream::iter(sites).map(read_site).buffered(SITES_AT_ONCE);
-        while let Some(slices) = sites.try_next().await? {
-            ledger.join(slices);
-        }
-        Ok(ledger)
-    }
-
-    async fn read_ledger(&self, read: Read, keep: impl Fn(&Item) -> bool) -> Result<Ledger, Error> {
+    async fn read_ledger(&self, read: Read, keep: Keep<'_>) -> Result<Ledger, S::Error> {
         let mut ledger = Ledger::default();
-        self.fetch_pages(read, |entries| {
-            for Entry { key, row, .. } in entries {
+        self.0
+            .read_each(read, |Entry { key, row, .. }| {
                 if let Some(name) = key.strip_prefix(ITEM_PREFIX) {
                     ledger
                         .items
-                        .extend(decode::<Item>(&row).filter(&keep).map(|item| (name.to_owned(), item)));
+                        .extend(decode::<Item>(&row).filter(keep).map(|item| (name.to_owned(), item)));
                 } else if let Some(loan) = decode::<Loan>(&row) {
                     if key.starts_with(OPEN_PREFIX) {
                         ledger.open.entry(loan.grant.name_at_lender()).or_default().push(loan);
@@ -175,33 +184,30 @@ impl Device {
                         ledger.closed.push(loan);
                     }
                 }
-            }
-            Ok(())
-        })
-        .await?;
+            })
+            .await?;
         Ok(ledger)
     }
 
-    /// Reads again, in small reads that each come from one cut, the items that changed between two pages.
-    async fn mend(&self, scope: Scope, ledger: &mut Ledger) -> Result<(), Error> {
+    /// Reads a ledger, and then again, in small reads that each come from one cut, what changed between two pages.
+    async fn read_whole(&self, read: Read, keep: Keep<'_>) -> Result<Ledger, S::Error> {
+        let (scope, mut ledger) = (read.scope, self.read_ledger(read, keep).await?);
         for _ in 0..REREADS_MAX {
             let torn: Vec<_> = ledger.items.keys().filter(|name| ledger.is_torn(name)).cloned().collect();
             if torn.is_empty() {
-                return Ok(());
+                break;
             }
             for names in torn.chunks(REREAD_ITEMS) {
-                let (keys, prefixes) =
-                    names.iter().map(|name| (Item::key(name), Loan::open_prefix(name))).unzip();
-                let fresh = self.read_ledger(Read { scope, keys, prefixes, after: None }, |_| true).await?;
+                let fresh = self.read_ledger(open_books(scope, names.iter().cloned()), &|_| true).await?;
                 names.iter().for_each(|name| drop(ledger.open.remove(name)));
                 ledger.items.extend(fresh.items);
                 ledger.open.extend(fresh.open);
             }
         }
-        Ok(())
+        Ok(ledger)
     }
 
-    async fn report(&self, scope: Scope, ledger: Ledger) -> Result<Vec<ItemReport>, Error> {
+    async fn report(&self, scope: Scope, ledger: Ledger) -> Result<Vec<ItemReport>, S::Error> {
         let open = ledger.open.into_values().flatten().map(|loan| (loan, true));
         let loans = open.chain(ledger.closed.into_iter().map(|loan| (loan, false)));
         let loans: Vec<_> = loans.filter(|(loan, _)| loan.grant.scope == scope).collect();
@@ -219,6 +225,7 @@ impl Device {
             ItemReport {
                 scope,
                 item: name,
+                seated: item.seated,
                 stock: item.stock,
                 free,
                 held,
@@ -234,7 +241,7 @@ impl Device {
     }
 
     /// What is unsold, and what was used twice, of loans that are open or not.
-    async fn tally(&self, loans: &[(Loan, bool)]) -> Result<(Tally, Tally), Error> {
+    async fn tally(&self, loans: &[(Loan, bool)]) -> Result<(Tally, Tally), S::Error> {
         let rights = self
             .fetch_keys(loans.iter().map(|(loan, _)| (loan.home, loan.grant.right_key())).collect())
             .await?;
@@ -265,15 +272,18 @@ impl Device {
     async fn fetch_keys(
         &self,
         places: BTreeSet<(Scope, String)>,
-    ) -> Result<BTreeMap<(Scope, String), Row>, Error> {
+    ) -> Result<BTreeMap<(Scope, String), Row>, S::Error> {
         let places = Vec::from_iter(places);
+        let by_scope = places.chunk_by(|one, other| one.0 == other.0);
+        let chunks: Vec<_> = by_scope.flat_map(|same_scope| same_scope.chunks(READ_TARGETS_MAX)).collect();
         let mut rows = BTreeMap::new();
-        for same_scope in places.chunk_by(|one, other| one.0 == other.0) {
-            for chunk in same_scope.chunks(READ_TARGETS_MAX) {
-                let keys: Vec<_> = chunk.iter().map(|(_, key)| key.as_str()).collect();
-                let entries = self.fetch(chunk[0].0, &keys, &[]).await?.entries;
-                rows.extend(entries.into_iter().map(|Entry { scope, key, row }| ((scope, key), row)));
-            }
+        for chunks in chunks.chunks(READS_AT_ONCE) {
+            let reads = chunks.iter().map(|chunk| {
+                let keys = chunk.iter().map(|(_, key)| key.clone()).collect();
+                self.0.read_all(Read { scope: chunk[0].0, keys, prefixes: Vec::new(), after: None })
+            });
+            let entries = try_join_all(reads).await?.into_iter().flatten();
+            rows.extend(entries.map(|Entry { scope, key, row }| ((scope, key), row)));
         }
         Ok(rows)
     }

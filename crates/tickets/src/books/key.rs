@@ -64,6 +64,41 @@ pub(crate) enum Slot {
     Scan(Name),
 }
 
+/// A kind of row that a back office looks for among all sales. No one prefix selects them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Landmark {
+    /// The row of a sale that is pending, or once was.
+    Pending,
+    /// A scan.
+    Scan,
+}
+
+impl Landmark {
+    /// The prefix of the book that they are in.
+    pub fn book_prefix(self) -> &'static str {
+        match self {
+            Self::Pending => "order/",
+            Self::Scan => "gate/",
+        }
+    }
+
+    /// What all their keys have in them. A few others have it too.
+    pub fn key_part(self) -> &'static str {
+        match self {
+            Self::Pending => "/pending",
+            Self::Scan => "/scan/",
+        }
+    }
+
+    /// If this is the key of one: its sale, and all of that sale's rows in the book.
+    pub fn at(self, scope: Scope, key: &str) -> Option<(SaleName, Shape)> {
+        let (sale, slot) = parse(scope, key)?;
+        let rows = Shape::new(scope, key.strip_suffix(&slot.to_string())?);
+        matches!((self, slot), (Self::Pending, Slot::Pending) | (Self::Scan, Slot::Scan(_)))
+            .then_some((sale, rows))
+    }
+}
+
 impl GateList {
     /// The list that a sale is on unless it says otherwise.
     pub fn of(sale: &SaleName) -> Self {

@@ -15,7 +15,7 @@ pub(crate) mod write;
 pub(crate) use gate::ScanRow;
 pub use gate::{Admission, Scan, Ticket, Verdict};
 pub(crate) use key::{Book, Slot};
-pub use key::{Books, GateList, Sample};
+pub use key::{Books, GateList, Landmark, Sample};
 pub use news::News;
 pub use order::{Customer, Order, Purchase, State};
 pub(crate) use order::{Intent, OrderRow};

@@ -1,0 +1,44 @@
+//! Detached reads, as all that a report needs of a device. A console has no device, and reads from servers instead.
+
+use seamline_core::protocol::Read;
+
+use crate::Entry;
+
+/// Whatever can read the rows of any scope, a page at a time.
+pub trait RowSource: Sync {
+    /// Why a read has no answer.
+    type Error: Send;
+
+    /// See [`crate::Device::fetch_page`].
+    fn fetch_page(
+        &self,
+        read: &Read,
+    ) -> impl Future<Output = Result<(Vec<Entry>, Option<String>), Self::Error>> + Send;
+
+    /// Reads every page. Each is from one cut.
+    fn read_each(
+        &self,
+        mut read: Read,
+        mut take: impl FnMut(Entry) + Send,
+    ) -> impl Future<Output = Result<(), Self::Error>> + Send {
+        async move {
+            loop {
+                let entries;
+                (entries, read.after) = self.fetch_page(&read).await?;
+                entries.into_iter().for_each(&mut take);
+                if read.after.is_none() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// The same, for rows that are few enough to hold at once.
+    fn read_all(&self, read: Read) -> impl Future<Output = Result<Vec<Entry>, Self::Error>> + Send {
+        async {
+            let mut entries = Vec::new();
+            self.read_each(read, |entry| entries.push(entry)).await?;
+            Ok(entries)
+        }
+    }
+}
