@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use seamline_core::{Incarnation, Permissions, Role, Roles, Scope, ServerId, ServerInfo, Topology};
 use seamline_link::Authority;
+use seamline_server::shell::{Logins, Secrets};
 use seamline_server::{FOUNDING_VERSION, Tuning};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ pub struct Config {
     pub scopes: Vec<ScopeEntry>,
     #[serde(default, rename = "role", skip_serializing_if = "BTreeMap::is_empty")]
     pub roles: BTreeMap<Role, Permissions>,
+    /// Hashes of the admin ports' secrets. Without them, nobody can log in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logins: Option<Logins>,
     /// The values of [`Tuning`] that differ from the defaults.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub tuning: toml::Table,
@@ -109,7 +113,16 @@ impl From<&Topology> for Config {
         let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();
         let servers = servers.into_iter().map(server).collect();
         let incarnation = Some(incarnation).filter(Incarnation::is_restored);
-        Self { incarnation, version: Some(version), root, servers, scopes, roles, tuning: toml::Table::new() }
+        Self {
+            incarnation,
+            version: Some(version),
+            root,
+            servers,
+            scopes,
+            roles,
+            logins: None,
+            tuning: toml::Table::new(),
+        }
     }
 }
 
@@ -135,6 +148,14 @@ impl ClusterDirectory<'_> {
         self.0.join(format!("server-{server}.pem"))
     }
 
+    pub fn password_path(&self) -> PathBuf {
+        self.0.join("console.password")
+    }
+
+    pub fn monitor_token_path(&self) -> PathBuf {
+        self.0.join("monitor.token")
+    }
+
     pub fn holds_a_cluster(&self) -> bool {
         self.authority_path().exists()
     }
@@ -145,11 +166,11 @@ impl ClusterDirectory<'_> {
             config.incarnation.is_none(),
             "that configuration is a restored cluster's: remove its `incarnation`"
         );
-        self.found(config, &Authority::generate())
+        self.found(config, &Authority::generate(), &Secrets::generate())
     }
 
     /// The authority is written last, so an attempt that was cut short can be repeated.
-    pub fn found(&self, config: &Config, authority: &Authority) -> Result<()> {
+    pub fn found(&self, config: &Config, authority: &Authority, secrets: &Secrets) -> Result<()> {
         let (directory, topology) = (self.0.display(), config.topology()?);
         ensure!(
             !self.holds_a_cluster(),
@@ -159,6 +180,7 @@ impl ClusterDirectory<'_> {
         fs::create_dir_all(self.0).with_context(|| format!("cannot create {directory}"))?;
 
         write(&self.config_path(), &toml::to_string(config)?, READABLE_BY_ALL)?;
+        self.set_secrets(secrets)?;
         for &server in topology.servers.keys() {
             let identity = authority.server_identity(server, topology.incarnation);
             write(&self.identity_path(server), &identity.to_pem(), OWNER_ONLY)?;
@@ -169,9 +191,30 @@ impl ClusterDirectory<'_> {
 
     /// Rewrites the configuration, for the sake of new servers, new tokens and the next command.
     pub fn update(&self, topology: &Topology) -> Result<()> {
-        let config = Config { tuning: Config::read(&self.config_path())?.tuning, ..Config::from(topology) };
+        let Config { logins, tuning, .. } = Config::read(&self.config_path())?;
+        self.rewrite(&Config { logins, tuning, ..Config::from(topology) })
+    }
+
+    /// Writes the admin ports' secrets, and puts their hashes in the configuration.
+    pub fn set_secrets(&self, secrets: &Secrets) -> Result<()> {
+        let config = Config::read(&self.config_path())?;
+        write(&self.password_path(), &format!("{}\n", secrets.password), OWNER_ONLY)?;
+        write(&self.monitor_token_path(), &format!("{}\n", secrets.monitor_token), OWNER_ONLY)?;
+        self.rewrite(&Config { logins: Some(secrets.logins()), ..config })
+    }
+
+    pub fn secrets(&self) -> Result<Secrets> {
+        let read = |path: PathBuf| {
+            let text = fs::read_to_string(&path).map(|text| text.trim().to_owned());
+            text.with_context(|| format!("cannot read {}, which `seamline password` makes", path.display()))
+        };
+        Ok(Secrets { password: read(self.password_path())?, monitor_token: read(self.monitor_token_path())? })
+    }
+
+    fn rewrite(&self, config: &Config) -> Result<()> {
+        let note = if config.version.is_some() { UPDATE_NOTE } else { "" };
         let draft = self.0.join(format!("cluster.toml.{}", std::process::id()));
-        write(&draft, &(UPDATE_NOTE.to_owned() + &toml::to_string(&config)?), READABLE_BY_ALL)?;
+        write(&draft, &(note.to_owned() + &toml::to_string(config)?), READABLE_BY_ALL)?;
         Ok(fs::rename(draft, self.config_path())?)
     }
 

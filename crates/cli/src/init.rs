@@ -27,7 +27,9 @@ Give each server cluster.toml and its own server-N.pem, and start it with:
 
   seamline server --config cluster.toml --identity server-N.pem --data DIR --found
 
-Leave out --found on every start after the first.",
+Leave out --found on every start after the first. With --admin ADDR a server also serves the console,
+whose password is in {password}.",
+        password = cluster.password_path().display(),
         directory = arguments.directory.display(),
         authority = cluster.authority_path().display(),
     );

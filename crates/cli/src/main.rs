@@ -9,9 +9,11 @@ mod export;
 mod gateway;
 mod import;
 mod init;
+mod password;
 mod restore;
 mod server;
 mod signals;
+mod status;
 mod token;
 mod up;
 
@@ -34,6 +36,10 @@ enum Command {
     Init(init::Arguments),
     /// Run one server
     Server(server::Arguments),
+    /// Show servers, devices, stock and alarms, as the console does
+    Status(status::Arguments),
+    /// Replace the console's password and the monitors' token
+    Password(password::Arguments),
     /// Show a running cluster, or change its servers, scopes, roles and devices
     Cluster(change::Arguments),
     /// Write the whole of a running cluster to a file
@@ -56,12 +62,14 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    log_to_standard_error();
+    log_to_standard_error(matches!(&command, Command::Server(arguments) if arguments.log_json));
     signals::survive_the_file_size_limit();
     let outcome = match command {
         Command::Up(arguments) => up::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
         Command::Server(arguments) => server::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Password(arguments) => password::run(&arguments),
         Command::Cluster(arguments) => change::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
@@ -82,12 +90,13 @@ fn main() -> ExitCode {
 }
 
 /// Standard output is kept for answers, which other programs read.
-fn log_to_standard_error() {
+fn log_to_standard_error(as_json: bool) {
     let filter =
         EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| "warn,seamline_server=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    if as_json {
+        log.json().flatten_event(true).init()
+    } else {
+        log.with_ansi(io::stderr().is_terminal()).init()
+    }
 }

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use seamline_server::Backup;
+use seamline_server::shell::Secrets;
 use tempfile::TempDir;
 
 use crate::cluster::{ClusterDirectory, Config, DEFAULT_DIRECTORY};
@@ -43,7 +44,8 @@ pub fn run(Arguments { file, cluster, into, config }: Arguments) -> Result<()> {
         latest.into_iter().flatten().fold(backed_up, Ord::max).next(SystemTime::UNIX_EPOCH.elapsed()?);
     (config.incarnation, config.version) = (Some(incarnation), None);
     let items = backup.restore(&config.topology()?, |server| into.join(format!("data-{server}")))?;
-    new.found(&config, &authority)?;
+    // A restore is no time for the monitors to be locked out.
+    new.found(&config, &authority, &old.secrets().unwrap_or_else(|_| Secrets::generate()))?;
     println!(
         "Restored cut {cut} as incarnation {incarnation}, in {directory}. Use that directory from now on.
 

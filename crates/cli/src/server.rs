@@ -7,9 +7,10 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use seamline_link::{Proxy, ServerIdentity};
+use seamline_console::Console;
+use seamline_link::{Dialer, Proxy, ServerIdentity};
 use seamline_server::FOUNDING_VERSION;
-use seamline_server::shell::{self, Addresses, Options};
+use seamline_server::shell::{self, Addresses, Admin, Options};
 use tokio::sync::oneshot;
 
 use crate::cluster::Config;
@@ -32,19 +33,22 @@ pub struct Arguments {
     /// Where to listen, if not at this server's address in the configuration
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
-    /// Where to answer `GET /status`, over plain HTTP
+    /// Where to serve the console, /metrics, /status, /healthz and /readyz, over plain HTTP
     #[arg(long, value_name = "ADDR")]
     admin: Option<SocketAddr>,
     /// Make all outgoing connections through socks5://[USER:PASSWORD@]HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
+    /// Log one JSON object a line
+    #[arg(long)]
+    pub log_json: bool,
     /// Also stop when standard input closes, so as never to outlive the program that started this one
     #[arg(long)]
     supervised: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { config, identity, data, found, listen, admin, proxy, supervised } = arguments;
+    let Arguments { config, identity, data, found, listen, admin, proxy, supervised, .. } = arguments;
     let (config, identity) = (Config::read(&config)?, read_identity(&identity)?);
     let (topology, tuning) = (config.topology()?, config.tuning()?);
     let id = identity.id();
@@ -54,10 +58,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     allow_many_connections();
     let announce = |Addresses { listen, admin }| {
-        let status = admin.map(|admin| format!(", status at http://{admin}/status")).unwrap_or_default();
+        let console = admin.map(|admin| format!(", console at http://{admin}/")).unwrap_or_default();
         // Whoever started the server may have stopped reading, which is no reason to stop serving.
-        writeln!(io::stdout(), "server {id} is serving at {listen}{status}").ok();
+        writeln!(io::stdout(), "server {id} is serving at {listen}{console}").ok();
     };
+    let observer = Dialer::new(&identity.observer_credentials(), proxy.clone())?;
+    let console = Console::new(observer, topology.clone()).routes();
+    let admin = admin.map(|address| Admin { address, logins: config.logins.unwrap_or_default(), console });
     let options = Options { identity, topology, tuning, data, found, listen, admin, proxy };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }

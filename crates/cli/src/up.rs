@@ -63,12 +63,12 @@ pub async fn run(arguments: &Arguments) -> Result<()> {
 async fn supervise(directory: &Path, topology: &Topology, servers: &mut [Process]) -> Result<()> {
     let announcements = try_join_all(servers.iter_mut().map(Process::until_serving)).await?;
     File::create(directory.join(FOUNDED_FILE))?.sync_all()?;
-    print_welcome(directory, topology, &announcements);
+    print_welcome(directory, topology, &announcements, &ClusterDirectory(directory).secrets()?.password);
     join_all(servers.iter_mut().map(async |server| eprintln!("{}", server.until_stopped().await))).await;
     bail!("every server has stopped")
 }
 
-fn print_welcome(directory: &Path, topology: &Topology, announcements: &[String]) {
+fn print_welcome(directory: &Path, topology: &Topology, announcements: &[String], password: &str) {
     println!("Seamline is up.\n");
     for announcement in announcements {
         println!("  {announcement}");
@@ -78,6 +78,8 @@ fn print_welcome(directory: &Path, topology: &Topology, announcements: &[String]
     let directory = directory.display();
     println!(
         "
+Each console shows the whole cluster. The password is {password}
+
 In another terminal, make a token and start a device with it:
 
   TOKEN=$({program} token --cluster {directory} --home {home} --name till)
@@ -131,6 +133,7 @@ pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
         roles: Default::default(),
         incarnation: None,
         version: None,
+        logins: None,
         tuning: toml::Table::new(),
         root,
         servers: servers.collect(),

@@ -143,6 +143,13 @@ impl ServerIdentity {
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
     }
+
+    /// Makes credentials with which its console can look at every server.
+    pub fn observer_credentials(&self) -> Credentials {
+        let (key, issuer) = (generate_key(), &self.device_issuer);
+        let chain = vec![issuer.sign(&certificate::for_observer(), &key), issuer.certificate.clone()];
+        Credentials { root: self.credentials.root.clone(), chain, key: key.serialize_der() }
+    }
 }
 
 /// Names the cluster too, by its root, so that no two servers anywhere read the same.

@@ -18,6 +18,8 @@ use webpki::EndEntityCert;
 const SERVER_DOMAIN: &str = "server.seamline.invalid";
 const DEVICE_DOMAIN: &str = "device.seamline.invalid";
 const OPERATOR_NAME: &str = "operator.seamline.invalid";
+/// The device issuer signs this one, which gives a server nothing new: it could already enrol a device and read.
+const OBSERVER_NAME: &str = "observer.device.seamline.invalid";
 /// A device's certificate carries its encoded [`Identity`] and [`Pass`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
 /// A server's carries its [`Incarnation`] in one that starts with this.
@@ -32,6 +34,8 @@ pub enum Caller {
     Device(Box<DeviceCertificate>),
     /// Whoever has the cluster's authority, and so may change the cluster.
     Operator,
+    /// A server's console, which may look at anything and change nothing.
+    Observer,
     /// Someone with no certificate, who may only ask to enrol.
     Stranger,
 }
@@ -58,6 +62,9 @@ impl Caller {
         }
         if certificate.valid_dns_names().any(|name| name == OPERATOR_NAME) {
             return Some(Self::Operator);
+        }
+        if certificate.valid_dns_names().any(|name| name == OBSERVER_NAME) {
+            return Some(Self::Observer);
         }
         let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(IDENTITY_URI_PREFIX))?;
         let (identity, pass) = codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?;
@@ -101,6 +108,10 @@ pub(crate) fn for_server(server: ServerId, incarnation: Incarnation) -> Certific
 
 pub(crate) fn for_operator() -> CertificateParams {
     for_holder(OPERATOR_NAME.to_owned())
+}
+
+pub(crate) fn for_observer() -> CertificateParams {
+    for_holder(OBSERVER_NAME.to_owned())
 }
 
 pub(crate) fn for_device(identity: &Identity, pass: Pass) -> CertificateParams {

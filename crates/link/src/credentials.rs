@@ -49,7 +49,7 @@ impl Credentials {
     pub fn identity(&self) -> Option<Identity> {
         match self.holder()? {
             Caller::Device(certificate) => Some(certificate.identity),
-            Caller::Server(_) | Caller::Operator | Caller::Stranger => None,
+            Caller::Server(_) | Caller::Operator | Caller::Observer | Caller::Stranger => None,
         }
     }
 

@@ -18,6 +18,7 @@ mod backup;
 mod cuts;
 pub mod disk;
 mod event;
+mod inquiry;
 mod keeping;
 mod lanes;
 mod message;
@@ -46,12 +47,14 @@ pub use access::{
 };
 pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
 pub use event::{Action, EnrolError, Event, SessionId};
+pub use inquiry::{Finding, Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 pub use message::PeerMessage;
 pub use placement::{
     Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Verdict,
 };
 pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};
 pub use server::Server;
+pub use sessions::{Contact, Presence};
 pub use settings::{InvalidTuning, Settings, Tuning};
 pub use status::{Condition, Counters, PeerStatus, ScopeStatus, Status};
 pub use wire::{PeerDecoder, PeerEncoder, Traffic};

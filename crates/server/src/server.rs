@@ -6,6 +6,7 @@ use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::backup::{self, Backups};
+use crate::cuts::read_page;
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
 use crate::keeping::{CopyMessage, Keeping};
@@ -16,8 +17,8 @@ use crate::seam::Seams;
 use crate::sessions::Sessions;
 use crate::state::State;
 use crate::{
-    Action, BackupAnswer, BackupRequest, Condition, DeviceAnswer, DeviceCall, DeviceRefusal, Event, Order,
-    Overview, SessionId, Settings, Status, Tuning, Verdict,
+    Action, BackupAnswer, BackupRequest, Condition, DeviceAnswer, DeviceCall, DeviceRefusal, Event, Finding,
+    Inquiry, Order, Overview, SessionId, Settings, Status, Tuning, Verdict,
 };
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
@@ -186,6 +187,26 @@ impl Server {
         }
         let context = context!(self, now);
         call.answer(home, self.sessions.clerk(), context)
+    }
+
+    /// Answers a console's question.
+    pub fn inquire(&mut self, inquiry: &Inquiry, now: Moment) -> Result<Finding> {
+        let serves = |scope| self.refusal().is_none() && self.state.hosts(scope);
+        let page_bytes = self.tuning.page_bytes;
+        Ok(match inquiry {
+            Inquiry::Read(read) if serves(read.scope) => {
+                Finding::Page(read_page(read, &self.state, page_bytes)?)
+            }
+            Inquiry::Search(search) if serves(search.scope) => {
+                Finding::Page(search.step(&self.state, page_bytes)?)
+            }
+            Inquiry::Read(_) | Inquiry::Search(_) => Finding::NotAHost,
+            Inquiry::Contacts => Finding::Contacts(self.sessions.contacts(&self.seams, now)),
+            Inquiry::Overview => {
+                let context = context!(self, now);
+                Finding::Overview(self.placing.overview(context).into())
+            }
+        })
     }
 
     /// Follows any later placement or charter that is in another server's atlas, or else in the latest cut.

@@ -1,5 +1,7 @@
 //! A server's account of itself, for operators.
 
+use std::fmt;
+
 use seamline_core::{Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +69,17 @@ pub enum Condition {
     Isolated,
     /// Its disk is full, failing or damaged. It starts afresh once that is mended.
     Disk,
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::CatchingUp => "catching up",
+            Self::Serving => "serving",
+            Self::Isolated => "isolated",
+            Self::Disk => "disk trouble",
+        })
+    }
 }
 
 /// One scope on one server.

@@ -4,15 +4,19 @@
 
 mod handheld;
 mod story;
+mod trade;
 mod wifi;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use seamline_core::{Role, ServerId};
+use seamline_core::{Role, ServerId, Topology};
+use seamline_link::Authority;
 use tempfile::TempDir;
 use tokio::process::{ChildStdin, Command};
 use tokio::time::{sleep, timeout};
@@ -33,10 +37,14 @@ pub struct Arguments {
     /// Don't pause for the reader between scenes
     #[arg(long)]
     fast: bool,
+    /// Afterwards, keep the cluster running with live trade to watch in its console, until Ctrl-C
+    #[arg(long)]
+    keep: bool,
 }
 
 /// Everyone in the story. Only the tills are on the Wi-Fi that fails.
 struct Stage {
+    troupe: Troupe,
     servers: BTreeMap<ServerId, (Process, Option<ChildStdin>)>,
     wifi: Wifi,
     office: Handheld,
@@ -46,25 +54,80 @@ struct Stage {
     pause: Duration,
 }
 
+/// What it takes to bring on one more device.
+struct Troupe {
+    directory: PathBuf,
+    authority: Authority,
+    topology: Topology,
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(&Arguments { fast }: &Arguments) -> Result<()> {
-    let (stop, started, directory) =
-        (stop_signal()?, Instant::now(), TempDir::with_prefix("seamline-demo-")?);
-    let play = async {
-        let mut stage =
-            Stage::set(directory.path(), Duration::from_millis(if fast { 0 } else { 1500 })).await?;
-        story::tell(&mut stage).await?;
-        stage.strike().await
+pub async fn run(arguments: &Arguments) -> Result<()> {
+    let (stop, directory) = (stop_signal()?, TempDir::with_prefix("seamline-demo-")?);
+    let mut stop = pin!(stop);
+    let mut stage = tokio::select! {
+        outcome = timeout(STORY_TIME_MAX, play(directory.path(), arguments.fast)) => {
+            match outcome.unwrap_or_else(|_| bail!("it never got further")) {
+                Ok(stage) => stage,
+                Err(error) => return Err(error.context(format!("the story went wrong (the logs are in {})", directory.keep().display()))),
+            }
+        }
+        () = &mut stop => bail!("interrupted"),
     };
-    let outcome = tokio::select! {
-        outcome = timeout(STORY_TIME_MAX, play) => outcome.unwrap_or_else(|_| bail!("it never got further")),
-        () = stop => bail!("interrupted"),
-    };
-    outcome
-        .with_context(|| format!("the story went wrong (the logs are in {})", directory.keep().display()))?;
+    if arguments.keep {
+        tokio::select! {
+            // Ctrl-C reaches the devices too, and their ends are then no failure.
+            biased;
+            () = stop => println!("Stopped."),
+            Err(error) = keep_trading(&mut stage) => return Err(error),
+        }
+    } else {
+        println!("To watch it trade in the console, run: scripts/demo --keep");
+        println!("To play with it yourself, run: target/release/seamline up");
+    }
+    stage.strike().await
+}
+
+async fn play(directory: &Path, fast: bool) -> Result<Stage> {
+    let started = Instant::now();
+    let mut stage = Stage::set(directory, Duration::from_millis(if fast { 0 } else { 1500 })).await?;
+    story::tell(&mut stage).await?;
     println!("\nEvery ✓ was checked. That took {:.1} s.", started.elapsed().as_secs_f64());
-    println!("To play with it yourself, run: target/release/seamline up");
-    Ok(())
+    Ok(stage)
+}
+
+async fn keep_trading(stage: &mut Stage) -> Result<Infallible> {
+    let directory = stage.troupe.directory.clone();
+    let is_dead = |id: &&ServerId| !stage.servers.contains_key(id);
+    let dead = *stage.troupe.topology.servers.keys().find(is_dead).context("the story kills a server")?;
+    let (mut server, lifeline) = Process::start(&directory, dead)?;
+    let announcement = server.until_serving().await?;
+    stage.servers.insert(dead, (server, lifeline));
+    trade::open(stage).await?;
+    println!(
+        "
+The dead server is back, and six tills go on selling. The Wi-Fi fails now and then.
+
+  {announcement}
+  The password is {password}
+
+In a terminal: target/release/seamline status --cluster {directory}
+Ctrl-C stops it all, and deletes that directory.",
+        password = ClusterDirectory(&directory).secrets()?.password,
+        directory = directory.display(),
+    );
+    trade::carry_on(stage).await
+}
+
+impl Troupe {
+    async fn enrol(&self, name: &str, role: Role, wifi: Option<&Wifi>) -> Result<Handheld> {
+        let expires = SystemTime::now() + STORY_TIME_MAX;
+        let token = self.authority.token(&self.topology, name, SITE.parse()?, role, expires)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["device", "--data", name, "--token", &token.to_string()]);
+        command.args(wifi.iter().flat_map(|wifi| ["--proxy", &wifi.url]));
+        Handheld::start(command.current_dir(&self.directory)).await
+    }
 }
 
 impl Stage {
@@ -76,22 +139,15 @@ impl Stage {
         let mut servers: BTreeMap<_, _> = servers.collect::<Result<_>>()?;
         try_join_all(servers.values_mut().map(|(server, _)| server.until_serving())).await?;
 
-        let wifi = Wifi::start().await?;
-        let enrol = async |name: &str, role, proxy: &[&str]| {
-            let token =
-                authority.token(&topology, name, SITE.parse()?, role, SystemTime::now() + STORY_TIME_MAX)?;
-            let mut command = Command::new(std::env::current_exe()?);
-            command.args(["device", "--data", name, "--token", &token.to_string()]).args(proxy);
-            Handheld::start(command.current_dir(directory)).await
-        };
-        let on_wifi = ["--proxy", &wifi.url];
+        let (troupe, wifi) =
+            (Troupe { directory: directory.to_owned(), authority, topology }, Wifi::start().await?);
         let (office, ada, ben, gate) = tokio::try_join!(
-            enrol("office", Role::Operator, &[]),
-            enrol("ada", Role::Member, &on_wifi),
-            enrol("ben", Role::Member, &on_wifi),
-            enrol("gate", Role::Member, &[]),
+            troupe.enrol("office", Role::Operator, None),
+            troupe.enrol("ada", Role::Member, Some(&wifi)),
+            troupe.enrol("ben", Role::Member, Some(&wifi)),
+            troupe.enrol("gate", Role::Member, None),
         )?;
-        Ok(Self { servers, wifi, office, ada, ben, gate, pause })
+        Ok(Self { troupe, servers, wifi, office, ada, ben, gate, pause })
     }
 
     async fn scene(&self, title: &str) {

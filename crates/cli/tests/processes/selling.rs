@@ -25,7 +25,7 @@ fn refused(reason: &str) -> Value {
 }
 
 /// Copies a stopped device's files. Its witness is elsewhere.
-fn copy_directory(cluster: &Cluster, from: &str, to: &str) {
+pub fn copy_directory(cluster: &Cluster, from: &str, to: &str) {
     fs::remove_dir_all(cluster.path(to)).ok();
     fs::create_dir(cluster.path(to)).unwrap();
     for file in fs::read_dir(cluster.path(from)).unwrap().map(Result::unwrap) {

@@ -1,6 +1,7 @@
 //! One server process: started, kept running, harmed when told, and sampled twice a second.
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -108,7 +109,8 @@ impl ServerHandle {
         };
         let (publisher, timings) = watch::channel(nothing);
         let (supervisor, status) = (Supervisor::new(process), watch::Sender::default());
-        let polling = poll_status(format!("http://{}/status", at.admin), status.clone());
+        let polling =
+            poll_status(format!("http://{}/status", at.admin), cluster.file("monitor.token"), status.clone());
         let server = Server { supervisor, arguments, clock, runs: 0, status, timings: publisher };
         let task = tokio::spawn(async move {
             tokio::select! { outcome = server.run(inbox) => outcome, outcome = polling => outcome }
@@ -218,11 +220,14 @@ impl Server {
 }
 
 /// Asks for the status over and over, apart from the supervision, which a frozen server must not hold up.
-async fn poll_status(url: String, latest: watch::Sender<Option<Status>>) -> Result<()> {
+async fn poll_status(url: String, token: PathBuf, latest: watch::Sender<Option<Status>>) -> Result<()> {
+    let token = std::fs::read_to_string(token)?;
     let client = reqwest::Client::builder().no_proxy().timeout(STATUS_TIMEOUT).build()?;
     loop {
         let next = Instant::now() + SAMPLE_INTERVAL / 2;
-        let body = async { client.get(&url).send().await?.error_for_status()?.bytes().await };
+        let body = async {
+            client.get(&url).bearer_auth(token.trim()).send().await?.error_for_status()?.bytes().await
+        };
         let status = body.await.ok().map(|body| serde_json::from_slice(&body)).transpose();
         latest.send_replace(anyhow::Context::context(status, "a server's status is not as the lab expects")?);
         tokio::time::sleep_until(next).await;

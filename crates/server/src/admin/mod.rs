@@ -1,16 +1,51 @@
-//! What operators can ask a running server, over plain HTTP. It changes nothing, and has no login, so it
-//! belongs on loopback or a private network.
+//! The admin port. It changes nothing. It speaks plain HTTP, so it belongs on a private network or behind a TLS proxy.
+//!
+//! | path | for | says |
+//! | --- | --- | --- |
+//! | `/healthz` | anyone | whether the state machine's thread answers |
+//! | `/readyz` | anyone | whether the server takes devices |
+//! | `/status`, `/metrics` | monitors and operators | the server's own figures |
+//! | all else | operators | whatever [`Admin::console`] does |
 
-use axum::extract::State;
+mod login;
+mod metrics;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
-use axum::routing::get;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
 use axum::{Json, Router};
+use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
+use self::login::Door;
+pub use self::login::{Logins, Secrets};
 use crate::shell::{Inbox, Input};
 use crate::{Status, Traffic};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const LOGIN_BYTES_MAX: usize = 1024;
+const CONTENT_POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; \
+                              form-action 'self'; frame-ancestors 'none'";
+
+/// What a server's admin port serves, and to whom.
+pub struct Admin {
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// Who may use it.
+    pub logins: Logins,
+    /// The pages behind the login. They know about apps, which a server does not, so they come from outside.
+    pub console: Router,
+}
 
 /// The answer to `GET /status`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,15 +74,60 @@ pub struct DiskReport {
     pub has_state_set_aside: bool,
 }
 
-pub(crate) async fn serve(listener: TcpListener, inbox: Inbox) {
-    let routes = Router::new().route("/status", get(status)).with_state(inbox);
+type Failure = (StatusCode, String);
+
+pub(crate) async fn serve(listener: TcpListener, server: ServerId, admin: Admin, inbox: Inbox) {
+    let door = Arc::new(Door::new(server, admin.logins));
+    let figures = Router::new().route("/status", get(status)).route("/metrics", get(scrape));
+    let entrance = Router::new().route("/login", post(login::log_in)).route("/logout", post(login::log_out));
+    let routes = Router::new()
+        .route("/healthz", get(health))
+        .route("/readyz", get(readiness))
+        .merge(figures.route_layer(from_fn_with_state(door.clone(), login::monitors_too)))
+        .with_state(inbox)
+        .merge(entrance.layer(DefaultBodyLimit::max(LOGIN_BYTES_MAX)).with_state(door.clone()))
+        .fallback_service(admin.console.layer(from_fn_with_state(door, login::operators_only)))
+        .layer(map_response(keep_private));
     if let Err(error) = axum::serve(listener, routes).await {
         tracing::error!(%error, "the admin port has stopped");
     }
 }
 
-async fn status(State(inbox): State<Inbox>) -> Result<Json<Report>, StatusCode> {
+async fn keep_private(response: Response) -> impl IntoResponse {
+    let headers = [
+        (CONTENT_SECURITY_POLICY, CONTENT_POLICY),
+        (CACHE_CONTROL, "no-store"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    (headers, response)
+}
+
+async fn health(State(inbox): State<Inbox>) -> Result<&'static str, Failure> {
+    report(&inbox).await.map(|_| "ok\n")
+}
+
+async fn readiness(State(inbox): State<Inbox>) -> Result<&'static str, Failure> {
+    let Report { serving, status, .. } = report(&inbox).await?;
+    serving.then_some("ok\n").ok_or_else(|| unavailable(status.condition))
+}
+
+async fn status(State(inbox): State<Inbox>) -> Result<Json<Report>, Failure> {
+    report(&inbox).await.map(Json)
+}
+
+async fn scrape(State(inbox): State<Inbox>) -> Result<String, Failure> {
+    metrics::render(&report(&inbox).await?).map_err(unavailable)
+}
+
+async fn report(inbox: &Inbox) -> Result<Report, Failure> {
     let (reply, report) = oneshot::channel();
-    inbox.post_from_caller(Input::Report(reply), 0).await;
-    report.await.map(Json).map_err(|_stopping| StatusCode::SERVICE_UNAVAILABLE)
+    let ask = async {
+        inbox.post_from_caller(Input::Report(reply), 0).await;
+        report.await.map_err(|_| unavailable("stopping"))
+    };
+    timeout(REPORT_TIMEOUT, ask).await.map_err(|_| unavailable("stuck"))?
+}
+
+fn unavailable(reason: impl std::fmt::Display) -> Failure {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }

@@ -54,6 +54,10 @@ pub(super) enum Next {
 }
 
 impl Follower {
+    pub fn is_in_a_pass(&self) -> bool {
+        self.pass.is_some()
+    }
+
     /// Picks up from what the device says it has, as far as this server can make sense of it.
     pub fn resume(watched: Watched, shown: Option<&Bookmark>, state: &State) -> Self {
         let Watched { id, shape, held, staged, .. } = watched;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-pub(crate) use reads::{ReadMessage, Reads};
+pub(crate) use reads::{ReadMessage, Reads, read_page};
 use seamline_core::limits::{KEY_BYTES_MAX, SHAPES_MAX};
 use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
 use seamline_core::rights::RIGHT_PREFIX;
@@ -150,6 +150,11 @@ impl Cuts {
     /// How many such messages are waiting.
     pub fn waiting_answers(&self, session: SessionId) -> usize {
         self.feeds.get(&session).map_or(0, |feed| feed.after_cut.len())
+    }
+
+    /// Whether any of a device's shapes is having a pass.
+    pub fn is_catching_up(&self, session: SessionId) -> bool {
+        self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(Follower::is_in_a_pass))
     }
 
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.

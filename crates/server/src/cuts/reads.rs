@@ -81,7 +81,7 @@ impl Reads {
         context: &mut Context,
     ) -> Result<()> {
         if context.state.hosts(read.scope) {
-            let page = answer(&read, context.state, self.page_bytes)?;
+            let page = read_page(&read, context.state, self.page_bytes)?;
             cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), context.now);
         } else if !context.topology.scopes.contains_key(&read.scope) {
             context.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
@@ -124,7 +124,7 @@ impl Reads {
             let ready: Vec<_> =
                 self.guests.extract_if(.., |guest| context.await_position(guest.ticket.after)).collect();
             for Guest { from, ticket, read, .. } in ready {
-                let page = answer(&read, state, self.page_bytes)?;
+                let page = read_page(&read, state, self.page_bytes)?;
                 context.tell_peer(from, ReadMessage::Answer { ticket, page, at }.into());
             }
         }
@@ -157,7 +157,7 @@ impl Reads {
 }
 
 /// Reads in key order until the page is full, so that the next page can start where this one stops.
-fn answer(read: &Read, state: &State, page_bytes: usize) -> Result<Page> {
+pub(crate) fn read_page(read: &Read, state: &State, page_bytes: usize) -> Result<Page> {
     let keys = read.keys.iter().map(|key| (key.as_str(), false));
     let mut targets: Vec<_> =
         keys.chain(read.prefixes.iter().map(|prefix| (prefix.as_str(), true))).collect();

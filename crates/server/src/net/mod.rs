@@ -89,7 +89,11 @@ impl Reception {
             }
             Caller::Operator => {
                 drop(place);
-                operators::serve(session, link, &self.inbox).await;
+                operators::serve(session, link, |_| true, &self.inbox).await;
+            }
+            Caller::Observer => {
+                drop(place);
+                operators::serve(session, link, OperatorCall::only_looks, &self.inbox).await;
             }
             Caller::Server(peer) => {
                 drop(place);

@@ -33,7 +33,7 @@ use seamline_core::rights::{
     Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError,
     StockRequest,
 };
-use seamline_core::{Group, Identity, Moment, Scope, ServerId, codec};
+use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
 
 use self::decide::{Claimant, Decree, check_claim};
@@ -312,6 +312,11 @@ impl Seams {
             bytes += group_bytes;
         }
         groups
+    }
+
+    /// How many of a holder's claims are at this server's desks.
+    pub fn open_claims(&self, holder: HolderId) -> usize {
+        self.desks.values().map(|desk| desk.open_claims(holder)).sum()
     }
 
     pub fn status(&self) -> Vec<SeamStatus> {

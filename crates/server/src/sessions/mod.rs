@@ -5,6 +5,7 @@
 //! forward. Until then that device waits alone: nothing of it is in any lane, so nothing can queue behind it.
 
 mod admission;
+mod contacts;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,8 @@ use seamline_core::limits::{
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer, Watched};
 use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, ServerId, codec};
 
+use self::contacts::Departures;
+pub use self::contacts::{Contact, Presence};
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Terms};
 use crate::cuts::{Cuts, ReadMessage, Reads};
@@ -36,6 +39,7 @@ pub(crate) struct Sessions {
     cuts: Cuts,
     reads: Reads,
     allowances: Allowances,
+    departures: Departures,
 }
 
 struct Session {
@@ -94,6 +98,7 @@ impl Sessions {
             waiting: BTreeSet::new(),
             uploads: Uploads::new(Clerk::new(lane)),
             allowances: Allowances::default(),
+            departures: Departures::default(),
             cuts: Cuts::new(tuning.clone()),
             reads: Reads::new(tuning.page_bytes),
         }
@@ -139,6 +144,7 @@ impl Sessions {
     pub fn forget(&mut self, id: SessionId) {
         if let Some(session) = self.sessions.remove(&id) {
             self.allowances.close(session.identity.device, id);
+            self.departures.note(&session);
         }
         self.waiting.remove(&id);
         self.uploads.close(id);

@@ -116,6 +116,10 @@ impl Uploads {
         Ok(())
     }
 
+    pub fn unreceived_groups(&self, session: SessionId) -> usize {
+        self.queues.get(&session).map_or(0, |queue| queue.window_groups)
+    }
+
     pub fn has_groups(&self) -> bool {
         !self.fresh.is_empty() || !self.backlogged.is_empty() || !self.clerk.accepted.is_empty()
     }

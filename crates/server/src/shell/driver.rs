@@ -98,6 +98,13 @@ impl Driver<'_> {
             Input::Operator(_, OperatorCall::Devices(home, call), reply) => {
                 reply.send(OperatorAnswer::Devices(self.server.devices(home, call, now)?)).ok();
             }
+            Input::Operator(_, OperatorCall::Inquiry(inquiry), reply) => {
+                reply.send(OperatorAnswer::Inquiry(self.server.inquire(&inquiry, now)?)).ok();
+            }
+            Input::Operator(_, OperatorCall::Health, reply) => {
+                let Report { status, disk, .. } = self.report();
+                reply.send(OperatorAnswer::Health(status.into(), disk)).ok();
+            }
             Input::Stop(outcome) => outcome?,
         }
         Ok(())

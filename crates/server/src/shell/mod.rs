@@ -28,7 +28,7 @@ use self::driver::{Clock, Driver, SLOW_TURN};
 use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
 use self::recovery::{Recovery, Run};
-pub use crate::admin::{DiskReport, Report};
+pub use crate::admin::{Admin, DiskReport, Logins, Report, Secrets};
 pub use crate::backup::take_backup;
 use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
@@ -54,8 +54,8 @@ pub struct Options {
     pub found: bool,
     /// Where to listen, if not at its address in the topology.
     pub listen: Option<SocketAddr>,
-    /// Where to answer `GET /status`.
-    pub admin: Option<SocketAddr>,
+    /// Its admin port, if it is to have one.
+    pub admin: Option<Admin>,
     /// Carries all its outgoing connections.
     pub proxy: Option<Proxy>,
 }
@@ -108,7 +108,8 @@ pub fn run(
     let (acceptor, dialer) = (Acceptor::new(&identity)?, Dialer::new(identity.credentials(), proxy)?);
     let directory = DataDirectory::lock(&data, &identity.to_string(), found)
         .map_err(|error| Error::Directory(data, error))?;
-    let (socket, admin_socket) = (bind(listen)?, admin.map(bind).transpose()?);
+    let (socket, admin_socket) =
+        (bind(listen)?, admin.as_ref().map(|admin| bind(admin.address)).transpose()?);
     let addresses = Addresses {
         listen: socket.local_addr()?,
         admin: admin_socket.as_ref().map(TcpSocket::local_addr).transpose()?,
@@ -129,9 +130,8 @@ pub fn run(
         inbox: inbox.clone(),
     };
     network.spawn(reception.run(net::listen(socket)?));
-    if let Some(socket) = admin_socket {
-        network.spawn(admin::serve(net::listen(socket)?, inbox.clone()));
-    }
+    let _admin =
+        admin_socket.zip(admin).map(|(socket, admin)| start_admin(socket, id, admin, &inbox)).transpose()?;
     network.spawn(post_when_stopped(stop, inbox.clone()));
     tracing::info!(%id, address = %addresses.listen, "started");
 
@@ -185,6 +185,14 @@ fn bind(address: SocketAddr) -> Result<TcpSocket, Error> {
 
 fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+}
+
+/// On a thread of its own, so that drawing a console never holds up a device's message.
+fn start_admin(socket: TcpSocket, id: ServerId, admin: Admin, inbox: &Inbox) -> io::Result<Runtime> {
+    let runtime = start_runtime("admin", 1)?;
+    let _within_runtime = runtime.enter();
+    runtime.spawn(admin::serve(net::listen(socket)?, id, admin, inbox.clone()));
+    Ok(runtime)
 }
 
 async fn post_when_stopped(stop: impl Future<Output = ()>, inbox: Inbox) {

@@ -20,7 +20,7 @@ use super::driver::Clock;
 use super::inbox::{Input, Inputs};
 use crate::admin::{DiskReport, Report};
 use crate::disk::{DiskError, Result, Volume};
-use crate::net::Reply;
+use crate::net::{OperatorAnswer, OperatorCall, Reply};
 use crate::storage::{DataDirectory, Syncer};
 use crate::{Server, Settings, Status, Traffic};
 
@@ -126,6 +126,10 @@ impl Recovery {
             Input::Report(reply) => {
                 let (status, disk) = (Status::without_a_disk(self.settings.id), self.report.clone());
                 reply.send(Report { serving: false, status, disk, traffic: Traffic::default() }).ok();
+            }
+            Input::Operator(_, OperatorCall::Health, reply) => {
+                let status = Status::without_a_disk(self.settings.id);
+                reply.send(OperatorAnswer::Health(status.into(), self.report.clone())).ok();
             }
             Input::Stop(Ok(())) => return ControlFlow::Break(()),
             _ => {}

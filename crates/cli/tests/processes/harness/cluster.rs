@@ -13,12 +13,10 @@ use seamline_device::{Device, Options};
 use seamline_link::Token;
 use seamline_server::shell::Report;
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
 use super::network::Network;
-use super::{eventually, hold_everything, in_time, output_of, seamline};
+use super::{eventually, hold_everything, http_client, in_time, output_of, seamline};
 
 /// How many more servers have addresses, in case a test adds them.
 const SPARE_SERVERS: u16 = 3;
@@ -151,11 +149,19 @@ impl Cluster {
 
     /// A server's `GET /status`, if it answers.
     pub async fn report(&self, server: u16) -> Option<Report> {
-        let mut stream = TcpStream::connect(self.addresses[&server][1]).await.ok()?;
-        let mut response = String::new();
-        stream.write_all(b"GET /status HTTP/1.0\r\n\r\n").await.ok()?;
-        stream.read_to_string(&mut response).await.ok()?;
-        Some(serde_json::from_str(response.split_once("\r\n\r\n")?.1).unwrap())
+        let response =
+            self.get(server, "/status").bearer_auth(self.secret("monitor.token")).send().await.ok()?;
+        let body = response.error_for_status().ok()?.bytes().await.ok()?;
+        Some(serde_json::from_slice(&body).unwrap())
+    }
+
+    /// A request to a server's admin port, with no login.
+    pub fn get(&self, server: u16, path: &str) -> reqwest::RequestBuilder {
+        http_client().get(format!("http://{}{path}", self.admin_address(server)))
+    }
+
+    pub fn secret(&self, file: &str) -> String {
+        fs::read_to_string(self.path(file)).unwrap().trim().to_owned()
     }
 
     pub async fn until_all_serve(&self) {

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 pub use self::cluster::Cluster;
 pub use self::raw::{RawDevice, RawSession, add};
 pub use self::shop::{Answer, Events, Gateway, Shop};
-pub use self::staff::{Staff, assert_has, line, sale};
+pub use self::staff::{Staff, assert_has, has, line, sale};
 pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};
 
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
@@ -110,4 +110,9 @@ pub async fn until_count(device: &Device, scope: Scope, key: &str, expected: i64
     })
     .await;
     assert_eq!(count(device, scope, key), expected);
+}
+
+/// It follows no redirects, so that a test sees the cookies that come with them.
+pub fn http_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build().unwrap()
 }

@@ -31,7 +31,7 @@ pub fn assert_has(actual: &Value, expected: Value) {
     assert!(has(actual, &expected), "expected {expected}\n     got {actual}");
 }
 
-fn has(actual: &Value, expected: &Value) -> bool {
+pub fn has(actual: &Value, expected: &Value) -> bool {
     match (actual, expected) {
         (Value::Object(_), Value::Object(fields)) => {
             fields.iter().all(|(name, field)| has(&actual[name], field))

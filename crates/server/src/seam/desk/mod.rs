@@ -86,6 +86,10 @@ impl<Client> Desk<Client> {
         }
     }
 
+    pub fn open_claims(&self, holder: HolderId) -> usize {
+        self.claims.get(&holder).map_or(0, BTreeMap::len)
+    }
+
     /// Whether a claim should first be tried on its device's home, which has a slice of the item.
     pub fn is_for_slice(&mut self, now: Moment, claimant: Claimant, claim: &Claim, cut: Hosted<'_>) -> bool {
         let is_here = self.claims.get(&claimant.holder).is_some_and(|claims| claims.contains_key(&claim.id));

@@ -1,0 +1,116 @@
+//! `seamline status`: what the console shows, in a terminal. With `--json`, exactly what its API answers.
+
+mod text;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use seamline_console::{Attention, Cluster, Console, DeviceFilter, Headcount, ItemFilter};
+use seamline_core::Scope;
+use seamline_link::{Dialer, Proxy};
+use serde::Serialize;
+
+use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY};
+
+/// How long the summary waits for the search for alarms. It then says which scopes are left out.
+const SUMMARY_PATIENCE: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    view: Option<View>,
+    /// The directory that `seamline init` or `seamline up` made
+    #[arg(long, global = true, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Reach the servers through socks5://[USER:PASSWORD@]HOST:PORT
+    #[arg(long, global = true, value_name = "URL")]
+    proxy: Option<Proxy>,
+}
+
+#[derive(clap::Subcommand)]
+enum View {
+    /// Devices, with their last contact and what they wait for
+    Devices {
+        /// Part of a name or an id
+        #[arg(default_value = "")]
+        search: String,
+        /// Only those of this home
+        #[arg(long, value_name = "SCOPE")]
+        home: Option<Scope>,
+        /// Only those that are not connected, or are waiting for something
+        #[arg(long)]
+        troubled: bool,
+        /// Skip so many
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        skip: usize,
+    },
+    /// A page of a scope's items, as free, held, stranded and sold
+    Stock {
+        scope: Scope,
+        /// What their names start with
+        #[arg(default_value = "")]
+        search: String,
+        /// Start after this item
+        #[arg(long, value_name = "ITEM")]
+        after: Option<String>,
+    },
+    /// One item, with its holders and its seat map
+    Item { scope: Scope, item: String },
+    /// Alarms and pending sales, however long it takes to search every scope
+    Alarms,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    cluster: Cluster,
+    fleet: Headcount,
+    #[serde(flatten)]
+    attention: Attention,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { view, cluster, json, proxy }: Arguments) -> Result<()> {
+    let directory = ClusterDirectory(&cluster);
+    let dialer = Dialer::new(&directory.authority()?.operator_credentials(), proxy)?;
+    let console = Console::new(dialer, directory.topology()?);
+    match view {
+        None => {
+            let attention = search(&console, SUMMARY_PATIENCE).await?;
+            let fleet = console.devices(&DeviceFilter::default()).await?.fleet;
+            print(&Summary { cluster: console.cluster().await?, fleet, attention }, json, text::summary)
+        }
+        Some(View::Devices { search, home, troubled, skip }) => {
+            let page = console.devices(&DeviceFilter { search, home, troubled, skip }).await?;
+            print(&page, json, |page| text::devices(page, skip))
+        }
+        Some(View::Stock { scope, search, after }) => {
+            print(&console.items(&ItemFilter { scope, search, after }).await?, json, text::items)
+        }
+        Some(View::Item { scope, item }) => print(&console.item(scope, &item).await?, json, text::item),
+        Some(View::Alarms) => print(&search(&console, Duration::MAX).await?, json, text::attention),
+    }
+}
+
+async fn search(console: &Arc<Console>, patience: Duration) -> Result<Attention> {
+    let started = Instant::now();
+    loop {
+        let attention = console.attention().await?;
+        if attention.coverage.searching.is_empty() || started.elapsed() > patience {
+            return Ok(attention);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn print<T: Serialize>(view: &T, json: bool, in_words: impl FnOnce(&T) -> Vec<String>) -> Result<()> {
+    let text = if json { serde_json::to_string_pretty(view)? } else { in_words(view).join("\n") };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}

@@ -1,0 +1,106 @@
+// What every page is made of. Text only ever enters the document as text, since devices choose much of it.
+
+const REFRESH_MS = 1000;
+/** A slow answer was costly, so the next request waits this many times as long. */
+const REST_FACTOR = 4;
+
+/** `make("td.figure", {title}, ...children)`. Children that are null or false are left out. */
+export function make(selector, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const element = document.createElement(tag || "div");
+  element.classList.add(...classes);
+  if (children[0]?.constructor === Object) Object.assign(element, children.shift());
+  element.append(...children.flat().filter((child) => child != null && child !== false));
+  return element;
+}
+
+export const card = (...children) => make("section.card", ...children);
+export const heading = (title, aside) => make("h2", title, aside && make("small", aside));
+export const note = (text) => make("p.note", text);
+export const state = (tone, text) => make(`span.state.${tone}`, text);
+export const link = (page, parameters, ...children) => make("a", { href: address(page, parameters) }, ...children);
+
+/** Each column is `[title, cell]`. A title that starts with `#` heads figures. */
+export function table(rows, columns, whenEmpty) {
+  if (rows.length === 0) return note(whenEmpty);
+  const kind = (title) => (title.startsWith("#") ? ".figure" : "");
+  const titles = columns.map(([title]) => make(`th${kind(title)}`, title.replace("#", "")));
+  const line = (row) => make("tr", columns.map(([title, cell]) => make(`td${kind(title)}`, cell(row))));
+  return make("table", make("thead", make("tr", titles)), make("tbody", rows.map(line)));
+}
+
+export const count = (number) => number.toLocaleString("en");
+
+export function bytes(number) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
+  return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+export function ago(ms) {
+  if (ms == null) return "unknown";
+  const [size, unit] = [[864e5, "d"], [36e5, "h"], [6e4, "min"], [1e3, "s"]].find(([size]) => ms >= 2 * size) ?? [];
+  return unit ? `${Math.floor(ms / size)} ${unit} ago` : "just now";
+}
+
+const query = (parameters) => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+const address = (page, parameters) => `#${page}?${query(parameters)}`;
+
+/** A list of scopes and a search box. They change the page's address, so that Back and bookmarks work. */
+export function controls(page, parameters, { name, options }, placeholder, ...more) {
+  const option = ([value, text]) => make("option", { value, selected: value === parameters[name] }, text);
+  const form = make("form.controls",
+    make("select", { name, ariaLabel: "Scope" }, options.map(option)),
+    make("input", { name: "search", type: "search", placeholder, ariaLabel: placeholder, value: parameters.search ?? "" }),
+    more);
+  form.oninput = form.onsubmit = (event) => {
+    event.preventDefault();
+    location.replace(address(page, Object.fromEntries(new FormData(form))));
+  };
+  return form;
+}
+
+export async function ask(path, parameters = {}, signal = null) {
+  const response = await fetch(`api/${path}?${query(parameters)}`, { signal });
+  if (response.status === 401) location.reload();
+  if (response.ok) return response.json();
+  const text = await response.text();
+  throw new Error(text.startsWith("{") ? JSON.parse(text).error : text);
+}
+
+/**
+ * An element that shows `draw` of the latest answer, until `signal` is aborted. A hidden tab asks for nothing.
+ * If a request fails, the last answer stays, dimmed, under the reason.
+ */
+export function live(signal, [path, parameters], draw) {
+  const element = make("", note("Asking…"));
+  let shown = make("");
+  let shownAs;
+  const refresh = async () => {
+    try {
+      const answer = await ask(path, parameters, signal);
+      // Redrawing would take away what the reader has selected, or is about to click.
+      if (JSON.stringify(answer) === shownAs || (shownAs && isBusy(element))) return;
+      [shown, shownAs] = [make("", draw(answer)), JSON.stringify(answer)];
+      element.replaceChildren(shown);
+    } catch (error) {
+      const reason = error instanceof TypeError ? "This server does not answer. Any other shows the same." : error.message;
+      shownAs = undefined;
+      element.replaceChildren(make("p.failure", { role: "alert" }, reason), shown);
+    }
+  };
+  (async () => {
+    while (!signal.aborted) {
+      const began = performance.now();
+      if (!document.hidden) await refresh();
+      await sleep(REST_FACTOR * (performance.now() - began));
+      // All on one beat, so that the parts of a page agree.
+      await sleep(REFRESH_MS - (performance.now() % REFRESH_MS));
+    }
+  })();
+  return element;
+}
+
+const sleep = (ms) => new Promise((wake) => setTimeout(wake, Math.ceil(ms)));
+
+const isBusy = (element) =>
+  element.matches(":active") || (!getSelection().isCollapsed && element.contains(getSelection().anchorNode));

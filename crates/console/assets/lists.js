@@ -1,0 +1,74 @@
+// The pages that are one list each: devices, pending sales and alarms.
+
+import { ago, card, controls, count, heading, link, live, make, note, state, table } from "./draw.js";
+
+const PAGE_DEVICES = 50;
+const ALARMS = {
+  diverged_digest: ["bad", "Diverged digest"],
+  overruled_decision: ["bad", "Overruled decision"],
+  double_spend: ["bad", "Double spend"],
+  quarantined_upload: ["warn", "Quarantined upload"],
+  second_scan: ["warn", "Second scan"],
+};
+
+export function devices({ signal, cluster }, parameters) {
+  const homes = [["", "Every home"], ...cluster.scopes.map(({ scope }) => [scope, scope])];
+  const checkbox = make("input", { type: "checkbox", name: "troubled", value: "true", checked: !!parameters.troubled });
+  const troubled = make("label", checkbox, " Only those away or waiting");
+  return [card(
+    heading("Devices"),
+    controls("devices", parameters, { name: "home", options: homes }, "Part of a name or an id", troubled),
+    live(signal, ["devices", parameters], (page) => [
+      deviceTable(page.devices), pager(page, parameters), leftOut("No host serves", page.unserved)]))];
+}
+
+const deviceTable = (rows) => table(rows, [
+  ["Device", (device) => device.name],
+  ["Id", (device) => make("span.faint", device.id)],
+  ["Home", (device) => device.home],
+  ["Role", (device) => (device.revoked ? make("span.bad", "revoked") : device.role)],
+  ["Connection", ({ server }) => (server ? state("good", `server ${server}`) : state("warn", "away"))],
+  ["Last contact", (device) => ago(device.silent_ms)],
+  ["Waits for", (device) => (device.server ? device.waiting_for.join(", ") : make("span.faint", "a connection"))],
+], "No device matches.");
+
+function pager({ matching, devices }, parameters) {
+  const skip = Number(parameters.skip ?? 0);
+  const end = skip + devices.length;
+  return make(".pager",
+    devices.length > 0 && `${count(skip + 1)} to ${count(end)} of ${count(matching)}`,
+    skip > 0 && link("devices", { ...parameters, skip: Math.max(0, skip - PAGE_DEVICES) }, "Previous"),
+    end < matching && link("devices", { ...parameters, skip: end }, "Next"));
+}
+
+export function pending({ signal }) {
+  const wanted = ({ seats, together, count }) => seats?.join(" ") ?? (together ? `${together} together` : count);
+  const need = ({ scope, item, want }) => make("", `${wanted(want)} of `, link("stock", { scope, item }, item));
+  const columns = [["Sale", (sale) => sale.sale], ["Waits for", (sale) => sale.needs.map(need)]];
+  return [card(
+    heading("Pending sales", "those that have reached a server; an offline till may have more"),
+    live(signal, ["attention"], ({ pending, pending_count, coverage }) => [
+      table(pending, columns, "None has been found."), ...footnotes(pending, pending_count, coverage)]))];
+}
+
+export function alarms({ signal }) {
+  return [card(
+    heading("Alarms", "for a person to look into"),
+    live(signal, ["attention"], ({ alarms, alarm_count, coverage }) => [
+      alarmTable(alarms), ...footnotes(alarms, alarm_count, coverage)]))];
+}
+
+export const alarmTable = (rows) => table(rows, [
+  ["Alarm", (alarm) => state(...ALARMS[alarm.kind])],
+  ["About", (alarm) => alarm.subject],
+  ["Detail", (alarm) => make("span.faint", alarm.detail)],
+], "None has been found.");
+
+const footnotes = (listed, total, { searching, unserved, age_ms }) => [
+  listed.length < total && note(`These are ${count(listed.length)} of ${count(total)}.`),
+  leftOut("Still searching", searching),
+  leftOut("No host serves", unserved),
+  searching.length === 0 && note(`Searched ${ago(age_ms)}.`),
+];
+
+const leftOut = (reason, scopes) => scopes.length > 0 && make("p.note.warn", `${reason} ${scopes.join(", ")}.`);

@@ -1,0 +1,39 @@
+// Shows the page that the address names, such as `#stock?scope=leeds&item=arena`.
+
+import { ask, make } from "./draw.js";
+import { overview } from "./cluster.js";
+import { alarms, devices, pending } from "./lists.js";
+import { stock } from "./stock.js";
+
+const PAGES = { overview, stock, devices, pending, alarms };
+const RETRY_MS = 2000;
+const main = document.querySelector("main");
+let visit = new AbortController();
+
+async function show() {
+  visit.abort();
+  const { signal } = (visit = new AbortController());
+  const [name, query] = location.hash.slice(1).split("?");
+  const page = Object.hasOwn(PAGES, name) ? name : "overview";
+  for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.hash === `#${page}` ? "page" : null;
+  try {
+    const cluster = await ask("cluster", {}, signal);
+    replaceKeepingFocus(PAGES[page]({ signal, cluster }, Object.fromEntries(new URLSearchParams(query))));
+  } catch (error) {
+    if (signal.aborted) return;
+    main.replaceChildren(make("p.failure", { role: "alert" }, error.message));
+    setTimeout(() => signal.aborted || show(), RETRY_MS);
+  }
+}
+
+/** Each keystroke in a search box makes a new page, in which the typing must go on. */
+function replaceKeepingFocus(content) {
+  const { name, selectionStart } = document.activeElement;
+  main.replaceChildren(...content);
+  const field = name && main.querySelector(`[name=${name}]`);
+  field?.focus?.();
+  if (field?.type === "search") field.setSelectionRange(selectionStart, selectionStart);
+}
+
+addEventListener("hashchange", show);
+show();

@@ -1,0 +1,111 @@
+// Stock: a page of items, and one item with its seat map and holders.
+
+import { ago, ask, card, controls, count, heading, link, live, make, note, state, table } from "./draw.js";
+
+const PARTS = ["sold", "stranded", "held", "frozen", "free"];
+const SEAT_STATES = { ".": "free", h: "held", "!": "stranded", "*": "frozen", "#": "sold" };
+const GLANCE_ITEMS = 6;
+const SEAT_PITCH_MAX = 64;
+/** In the canvas's own pixels, which are about half the size of the page's. */
+const MAP_WIDTH = 1280;
+
+const firstSite = ({ scopes, root }) => scopes.find(({ scope }) => scope !== root)?.scope ?? root;
+
+export function stock({ signal, cluster }, { item, ...filter }) {
+  filter.scope ??= firstSite(cluster);
+  const options = cluster.scopes.map(({ scope }) => [scope, scope]);
+  const list = card(
+    heading("Items"),
+    controls("stock", filter, { name: "scope", options }, "The start of a name"),
+    live(signal, ["items", filter], ({ items, next }) => [
+      itemTable(items, filter, item),
+      make(".pager",
+        filter.after && link("stock", { ...filter, after: "" }, "First"),
+        next && link("stock", { ...filter, after: next }, "Next"))]));
+  const chosen = item
+    ? live(signal, ["item", { scope: filter.scope, item }], (it) => [...picture(it, filter.scope), ...holders(it)])
+    : note("Choose an item to see its seats, and who holds it.");
+  return [make(".columns", list, card(chosen))];
+}
+
+/** For the overview: one site's first items, and the largest seat map among them. */
+export function glance(signal, cluster) {
+  const scope = firstSite(cluster);
+  const stack = make(".stack", card(
+    heading(link("stock", { scope }, "Stock"), `the first items of ${scope}`),
+    live(signal, ["items", { scope }], ({ items }) => itemTable(items.slice(0, GLANCE_ITEMS), { scope }))));
+  const addSeatMap = ({ items }) => {
+    const [largest] = items.filter((item) => item.seated).sort((one, other) => other.stock - one.stock);
+    if (largest) stack.prepend(card(live(signal, ["item", { scope, item: largest.item }], (it) => picture(it, scope))));
+  };
+  // The list beside it says what went wrong.
+  ask("items", { scope }, signal).then(addSeatMap, () => {});
+  return stack;
+}
+
+function itemTable(items, filter, chosen) {
+  const figure = (part, tone) => (item) => make(item[part] ? `span${tone}` : "span.faint", count(item[part]));
+  return table(items, [
+    ["Item", ({ item }) => link("stock", { ...filter, item }, make(item === chosen ? "span.chosen" : "span", item))],
+    ["", bar],
+    ["#Free", figure("free", "")],
+    ["#Held", figure("held", "")],
+    ["#Stranded", figure("stranded", ".warn")],
+    ["#Sold", figure("sold", "")],
+    ...(items.some((item) => item.frozen) ? [["#Frozen", figure("frozen", "")]] : []),
+  ], "No item matches.");
+}
+
+const bar = (item) => make(".bar", PARTS.map((part) => make(`.${part}`, { style: `flex: ${item[part]}` })));
+
+function picture(item, scope) {
+  const parts = PARTS.toReversed().filter((part) => part !== "frozen" || item.frozen);
+  return [
+    heading(link("stock", { scope, item: item.item }, item.item), `${scope}, ${count(item.stock)} ${item.seated ? "seats" : "units"}`),
+    make(".legend", parts.map((part) => make("span", make(`i.${part}`), part, make("b", count(item[part]))))),
+    item.seated ? seatMap(item.rows) : make("p", bar(item)),
+  ];
+}
+
+const holders = ({ holders, holder_count }) => [
+  table(holders, [
+    ["Holder", (holder) => link("devices", { search: holder.device }, holder.device)],
+    ["Home", (holder) => holder.home],
+    ["State", (holder) => (holder.stranded ? state("warn", "stranded") : state("good", "held"))],
+    ["Last contact", (holder) => ago(holder.silent_ms)],
+    ["#Units", (holder) => count(holder.units)],
+  ], "No device holds any."),
+  holders.length < holder_count && note(`These are ${holders.length} of ${count(holder_count)} holders.`),
+];
+
+/** On a canvas, because a stadium has too many seats for an element each. Rows are centred, as in a hall. */
+function seatMap(rows) {
+  const widest = rows.reduce((most, row) => Math.max(most, row.states.length), 1);
+  const pitch = Math.min(SEAT_PITCH_MAX, MAP_WIDTH / widest, MAP_WIDTH / rows.length);
+  const indent = (row) => (MAP_WIDTH - pitch * row.states.length) / 2;
+  const canvas = make("canvas.seats", { width: MAP_WIDTH, height: Math.ceil(pitch * rows.length), ariaLabel: "Seat map" });
+  const [pen, colours] = [canvas.getContext("2d"), palette()];
+  rows.forEach((row, y) => [...row.states].forEach((seat, x) => {
+    pen.fillStyle = colours[SEAT_STATES[seat]];
+    pen.beginPath();
+    pen.roundRect(indent(row) + (x + 0.1) * pitch, (y + 0.1) * pitch, 0.8 * pitch, 0.8 * pitch, 0.22 * pitch);
+    pen.fill();
+  }));
+  canvas.onmousemove = ({ offsetX, offsetY }) => {
+    const scale = MAP_WIDTH / canvas.clientWidth;
+    const row = rows[Math.floor((offsetY * scale) / pitch)];
+    const x = row && Math.floor((offsetX * scale - indent(row)) / pitch);
+    canvas.title = row?.labels[x] ? `${row.labels[x]}: ${SEAT_STATES[row.states[x]]}` : "";
+  };
+  return canvas;
+}
+
+/** The style sheet's colours, as they come out in the reader's light or dark theme. */
+function palette() {
+  return Object.fromEntries(PARTS.map((part) => {
+    const swatch = document.body.appendChild(make(`.${part}`));
+    const colour = getComputedStyle(swatch).backgroundColor;
+    swatch.remove();
+    return [part, colour];
+  }));
+}

@@ -1,0 +1,178 @@
+//! What a person should look into: alarms, and sales that are still pending.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use seamline_core::Scope;
+use seamline_core::rights::Right;
+use seamline_device::Need;
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
+use seamline_tickets::{Ticket, Verdict};
+use serde::Serialize;
+
+use crate::cluster::RollCall;
+use crate::devices::Fleet;
+use crate::{Console, Coverage, Error};
+
+const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
+const LISTED_MAX: usize = 200;
+
+/// All that needs a person's attention. The lists stop short of the counts if those are large.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Attention {
+    /// How many alarms there are.
+    pub alarm_count: usize,
+    /// The gravest first.
+    pub alarms: Vec<Alarm>,
+    /// How many sales are pending, of those that have reached a server.
+    pub pending_count: usize,
+    /// In order of name.
+    pub pending: Vec<PendingSale>,
+    /// What has been searched for second scans, double spends and pending sales.
+    pub coverage: Coverage,
+}
+
+/// Something that the store has kept safe, but cannot put right.
+#[derive(Debug, Clone, Serialize)]
+pub struct Alarm {
+    /// What has happened.
+    pub kind: AlarmKind,
+    /// To which server, device or sale.
+    pub subject: String,
+    /// The particulars, and what to do.
+    pub detail: String,
+}
+
+/// What can raise an alarm, the gravest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "title_case")]
+pub enum AlarmKind {
+    /// Two hosts merged the same groups, and differ.
+    DivergedDigest,
+    /// A forced seam's old voters had made decisions that it did not know of.
+    OverruledDecision,
+    /// A device used a unit of a right twice.
+    DoubleSpend,
+    /// A revoked device's uploads wait for an operator.
+    QuarantinedUpload,
+    /// A ticket was shown at the gates more than once.
+    SecondScan,
+}
+
+/// A sale that its till has no rights for yet.
+#[derive(Debug, Clone, Serialize)]
+pub struct PendingSale {
+    /// Its name.
+    pub sale: String,
+    /// What it waits for.
+    pub needs: Vec<Need>,
+}
+
+impl Console {
+    /// Lists the alarms and pending sales that are known now. Ask again while [`Coverage::searching`] has any scope.
+    pub async fn attention(self: &Arc<Self>) -> Result<Attention, Error> {
+        let (roll_call, fleet) = (self.roll_call().await?, self.fleet().await?);
+        let scopes: Vec<_> = roll_call.scopes().collect();
+        let (found, coverage) = self.survey(&scopes);
+        let mut alarms: Vec<_> = roll_call.statuses().flat_map(counted_alarms).collect();
+        alarms.extend_from_slice(
+            &self
+                .quarantines
+                .get_promptly(QUARANTINE_LIFE, self.clone().quarantines(roll_call.clone()))
+                .await?,
+        );
+
+        let mut attention = Attention { alarm_count: alarms.len(), alarms, coverage, ..Attention::default() };
+        for findings in found {
+            attention.alarm_count += findings.double_spends.count + findings.second_scans.count;
+            attention.alarms.extend(findings.double_spends.first.iter().map(|it| double_spend(it, &fleet)));
+            attention.alarms.extend(findings.second_scans.first.iter().map(second_scan));
+            attention.pending_count += findings.pending.count;
+            attention.pending.extend_from_slice(&findings.pending.first);
+        }
+        attention.alarms.sort_by_key(|alarm| alarm.kind);
+        attention.alarms.truncate(LISTED_MAX);
+        attention.pending.truncate(LISTED_MAX);
+        Ok(attention)
+    }
+
+    async fn quarantines(self: Arc<Self>, roll_call: Arc<RollCall>) -> Result<Vec<Alarm>, Error> {
+        let scopes: Vec<_> = roll_call.scopes().collect();
+        let runs = join_all(scopes.iter().map(|&scope| self.quarantine(scope, &roll_call))).await;
+        let rulings = &roll_call.overview.placement.rulings;
+        let mut groups = BTreeMap::new();
+        for QuarantinedRun { identity, first, last, .. } in runs.into_iter().flatten() {
+            if rulings.on(identity.device) != Some(Ruling::Discarded) {
+                *groups.entry((identity.name, identity.device)).or_insert(0) += last - first + 1;
+            }
+        }
+        let alarm = |((subject, device), groups)| Alarm {
+            kind: AlarmKind::QuarantinedUpload,
+            subject,
+            detail: format!(
+                "Device {device} has {} to accept or discard: see `seamline cluster quarantine`.",
+                counted(groups, "group")
+            ),
+        };
+        Ok(groups.into_iter().map(alarm).collect())
+    }
+
+    /// Empty if no host answers, which [`Coverage::unserved`] reports.
+    async fn quarantine(&self, scope: Scope, roll_call: &RollCall) -> Vec<QuarantinedRun> {
+        for host in roll_call.hosts(scope).unwrap_or_default() {
+            let answer = self.lines.call(host, OperatorCall::Devices(scope, DeviceCall::Quarantine)).await;
+            if let Ok(OperatorAnswer::Devices(DeviceAnswer::Quarantine(runs))) = answer {
+                return runs;
+            }
+        }
+        Vec::new()
+    }
+}
+
+fn counted_alarms(status: &Status) -> impl Iterator<Item = Alarm> + use<> {
+    let (differed, overruled) = (status.counters.digests_differed, status.counters.overruled_decisions);
+    let alarm = |kind, detail| Alarm { kind, subject: format!("server {}", status.id), detail };
+    let diverged = format!(
+        "A scope differed from another host's, {}. This is a bug: keep the logs.",
+        counted(differed, "time")
+    );
+    let overruling = format!(
+        "{} of a forced seam turned up late. Its log lists any units granted twice.",
+        counted(overruled, "decision")
+    );
+    let alarms = [
+        (differed > 0).then(|| alarm(AlarmKind::DivergedDigest, diverged)),
+        (overruled > 0).then(|| alarm(AlarmKind::OverruledDecision, overruling)),
+    ];
+    alarms.into_iter().flatten()
+}
+
+fn double_spend((right, units): &(Right, u64), fleet: &Fleet) -> Alarm {
+    let (scope, item) = (right.grant.scope, &right.grant.item);
+    Alarm {
+        kind: AlarmKind::DoubleSpend,
+        subject: fleet.get(right.device).map_or_else(|| right.device.to_string(), |it| it.name.clone()),
+        detail: format!("It used {} of {scope}:{item} twice. Both uses are kept.", counted(*units, "unit")),
+    }
+}
+
+fn second_scan(ticket: &Ticket) -> Alarm {
+    let admissions = ticket.scans.iter().filter(|scan| scan.verdict == Verdict::Admitted).count();
+    Alarm {
+        kind: AlarmKind::SecondScan,
+        subject: ticket.sale.to_string(),
+        detail: format!(
+            "{}, {}.",
+            counted(ticket.scans.len() as u64, "scan"),
+            counted(admissions as u64, "admission")
+        ),
+    }
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

@@ -1,0 +1,189 @@
+//! Devices: who has enrolled, joined with what each server has heard from them.
+//!
+//! A whole fleet is a megabyte or two. So it is fetched whole, shared for a moment, and searched in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use seamline_core::protocol::Read;
+use seamline_core::rights::Enrolment;
+use seamline_core::{DeviceId, HolderId, Identity, Role, Scope, ServerId, codec};
+use seamline_device::RowSource;
+use seamline_server::{Contact, Finding, Inquiry, Presence, Ruling};
+use serde::{Deserialize, Serialize};
+
+use crate::{Console, Error};
+
+const FLEET_LIFE: Duration = Duration::from_secs(2);
+const PAGE_DEVICES: usize = 50;
+
+/// Which devices to list.
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default)]
+pub struct DeviceFilter {
+    /// Only those whose name or id has this in it.
+    pub search: String,
+    /// Only those of this home.
+    pub home: Option<Scope>,
+    /// Only those that are not connected, or are waiting for something.
+    pub troubled: bool,
+    /// How many to skip.
+    pub skip: usize,
+}
+
+/// Some devices, in order of home and name.
+#[derive(Debug, Clone, Serialize)]
+pub struct DevicePage {
+    /// Of the whole fleet, whatever the filter.
+    pub fleet: Headcount,
+    /// How many pass the filter.
+    pub matching: usize,
+    /// The first of those, after the skipped ones.
+    pub devices: Vec<DeviceRow>,
+    /// The scopes whose devices are missing, because no host serves them.
+    pub unserved: Vec<Scope>,
+}
+
+/// How many devices there are.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Headcount {
+    /// In all.
+    pub enrolled: usize,
+    /// With a session at some server.
+    pub connected: usize,
+}
+
+/// One device.
+#[derive(Debug, Clone, Serialize)]
+pub struct DeviceRow {
+    /// Its id.
+    pub id: String,
+    /// What people call it.
+    pub name: String,
+    /// Its home.
+    pub home: Scope,
+    /// Its role.
+    pub role: Role,
+    /// Whether an operator has revoked it.
+    pub revoked: bool,
+    /// The server that it is connected to.
+    pub server: Option<ServerId>,
+    /// How long ago a server last heard from it. None if no running server has since it started.
+    pub silent_ms: Option<u64>,
+    /// What it is waiting for, as far as its server can tell.
+    pub waiting_for: Vec<String>,
+}
+
+pub(crate) struct Fleet {
+    devices: Vec<DeviceRow>,
+    places: BTreeMap<DeviceId, usize>,
+    /// The holders that a recall would reach.
+    reachable: BTreeSet<HolderId>,
+    unserved: Vec<Scope>,
+}
+
+impl Console {
+    /// Lists devices.
+    pub async fn devices(self: &Arc<Self>, filter: &DeviceFilter) -> Result<DevicePage, Error> {
+        let (fleet, search) = (self.fleet().await?, filter.search.to_lowercase());
+        let passes = |device: &&DeviceRow| {
+            filter.home.is_none_or(|home| home == device.home)
+                && (!filter.troubled || device.server.is_none() || !device.waiting_for.is_empty())
+                && (device.id.contains(&search) || device.name.to_lowercase().contains(&search))
+        };
+        let matching: Vec<_> = fleet.devices.iter().filter(passes).collect();
+        let connected = fleet.devices.iter().filter(|device| device.server.is_some()).count();
+        Ok(DevicePage {
+            fleet: Headcount { enrolled: fleet.devices.len(), connected },
+            matching: matching.len(),
+            devices: matching.into_iter().skip(filter.skip).take(PAGE_DEVICES).cloned().collect(),
+            unserved: fleet.unserved.clone(),
+        })
+    }
+
+    pub(crate) async fn fleet(self: &Arc<Self>) -> Result<Arc<Fleet>, Error> {
+        self.fleet.get_promptly(FLEET_LIFE, self.clone().muster()).await
+    }
+
+    async fn muster(self: Arc<Self>) -> Result<Fleet, Error> {
+        let roll_call = self.roll_call().await?;
+        let scopes: Vec<_> = roll_call.scopes().collect();
+        let servers: Vec<_> = roll_call.statuses().map(|status| status.id).collect();
+        let (rosters, contacts) = tokio::join!(
+            join_all(scopes.iter().map(|&scope| self.roster(scope))),
+            join_all(servers.iter().map(|&server| self.contacts(server))),
+        );
+        let mut contacts: Vec<_> = contacts.into_iter().flatten().collect();
+        let reachable = contacts.iter().filter_map(|(_, it)| it.presence.as_ref()?.holder).collect();
+        // Of a device's contacts, the one that is collected last counts: a session, and else the most recent.
+        contacts.sort_by_key(|(_, it)| (it.presence.is_some(), std::cmp::Reverse(it.silence)));
+        let contacts: BTreeMap<_, _> = contacts.iter().map(|contact| (contact.1.device, contact)).collect();
+
+        let unserved = scopes.iter().zip(&rosters).filter(|(_, roster)| roster.is_err());
+        let unserved = unserved.map(|(&scope, _)| scope).collect();
+        let mut identities: Vec<_> = rosters.into_iter().flatten().flatten().collect();
+        identities.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
+        let places = identities.iter().map(|identity| identity.device).zip(0..).collect();
+        let rulings = &roll_call.overview.placement.rulings;
+        let row = |it: Identity| DeviceRow::new(rulings.on(it.device), contacts.get(&it.device).copied(), it);
+        Ok(Fleet { devices: identities.into_iter().map(row).collect(), places, reachable, unserved })
+    }
+
+    async fn roster(&self, scope: Scope) -> Result<Vec<Identity>, Error> {
+        let read =
+            Read { scope, keys: Vec::new(), prefixes: vec![Enrolment::PREFIX.to_owned()], after: None };
+        let entries = self.read_all(read).await?;
+        let enrolments = entries.iter().filter_map(|it| codec::decode::<Enrolment>(it.row.value()?).ok());
+        Ok(enrolments.map(|enrolment| enrolment.identity).collect())
+    }
+
+    /// A server that does not answer is taken to have no devices.
+    async fn contacts(&self, server: ServerId) -> Vec<(ServerId, Contact)> {
+        match self.lines.inquire(server, Inquiry::Contacts).await {
+            Ok(Finding::Contacts(contacts)) => {
+                contacts.into_iter().map(|contact| (server, contact)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Fleet {
+    pub fn get(&self, device: DeviceId) -> Option<&DeviceRow> {
+        self.places.get(&device).map(|&place| &self.devices[place])
+    }
+
+    pub fn can_reach(&self, holder: HolderId) -> bool {
+        self.reachable.contains(&holder)
+    }
+}
+
+impl DeviceRow {
+    fn new(ruling: Option<Ruling>, contact: Option<&(ServerId, Contact)>, identity: Identity) -> Self {
+        let session = contact.and_then(|(server, contact)| Some((*server, contact.presence.as_ref()?)));
+        Self {
+            id: identity.device.to_string(),
+            name: identity.name,
+            home: identity.home,
+            role: identity.role,
+            revoked: matches!(ruling, Some(Ruling::Revoked | Ruling::Discarded)),
+            server: session.map(|(server, _)| server),
+            silent_ms: contact.map(|(_, contact)| contact.silence.as_millis() as u64),
+            waiting_for: session.map(|(_, presence)| waits(presence)).unwrap_or_default(),
+        }
+    }
+}
+
+fn waits(presence: &Presence) -> Vec<String> {
+    let counted = |what: &str, count: usize| (count > 0).then(|| format!("{what} ({count})"));
+    let waits = [
+        presence.is_ahead.then(|| "its server to catch up".to_owned()),
+        presence.is_catching_up.then(|| "rows that it watches".to_owned()),
+        counted("receipts", presence.unreceived_groups),
+        counted("rights", presence.claims),
+        counted("reads", presence.reads),
+    ];
+    waits.into_iter().flatten().collect()
+}

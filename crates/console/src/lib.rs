@@ -1,0 +1,82 @@
+//! The whole cluster at a glance, from any one server or from an operator's terminal.
+//!
+//! A [`Console`] keeps no state that matters and changes nothing. It asks the servers when somebody asks it, so it
+//! costs nothing while nobody is looking. No answer takes work in proportion to the cluster's data:
+//!
+//! | file | shows | from |
+//! | --- | --- | --- |
+//! | `cluster` | servers, lag, scopes and seams | one call to each server |
+//! | `devices` | last contact, and what each waits for | each server's sessions, and each scope's enrolments |
+//! | `stock` | free, held, stranded and sold; seat maps | one page of items, with their loans and rights |
+//! | `alarms` | alarms and pending sales | the servers' counters, and the `survey` |
+//!
+//! The `survey` is the one thing that must read many rows. It does so slowly, in the background.
+//! `web` serves all this as JSON, with the pages in `assets/` that draw it.
+
+mod alarms;
+mod cluster;
+mod devices;
+mod lines;
+mod recent;
+mod stock;
+mod survey;
+mod web;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use seamline_core::{Scope, ServerId, Topology};
+use seamline_link::Dialer;
+
+pub use self::alarms::{Alarm, AlarmKind, Attention, PendingSale};
+use self::cluster::RollCall;
+pub use self::cluster::{Cluster, ScopeRow, ServerRow};
+use self::devices::Fleet;
+pub use self::devices::{DeviceFilter, DevicePage, DeviceRow, Headcount};
+use self::lines::Lines;
+use self::recent::Recent;
+pub use self::stock::{Holding, ItemDetail, ItemFilter, ItemPage, ItemRow, SeatRow};
+pub use self::survey::Coverage;
+use self::survey::Surveys;
+
+/// A view of one cluster. It dials nobody until it is asked something.
+pub struct Console {
+    began_at: Instant,
+    lines: Lines,
+    roll_call: Recent<RollCall>,
+    fleet: Arc<Recent<Fleet>>,
+    quarantines: Arc<Recent<Vec<Alarm>>>,
+    surveys: Surveys,
+}
+
+/// Why something cannot be shown.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Error {
+    #[error("server {0} does not answer ({1}): check that it is running, and can be reached")]
+    Unanswered(ServerId, String),
+    #[error("no server of this cluster can say how it stands: see each one's log")]
+    NoOverview,
+    #[error("no host of scope {0} is serving: try again when one is")]
+    Unserved(Scope),
+    #[error("the cluster has no scope named {0}")]
+    UnknownScope(Scope),
+    #[error("scope {0} has no item named {1:?}")]
+    UnknownItem(Scope, String),
+}
+
+impl Console {
+    /// The dialer must have an observer's credentials, or an operator's. The topology need only name one server
+    /// that still runs.
+    pub fn new(dialer: Dialer, topology: Topology) -> Arc<Self> {
+        let (roll_call, fleet, quarantines, surveys) = Default::default();
+        Arc::new(Self {
+            began_at: Instant::now(),
+            lines: Lines::new(dialer, topology),
+            roll_call,
+            fleet,
+            quarantines,
+            surveys,
+        })
+    }
+}

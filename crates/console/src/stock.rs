@@ -1,0 +1,204 @@
+//! Stock, a page of items at a time. The sums are those of a device's stock report.
+//!
+//! The console adds one distinction. Units are *stranded* if no recall can reach their holder now: its device is not
+//! connected, or is barred, or has begun a new life. They may have been sold, so nothing frees them.
+
+use std::sync::Arc;
+
+use seamline_core::protocol::{Page, Read};
+use seamline_core::rights::{ITEM_PREFIX, Item, SeatMap, Slice};
+use seamline_core::{Scope, Units, codec};
+use seamline_device::{Entry, HolderUnits, ItemReport, RowSource, report_on_items};
+use seamline_server::{Inquiry, Search, Sieve};
+use serde::{Deserialize, Serialize};
+
+use crate::devices::Fleet;
+use crate::{Console, Error};
+
+const PAGE_ITEMS: usize = 25;
+const HOLDINGS_MAX: usize = 50;
+
+/// Which items to list.
+#[derive(Debug, Clone, Deserialize)]
+pub struct ItemFilter {
+    /// The scope that owns them.
+    pub scope: Scope,
+    /// What their names start with.
+    #[serde(default)]
+    pub search: String,
+    /// Only names after this one.
+    pub after: Option<String>,
+}
+
+/// Some items, in order of name.
+#[derive(Debug, Clone, Serialize)]
+pub struct ItemPage {
+    /// The items.
+    pub items: Vec<ItemRow>,
+    /// The [`ItemFilter::after`] of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+/// One item: `stock = free + held + stranded + sold + frozen`.
+#[derive(Debug, Clone, Serialize)]
+pub struct ItemRow {
+    /// Its name.
+    pub item: String,
+    /// Whether it has a seat map.
+    pub seated: bool,
+    /// All that was added, less what was withdrawn.
+    pub stock: u64,
+    /// What a seam can grant.
+    pub free: u64,
+    /// What connected devices have, unsold.
+    pub held: u64,
+    /// What holders that are out of reach have, and are not known to have sold.
+    pub stranded: u64,
+    /// What servers know to be sold.
+    pub sold: u64,
+    /// What may have been sold after the backup that the cluster was restored from.
+    pub frozen: u64,
+}
+
+/// One item, in full.
+#[derive(Debug, Clone, Serialize)]
+pub struct ItemDetail {
+    /// Its sums.
+    #[serde(flatten)]
+    pub sums: ItemRow,
+    /// How many holders have any of it.
+    pub holder_count: usize,
+    /// The first of those: the stranded ones, and then those that hold most.
+    pub holders: Vec<Holding>,
+    /// Its seat map, which is empty if it is counted.
+    pub rows: Vec<SeatRow>,
+}
+
+/// One holder's unsold units of an item.
+#[derive(Debug, Clone, Serialize)]
+pub struct Holding {
+    /// The name of its device.
+    pub device: String,
+    /// That device's home.
+    pub home: Scope,
+    /// How many.
+    pub units: u64,
+    /// Whether it is out of reach.
+    pub stranded: bool,
+    /// See [`crate::DeviceRow::silent_ms`].
+    pub silent_ms: Option<u64>,
+}
+
+/// One row of a seat map.
+#[derive(Debug, Clone, Serialize)]
+pub struct SeatRow {
+    /// The seats' names.
+    pub labels: Vec<String>,
+    /// A character for each: `.` free, `h` held, `!` stranded, `*` frozen, `#` sold or withdrawn.
+    pub states: String,
+}
+
+impl RowSource for Console {
+    type Error = Error;
+
+    async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
+        let Page { rows, stopped_at } = self.page(read.scope, Inquiry::Read(read.clone())).await?;
+        let rows = rows.into_iter().map(Arc::unwrap_or_clone);
+        Ok((rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect(), stopped_at))
+    }
+}
+
+impl Console {
+    /// Lists items.
+    pub async fn items(self: &Arc<Self>, filter: &ItemFilter) -> Result<ItemPage, Error> {
+        let mut names = self.item_names(filter, PAGE_ITEMS + 1).await?;
+        let next = (names.len() > PAGE_ITEMS).then(|| names[PAGE_ITEMS - 1].clone());
+        names.truncate(PAGE_ITEMS);
+        let (reports, fleet) =
+            tokio::try_join!(report_on_items(&**self, filter.scope, &names), self.fleet())?;
+        Ok(ItemPage { items: reports.iter().map(|report| ItemRow::new(report, &fleet)).collect(), next })
+    }
+
+    /// Shows one item.
+    pub async fn item(self: &Arc<Self>, scope: Scope, item: &str) -> Result<ItemDetail, Error> {
+        let names = [item.to_owned()];
+        let seats = Read { scope, keys: vec![SeatMap::key(item)], prefixes: Vec::new(), after: None };
+        let (mut reports, seats, fleet) =
+            tokio::try_join!(report_on_items(&**self, scope, &names), self.read_all(seats), self.fleet())?;
+        let report = reports.pop().ok_or_else(|| Error::UnknownItem(scope, item.to_owned()))?;
+        let seats = seats.first().and_then(|entry| codec::decode(entry.row.value()?).ok());
+
+        let mut holders: Vec<_> = report.holders.iter().map(|holder| Holding::new(holder, &fleet)).collect();
+        holders.sort_by_key(|holding| std::cmp::Reverse((holding.stranded, holding.units)));
+        holders.truncate(HOLDINGS_MAX);
+        Ok(ItemDetail {
+            sums: ItemRow::new(&report, &fleet),
+            holder_count: report.holders.len(),
+            holders,
+            rows: seats.map(|seats| seat_rows(seats, &report, &fleet)).unwrap_or_default(),
+        })
+    }
+
+    /// At least `count` names, if there are so many.
+    async fn item_names(&self, filter: &ItemFilter, count: usize) -> Result<Vec<String>, Error> {
+        let mut search = Search {
+            scope: filter.scope,
+            prefix: Item::key(&filter.search),
+            after: filter.after.as_deref().map(Item::key),
+            sieve: Sieve::KeyContains(String::new()),
+            rows_max: count,
+        };
+        let mut names = Vec::new();
+        while names.len() < count {
+            let page = self.page(search.scope, Inquiry::Search(search.clone())).await?;
+            let found = page.rows.iter().filter_map(|keyed| keyed.0.strip_prefix(ITEM_PREFIX));
+            names.extend(found.filter(|name| Slice::parse_name(name).is_none()).map(str::to_owned));
+            let Some(last) = page.stopped_at else { break };
+            // A site's slices of the root's items lie together, and there may be millions.
+            let slices = last.strip_prefix(ITEM_PREFIX).and_then(Slice::parse_name);
+            let past_slices = slices.map(|(owner, _)| Item::key(&Slice::name(owner, &char::MAX.to_string())));
+            search.after = past_slices.max(Some(last));
+        }
+        Ok(names)
+    }
+}
+
+impl ItemRow {
+    fn new(report: &ItemReport, fleet: &Fleet) -> Self {
+        let ItemReport { seated, stock, free, held, sold, frozen, .. } = *report;
+        let stranded = units_of(report, |holder| !fleet.can_reach(holder.holder)).len();
+        Self { item: report.item.clone(), seated, stock, free, held: held - stranded, stranded, sold, frozen }
+    }
+}
+
+impl Holding {
+    fn new(holder: &HolderUnits, fleet: &Fleet) -> Self {
+        let device = fleet.get(holder.device);
+        Self {
+            device: device.map_or_else(|| holder.device.to_string(), |device| device.name.clone()),
+            home: holder.home,
+            units: holder.units.len(),
+            stranded: !fleet.can_reach(holder.holder),
+            silent_ms: device.and_then(|device| device.silent_ms),
+        }
+    }
+}
+
+fn units_of(report: &ItemReport, is_wanted: impl Fn(&HolderUnits) -> bool) -> Units {
+    report
+        .holders
+        .iter()
+        .filter(|holder| is_wanted(holder))
+        .flat_map(|holder| holder.units.ranges())
+        .collect()
+}
+
+fn seat_rows(SeatMap(rows): SeatMap, report: &ItemReport, fleet: &Fleet) -> Vec<SeatRow> {
+    let (held, stranded) = (units_of(report, |_| true), units_of(report, |it| !fleet.can_reach(it.holder)));
+    let states = [(&report.free_units, '.'), (&stranded, '!'), (&held, 'h'), (&report.frozen_units, '*')];
+    let state = |unit| states.iter().find(|(units, _)| units.contains(unit)).map_or('#', |(_, state)| *state);
+    let mut units = 0..;
+    let row =
+        |labels: Vec<_>| SeatRow { states: units.by_ref().take(labels.len()).map(state).collect(), labels };
+    rows.into_iter().map(row).collect()
+}

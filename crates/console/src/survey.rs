@@ -1,0 +1,222 @@
+//! The search for what no index lists: pending sales, second scans, and rights that were used twice.
+//!
+//! A second scan is two rows that were written apart, so no device could have indexed it, and an index kept by servers
+//! would cost every sale something. Instead a *pass* walks a scope's keys in small steps, with a pause after each. A
+//! request is answered at once from the last pass, and starts the next if one is due. A pass that nobody is waiting for
+//! stops where it is, and goes on when someone looks again.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use seamline_core::protocol::{KeyedRow, Read};
+use seamline_core::rights::{RIGHT_PREFIX, Right};
+use seamline_core::{Scope, Shape};
+use seamline_device::{PendingRow, PendingState, RowSource};
+use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
+use seamline_tickets::{Landmark, Ticket};
+use serde::Serialize;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::lines::lock;
+use crate::{Console, Error, PendingSale};
+
+/// With a step of a millisecond or two, this keeps a pass to a few percent of its host's time.
+const STEP_PAUSE: Duration = Duration::from_millis(40);
+/// After a pass, the next is not due for this long, or for as long as that one took.
+const REST_MIN: Duration = Duration::from_secs(2);
+/// How long after the last request somebody is taken to be looking.
+const ATTENTION_SPAN: Duration = Duration::from_secs(5);
+/// How many of each kind are kept for a scope. The rest are only counted.
+const EXAMPLES_MAX: usize = 50;
+
+/// How much of the cluster has been searched.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Coverage {
+    /// The scopes whose first pass is still under way. Nothing of theirs is listed yet.
+    pub searching: Vec<Scope>,
+    /// The scopes whose last pass failed, because no host served them.
+    pub unserved: Vec<Scope>,
+    /// How long ago the oldest of the finished passes began.
+    pub age_ms: u64,
+}
+
+/// What one pass found in one scope.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub pending: Examples<PendingSale>,
+    pub second_scans: Examples<Ticket>,
+    /// Each right, and how many of its units.
+    pub double_spends: Examples<(Right, u64)>,
+}
+
+pub(crate) struct Examples<T> {
+    pub count: usize,
+    pub first: Vec<T>,
+}
+
+#[derive(Default)]
+pub(crate) struct Surveys {
+    scopes: Mutex<BTreeMap<Scope, Survey>>,
+    looked_at: Mutex<Option<Instant>>,
+    on_look: Notify,
+}
+
+#[derive(Default)]
+struct Survey {
+    /// With when that pass began.
+    latest: Option<(Arc<Findings>, Instant)>,
+    has_failed: bool,
+    is_running: bool,
+    due_at: Option<Instant>,
+}
+
+impl Console {
+    /// What the last passes over these scopes found. Starts those that are due.
+    pub(crate) fn survey(self: &Arc<Self>, scopes: &[Scope]) -> (Vec<Arc<Findings>>, Coverage) {
+        *lock(&self.surveys.looked_at) = Some(Instant::now());
+        self.surveys.on_look.notify_waiters();
+        let (mut found, mut coverage) = (Vec::new(), Coverage::default());
+        let mut surveys = lock(&self.surveys.scopes);
+        for &scope in scopes {
+            let survey = surveys.entry(scope).or_default();
+            if !survey.is_running && survey.due_at.is_none_or(|due_at| due_at <= Instant::now()) {
+                survey.is_running = true;
+                tokio::spawn(self.clone().run_pass(scope));
+            }
+            if let Some((findings, began_at)) = &survey.latest {
+                found.push(findings.clone());
+                coverage.age_ms = coverage.age_ms.max(began_at.elapsed().as_millis() as u64);
+            }
+            if survey.has_failed {
+                coverage.unserved.push(scope);
+            } else if survey.latest.is_none() {
+                coverage.searching.push(scope);
+            }
+        }
+        (found, coverage)
+    }
+
+    async fn run_pass(self: Arc<Self>, scope: Scope) {
+        let began_at = Instant::now();
+        let mut pass = Pass { console: &self, scope, steps: 0 };
+        let findings = pass.run().await;
+        let mut surveys = lock(&self.surveys.scopes);
+        let survey = surveys.entry(scope).or_default();
+        (survey.is_running, survey.has_failed) = (false, findings.is_err());
+        survey.due_at = Some(Instant::now() + REST_MIN.max(STEP_PAUSE * pass.steps));
+        if let Ok(findings) = findings {
+            survey.latest = Some((findings.into(), began_at));
+        }
+    }
+}
+
+struct Pass<'a> {
+    console: &'a Console,
+    scope: Scope,
+    steps: u32,
+}
+
+impl Pass<'_> {
+    async fn run(&mut self) -> Result<Findings, Error> {
+        Ok(Findings {
+            second_scans: self.second_scans().await?,
+            double_spends: self.double_spends().await?,
+            // Last, because it goes stale first.
+            pending: self.pending_sales().await?,
+        })
+    }
+
+    async fn pending_sales(&mut self) -> Result<Examples<PendingSale>, Error> {
+        let (scope, mut found) = (self.scope, Examples::default());
+        self.walk_to(Landmark::Pending, |keyed| {
+            let row = keyed.1.value().and_then(|value| PendingRow::decode(value));
+            if let Some(PendingRow { state: PendingState::Pending, needs, .. }) = row
+                && let Some((sale, _)) = Landmark::Pending.at(scope, &keyed.0)
+            {
+                found.add(PendingSale { sale: sale.to_string(), needs });
+            }
+        })
+        .await?;
+        Ok(found)
+    }
+
+    /// A ticket's scans have neighbouring keys.
+    async fn second_scans(&mut self) -> Result<Examples<Ticket>, Error> {
+        let (scope, mut repeated) = (self.scope, Examples::default());
+        let mut run: Option<(Shape, usize)> = None;
+        self.walk_to(Landmark::Scan, |keyed| {
+            let Some((_, ticket)) = Landmark::Scan.at(scope, &keyed.0) else { return };
+            let earlier = run.take().filter(|(last, _)| *last == ticket).map_or(0, |(_, scans)| scans);
+            if earlier == 1 {
+                repeated.add(ticket.prefix.clone());
+            }
+            run = Some((ticket, earlier + 1));
+        })
+        .await?;
+        let read = Read { scope, keys: Vec::new(), prefixes: repeated.first, after: None };
+        let tickets = Ticket::read_all(&self.console.read_all(read).await?).flatten().collect();
+        Ok(Examples { count: repeated.count, first: tickets })
+    }
+
+    async fn double_spends(&mut self) -> Result<Examples<(Right, u64)>, Error> {
+        let mut found = Examples::default();
+        self.walk(RIGHT_PREFIX, Sieve::UsedTwice, |keyed| {
+            if let Some(((right, _), usage)) = Right::from_row(&keyed.1).zip(keyed.1.usage.as_ref()) {
+                found.add((right, usage.twice.len()));
+            }
+        })
+        .await?;
+        Ok(found)
+    }
+
+    async fn walk_to(&mut self, landmark: Landmark, visit: impl FnMut(KeyedRow)) -> Result<(), Error> {
+        self.walk(landmark.book_prefix(), Sieve::KeyContains(landmark.key_part().to_owned()), visit).await
+    }
+
+    async fn walk(
+        &mut self,
+        prefix: &str,
+        sieve: Sieve,
+        mut visit: impl FnMut(KeyedRow),
+    ) -> Result<(), Error> {
+        let (scope, prefix) = (self.scope, prefix.to_owned());
+        let mut search = Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX };
+        loop {
+            self.console.surveys.until_looked_at().await;
+            let page = self.console.page(scope, Inquiry::Search(search.clone())).await?;
+            page.rows.into_iter().for_each(&mut visit);
+            search.after = page.stopped_at;
+            if search.after.is_none() {
+                return Ok(());
+            }
+            self.steps += 1;
+            sleep(STEP_PAUSE).await;
+        }
+    }
+}
+
+impl Surveys {
+    async fn until_looked_at(&self) {
+        let next_look = self.on_look.notified();
+        if lock(&self.looked_at).is_none_or(|looked_at| looked_at.elapsed() > ATTENTION_SPAN) {
+            next_look.await;
+        }
+    }
+}
+
+impl<T> Examples<T> {
+    fn add(&mut self, example: T) {
+        self.count += 1;
+        if self.first.len() < EXAMPLES_MAX {
+            self.first.push(example);
+        }
+    }
+}
+
+impl<T> Default for Examples<T> {
+    fn default() -> Self {
+        Self { count: 0, first: Vec::new() }
+    }
+}

@@ -1,0 +1,85 @@
+//! The console over HTTP: its figures as JSON under `/api`, and the files that draw them. The login is the server's.
+
+use std::sync::Arc;
+
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use seamline_core::Scope;
+use serde::{Deserialize, Serialize};
+
+use crate::{Attention, Cluster, Console, DeviceFilter, DevicePage, Error, ItemDetail, ItemFilter, ItemPage};
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const ASSETS: [(&str, &str, &str); 7] = [
+    ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../assets/console.css")),
+    ("/main.js", SCRIPT, include_str!("../assets/main.js")),
+    ("/draw.js", SCRIPT, include_str!("../assets/draw.js")),
+    ("/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
+    ("/stock.js", SCRIPT, include_str!("../assets/stock.js")),
+    ("/lists.js", SCRIPT, include_str!("../assets/lists.js")),
+];
+
+type Shared = State<Arc<Console>>;
+type Answer<T> = Result<Json<T>, Error>;
+
+#[derive(Deserialize)]
+struct ItemName {
+    scope: Scope,
+    item: String,
+}
+
+#[derive(Serialize)]
+struct Failure {
+    error: String,
+}
+
+impl Console {
+    /// What a server is to serve behind its login.
+    pub fn routes(self: Arc<Self>) -> Router {
+        let api = Router::new()
+            .route("/api/cluster", get(cluster))
+            .route("/api/devices", get(devices))
+            .route("/api/items", get(items))
+            .route("/api/item", get(item))
+            .route("/api/attention", get(attention))
+            .with_state(self);
+        ASSETS
+            .into_iter()
+            .fold(api, |routes, (path, kind, text)| routes.route(path, get(([(CONTENT_TYPE, kind)], text))))
+    }
+}
+
+async fn cluster(State(console): Shared) -> Answer<Cluster> {
+    console.cluster().await.map(Json)
+}
+
+async fn devices(State(console): Shared, Query(filter): Query<DeviceFilter>) -> Answer<DevicePage> {
+    console.devices(&filter).await.map(Json)
+}
+
+async fn items(State(console): Shared, Query(filter): Query<ItemFilter>) -> Answer<ItemPage> {
+    console.items(&filter).await.map(Json)
+}
+
+async fn item(State(console): Shared, Query(name): Query<ItemName>) -> Answer<ItemDetail> {
+    console.item(name.scope, &name.item).await.map(Json)
+}
+
+async fn attention(State(console): Shared) -> Answer<Attention> {
+    console.attention().await.map(Json)
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let code = match self {
+            Self::UnknownScope(_) | Self::UnknownItem(..) => StatusCode::NOT_FOUND,
+            Self::Unanswered(..) | Self::NoOverview | Self::Unserved(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (code, Json(Failure { error: self.to_string() })).into_response()
+    }
+}

@@ -1,0 +1,68 @@
+//! A server's report in Prometheus's text format. It is made at each scrape, from figures that are kept anyway.
+
+use prometheus::core::Collector;
+use prometheus::{GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
+
+use super::Report;
+use crate::{SeamCondition, SeamStatus};
+
+pub(super) fn render(Report { serving, status, disk, traffic }: &Report) -> Result<String> {
+    let metrics = Metrics(Registry::new_custom(Some("seamline".to_owned()), None)?);
+    metrics.gauge("serving", "Whether it takes devices", *serving)?;
+    metrics.gauge("repaired", "Whether it holds again all that it ever acknowledged", status.repaired)?;
+    metrics.gauge("disk_in_trouble", "Whether its disk keeps it from running", disk.trouble.is_some())?;
+    metrics.gauge("sessions", "Connected devices", status.sessions as f64)?;
+    metrics.gauge("log_bytes", "The size of its lane log", status.log_bytes as f64)?;
+    metrics.gauge("placement_version", "The placement that it knows", status.placement as f64)?;
+
+    let scopes = status.scopes.iter().map(|it| (it.scope, it.bytes as f64));
+    metrics.gauges(("scope_bytes", "scope"), "Live data of a scope, before compression", scopes)?;
+    let missing = status.peers.iter().map(|it| (it.id, it.batches_missing as f64));
+    metrics.gauges(("batches_missing", "peer"), "Batches that a peer has and it lacks", missing)?;
+    let seconds =
+        |silent_ms: Option<u64>| silent_ms.map_or(f64::INFINITY, |silent_ms| silent_ms as f64 / 1e3);
+    let silences = status.peers.iter().map(|it| (it.id, seconds(it.silent_ms)));
+    metrics.gauges(("peer_silent_seconds", "peer"), "Time since a peer last gossiped", silences)?;
+    let leads = |seam: &SeamStatus| (seam.scope, f64::from(seam.condition == SeamCondition::Leading));
+    metrics.gauges(("seam_leading", "scope"), "Whether it leads a seam", status.seams.iter().map(leads))?;
+
+    metrics.counter("disk_failures", "Disk errors since the process began", disk.failures)?;
+    metrics.counter("peer_sent_bytes", "Bytes sent to other servers", traffic.total_bytes)?;
+    // By way of JSON, so that a counter has the same name here as in the report, and none is left out.
+    let counters = serde_json::to_value(&status.counters).unwrap_or_default();
+    for (name, count) in counters.as_object().into_iter().flatten() {
+        metrics.counter(name, &format!("counters.{name} of /status"), count.as_u64().unwrap_or(0))?;
+    }
+    TextEncoder::new().encode_to_string(&metrics.0.gather())
+}
+
+struct Metrics(Registry);
+
+impl Metrics {
+    fn gauge(&self, name: &str, help: &str, value: impl Into<f64>) -> Result<()> {
+        let gauge = prometheus::Gauge::new(name, help)?;
+        gauge.set(value.into());
+        self.add(gauge)
+    }
+
+    fn gauges(
+        &self,
+        (name, label): (&str, &str),
+        help: &str,
+        values: impl Iterator<Item = (impl ToString, f64)>,
+    ) -> Result<()> {
+        let gauges = GaugeVec::new(Opts::new(name, help), &[label])?;
+        values.for_each(|(about, value)| gauges.with_label_values(&[about.to_string()]).set(value));
+        self.add(gauges)
+    }
+
+    fn counter(&self, name: &str, help: &str, count: u64) -> Result<()> {
+        let counter = IntCounter::new(format!("{name}_total"), help)?;
+        counter.inc_by(count);
+        self.add(counter)
+    }
+
+    fn add(&self, metric: impl Collector + 'static) -> Result<()> {
+        self.0.register(Box::new(metric))
+    }
+}

@@ -1,0 +1,94 @@
+//! What a console can ask a server. No question changes anything, and each costs about one page of a catch-up.
+//!
+//! Nothing is indexed or summed in advance, so a server that nobody is looking at does no work for this.
+
+use std::ops::ControlFlow;
+
+use seamline_core::protocol::{Page, Read};
+use seamline_core::{Row, Scope};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Result;
+use crate::state::State;
+use crate::{Contact, Overview};
+
+/// How many rows one [`Search`] looks at, which takes a millisecond or two.
+pub const SEARCH_ROWS_MAX: usize = 4096;
+
+/// A question that any server can be asked. One about a scope is answered only by a host that serves it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// How does the cluster look from there?
+    Overview,
+    /// Which devices has it heard from since it started?
+    Contacts,
+    /// What is in these rows of its latest cut?
+    Read(Read),
+    /// Which of the next rows with a prefix are of interest?
+    Search(Search),
+}
+
+/// The answer to the [`Inquiry`] of the same name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is documented with its inquiry")]
+pub enum Finding {
+    Overview(Box<Overview>),
+    Contacts(Vec<Contact>),
+    /// To a read or a search.
+    Page(Page),
+    /// The same, from a server that does not serve the scope.
+    NotAHost,
+}
+
+/// One step of a walk over a prefix. The page says where to go on, even if it has no rows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// The scope.
+    pub scope: Scope,
+    /// The prefix.
+    pub prefix: String,
+    /// Only keys after this one.
+    pub after: Option<String>,
+    /// Which rows to send.
+    pub sieve: Sieve,
+    /// How many to send at most.
+    pub rows_max: usize,
+}
+
+/// Which rows a [`Search`] finds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sieve {
+    /// Those that have this in their keys. All have the empty string.
+    KeyContains(String),
+    /// Rights of which a unit was used twice.
+    UsedTwice,
+}
+
+impl Search {
+    pub(crate) fn step(&self, state: &State, page_bytes: usize) -> Result<Page> {
+        let mut page = Page { rows: Vec::new(), stopped_at: None };
+        let (mut seen, mut bytes) = (0, 0);
+        state.scan(self.scope, &self.prefix, self.after.as_deref(), |stored| {
+            let found = match &self.sieve {
+                Sieve::KeyContains(text) if !stored.key.contains(text) => None,
+                Sieve::KeyContains(_) => Some(stored.decode()?).filter(|row| !row.is_empty()),
+                Sieve::UsedTwice => Some(stored.decode()?).filter(was_used_twice),
+            };
+            if let Some(row) = found {
+                bytes += stored.bytes();
+                page.rows.push((stored.key.to_owned(), row).into());
+            }
+            seen += 1;
+            if seen < SEARCH_ROWS_MAX && page.rows.len() < self.rows_max && bytes < page_bytes {
+                return Ok(ControlFlow::Continue(()));
+            }
+            page.stopped_at = Some(stored.key.to_owned());
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(page)
+    }
+}
+
+fn was_used_twice(row: &Row) -> bool {
+    row.usage.as_ref().is_some_and(|usage| !usage.twice.is_empty())
+}
