@@ -1,0 +1,39 @@
+# Prometheus alerting rules for servers that are scraped as the job `seamline`. docs/runbook.md says what to do about each.
+groups:
+  - name: seamline
+    rules:
+      - alert: SeamHasNoLeader
+        expr: max by (scope) (seamline_seam_leading) == 0
+        for: 30s
+        labels: { severity: page }
+      - alert: DiskFailed
+        expr: seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
+        labels: { severity: page }
+      - alert: DigestsDiverged
+        expr: seamline_digests_differed_total > 0
+        labels: { severity: page }
+      - alert: ServerNotServing
+        expr: up{job="seamline"} == 0 or seamline_serving == 0
+        for: 2m
+        labels: { severity: page }
+      - alert: ServerLagging
+        expr: max by (instance) (seamline_batches_missing) > 1000
+        for: 2m
+        labels: { severity: ticket }
+      - alert: PeerSilent
+        expr: seamline_peer_silent_seconds > 10
+        for: 5m
+        labels: { severity: ticket }
+      - alert: ServerNotRepaired
+        expr: seamline_repaired == 0
+        for: 30m
+        labels: { severity: ticket }
+      - alert: DoubleSpend
+        expr: increase(seamline_double_spends_total[1h]) > 0
+        labels: { severity: ticket }
+      - alert: DecisionsOverruled
+        expr: increase(seamline_overruled_decisions_total[1h]) > 0
+        labels: { severity: ticket }
+      - alert: UploadsQuarantined
+        expr: increase(seamline_quarantined_groups_total[1h]) > 0
+        labels: { severity: ticket }
