@@ -19,6 +19,8 @@ use super::decide::{Claimant, Seatings};
 use super::message::{Answer, Answers, Epoch, Request, Ticket};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Before a request is first sent again. Each further wait is longer by all the waiting so far, because a leader
+/// that is merely behind must not get every claim a dozen times. A new leader is sent everything at once.
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
 /// Stock requests are large, and nobody is waiting at a till for them.
 const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(2);
@@ -55,6 +57,7 @@ pub(super) struct Desk<Client> {
     unsent: Vec<Ticket>,
     /// Whether the leader has left something unanswered, so that it may be the wrong one.
     is_leader_in_doubt: bool,
+    leader_heard_at: Moment,
     replies: Vec<(Client, Option<Answer>)>,
 }
 
@@ -82,6 +85,7 @@ impl<Client> Desk<Client> {
             swept_at: Moment::default(),
             unsent: Vec::new(),
             is_leader_in_doubt: false,
+            leader_heard_at: Moment::default(),
             replies: Vec::new(),
         }
     }
@@ -180,6 +184,7 @@ impl<Client> Desk<Client> {
             self.replies.push((client, Some(answer)));
         }
         if self.leader == Some((from, answers.reign)) {
+            self.leader_heard_at = now;
             for (item, shelf) in answers.shelves {
                 self.counter(&item).hear(now, answers.decided, shelf);
             }
@@ -281,18 +286,22 @@ impl<Client> Desk<Client> {
             let released = self.release(ticket);
             self.replies.extend(released.map(|pending| (pending.client, None)));
         }
-        self.is_leader_in_doubt |= self.resend(now, |request| match request {
-            Request::Stock(..) => STOCK_RESEND_INTERVAL,
-            _ => RESEND_INTERVAL,
+        let has_resent = self.resend(now, |pending| {
+            let waited = pending.sent_at.map_or(Duration::ZERO, |sent_at| sent_at - pending.taken_at);
+            match &pending.request {
+                Request::Stock(..) => STOCK_RESEND_INTERVAL,
+                _ => (RESEND_INTERVAL + waited).min(STOCK_RESEND_INTERVAL),
+            }
         });
+        self.is_leader_in_doubt |= has_resent && now - self.leader_heard_at >= RESEND_INTERVAL;
         self.counters.retain(|_, counter| !counter.is_idle() || now - counter.used_at < COUNTER_LINGER);
     }
 
     /// Sends again whatever has been unanswered for so long, and says whether there was anything.
-    fn resend(&mut self, now: Moment, interval: impl Fn(&Request) -> Duration) -> bool {
+    fn resend(&mut self, now: Moment, interval: impl Fn(&Pending<Client>) -> Duration) -> bool {
         let before = self.unsent.len();
         for (&ticket, pending) in &mut self.pending {
-            if pending.sent_at.is_some_and(|sent_at| now - sent_at >= interval(&pending.request)) {
+            if pending.sent_at.is_some_and(|sent_at| now - sent_at >= interval(pending)) {
                 pending.sent_at = Some(now);
                 self.unsent.push(ticket);
             }
