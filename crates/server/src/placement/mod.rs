@@ -66,6 +66,7 @@ pub(crate) struct Placing {
     /// again while this server is out of touch itself.
     silent_since: BTreeMap<ServerId, Moment>,
     leaderless_since: BTreeMap<Scope, Moment>,
+    ticked_at: Moment,
     /// For each seam, the last epoch that this server has forced an end to.
     forced: BTreeMap<Scope, Epoch>,
     seed: u64,
@@ -74,7 +75,7 @@ pub(crate) struct Placing {
 impl Placing {
     pub fn new(seed: u64, now: Moment) -> Self {
         let (own, reports, silent_since, leaderless_since, forced) = Default::default();
-        Self { own, report_at: now, reports, silent_since, leaderless_since, forced, seed }
+        Self { own, report_at: now, reports, silent_since, leaderless_since, ticked_at: now, forced, seed }
     }
 
     /// Notes a report, and sends the atlas to a server that may be behind.
@@ -97,6 +98,7 @@ impl Placing {
         let now = context.now;
         self.report(standing(is_serving, seams, context), context);
         self.reports.retain(|_, (_, heard_at)| now - *heard_at < SILENCE_MAX);
+        self.discount_own_absence(now);
         self.silent_since.retain(|server, _| is_serving && !self.reports.contains_key(server));
         for peer in context.peers().into_iter().filter(|peer| !self.reports.contains_key(peer)) {
             self.silent_since.entry(peer).or_insert(now);
@@ -112,6 +114,15 @@ impl Placing {
         }
         count_overruled_decisions(context)?;
         Ok(overview)
+    }
+
+    /// A server that was paused, or whose clock leapt, has not listened all that time. If it counted as silence,
+    /// one leap would replace a host that is merely restarting.
+    fn discount_own_absence(&mut self, now: Moment) {
+        let gap = now - std::mem::replace(&mut self.ticked_at, now);
+        if gap >= SILENCE_MAX {
+            self.silent_since.values_mut().for_each(|since| *since = *since + gap);
+        }
     }
 
     fn report(&mut self, standing: Standing, context: &mut Context) {
