@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use seamline_core::rights::{
     CLOSED_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Right,
-    SeatMap, Slice, Supply,
+    SeatMap, Slice, Supply, Terms,
 };
 use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
 use serde::de::DeserializeOwned;
@@ -93,10 +93,14 @@ impl Stock {
     pub fn account(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict<Account> {
         let key = Item::key(&self.item);
         let item: Item = decode(&key, scopes[&self.scope].get(&key))?;
-        let has_held = |item: &Item| {
-            if item.seated { item.open.count > 0 } else { item.idle.count + item.recalled.count > 0 }
-        };
-        let (mut is_held, mut free) = (has_held(&item), vec![item.free]);
+        // From the loans themselves, since the item's totals are what the seam refuses by.
+        let mut is_held = false;
+        for (key, row) in scopes.values().flat_map(|rows| with_prefix(rows, OPEN_PREFIX)) {
+            let Loan { grant, out, terms, .. } = decode(key, Some(row))?;
+            is_held |=
+                grant.item == self.item && !out.is_empty() && (self.is_seated || terms != Terms::ForNow);
+        }
+        let mut free = vec![item.free];
         let (mut topped_up_slices, mut gathered_slices) = (0, 0);
         for site in item.deal.sites() {
             let (slice, key) = (item.deal.slice(site), Item::key(&Slice::name(self.scope, &self.item)));
@@ -106,7 +110,6 @@ impl Stock {
                 None => free.push(slice.units()),
                 row => {
                     let part: Item = decode(&key, row)?;
-                    is_held |= has_held(&part);
                     free.push(part.free);
                 }
             }
