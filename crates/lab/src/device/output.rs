@@ -39,6 +39,8 @@ pub(super) struct Failure {
 pub(super) struct Outcome<'a> {
     pub outcome: Option<&'a str>,
     pub reason: Option<Refusal>,
+    /// Which line a refusal is about.
+    pub index: Option<usize>,
     pub group: Option<&'a str>,
     #[serde(default)]
     pub lines: Vec<Units<'a>>,

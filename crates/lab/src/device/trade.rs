@@ -6,7 +6,6 @@ use std::sync::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use seamline_core::rights::Refusal;
 use serde_json::{Value, json};
 
 use crate::timings::{Action, Source};
@@ -207,18 +206,6 @@ impl Trader {
     /// The device has started again, and will say afresh what it shows.
     pub fn forget_sales(&mut self) {
         self.visible.clear();
-    }
-
-    /// The items of a basket that a refusal could be about, if it says that one is sold out.
-    pub fn suspects(world: &World, wanted: &[Line], refusal: Refusal) -> Vec<ItemIndex> {
-        let is_suspect = |item: ItemIndex| match refusal {
-            Refusal::SeatTaken => world.catalog[item].seat.is_some(),
-            Refusal::SoldOut => world.catalog[item].seat.is_none(),
-            _ => false,
-        };
-        let items =
-            wanted.iter().filter_map(|line| if let Line::Item(item) = *line { Some(item) } else { None });
-        items.filter(|&item| is_suspect(item)).collect()
     }
 
     /// Stops offering an item that has sold out.

@@ -6,11 +6,9 @@ use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use seamline_core::rights::Refusal;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
 
 use super::{Driver, Purpose};
 use crate::device::output::{Failure, Outcome, Output, Rights, Units};
-use crate::device::trade::Trader;
 use crate::host::Count;
 use crate::timings::{Answer, Holdings};
 use crate::workload::Cause;
@@ -95,8 +93,7 @@ impl Driver {
             (Purpose::Brace(cause), Ok(ok)) => {
                 self.note_holdings(cause, &serde_json::from_str(ok.get())?, now_s)
             }
-            (Purpose::Suspect(item), Ok(ok)) => self.note_stock(item, &serde_json::from_str(ok.get())?),
-            (Purpose::Brace(_) | Purpose::Suspect(_), Err(_)) => {}
+            (Purpose::Brace(_), Err(_)) => {}
         }
         self.announce_if_idle();
         Ok(())
@@ -146,8 +143,13 @@ impl Driver {
             seats.for_each(|&seat| self.trader.withdraw(seat));
         }
         if let (Answer::Refused(refusal), true) = (answer, is_trade) {
-            let suspects = Trader::suspects(&stage.world, &action.wanted, refusal);
-            self.find_sold_out(&suspects);
+            // A pending sale that is declined names no line. With only one, there is no doubt.
+            let index = outcome.index.or((action.wanted.len() == 1).then_some(0));
+            if let Some(&Line::Item(item)) = index.and_then(|index| action.wanted.get(index))
+                && matches!(refusal, Refusal::SoldOut | Refusal::SeatTaken)
+            {
+                self.trader.withdraw(item);
+            }
         }
         if let Some(group) = outcome.group
             && let Some(waiter) = self.receipts.expect(group, (number, answer == Answer::Confirmed))?
@@ -166,33 +168,6 @@ impl Driver {
             if action.kind == Kind::Sale {
                 self.stage.noticeable.add(ActionId { device: self.index, number });
             }
-        }
-    }
-
-    /// A refusal does not say which line it is about. If that is in doubt, the till looks the items up.
-    fn find_sold_out(&mut self, suspects: &[ItemIndex]) {
-        if let [only] = *suspects {
-            return self.trader.withdraw(only);
-        }
-        for &item in suspects {
-            let listing = self.stage.world.catalog.listing(Line::Item(item));
-            let request = json!({"op": "stock", "scope": self.stage.world.scope_of(listing.owner), "item": listing.item});
-            self.send(request, Purpose::Suspect(item), false);
-        }
-    }
-
-    fn note_stock(&mut self, item: ItemIndex, answer: &Value) {
-        let report = &answer["items"][0];
-        let is_gone = match self.stage.world.catalog[item].seat {
-            None => report["sold"] == report["stock"],
-            Some((_, place)) => {
-                let free: Vec<(u64, u64)> =
-                    serde_json::from_value(report["free_units"].clone()).unwrap_or_default();
-                !free.iter().any(|&(first, count)| (first..first + count).contains(&place.into()))
-            }
-        };
-        if is_gone {
-            self.trader.withdraw(item);
         }
     }
 

@@ -22,7 +22,7 @@ use crate::host::{Count, Stage};
 use crate::machine::{Supervisor, usage};
 use crate::timings::{Action, DeviceTimings, Holdings};
 use crate::workload::{Cause, Harm};
-use crate::world::{ActionId, Device, DeviceIndex, ItemIndex, Kind, Line, Node, Schedule};
+use crate::world::{ActionId, Device, DeviceIndex, Kind, Line, Node, Schedule};
 
 pub(super) struct Driver {
     stage: Arc<Stage>,
@@ -64,8 +64,6 @@ enum Purpose {
     StartUp,
     Call(oneshot::Sender<Result<Box<RawValue>>>),
     Brace(Cause),
-    /// Finds out whether this is the item that got a basket refused as sold out.
-    Suspect(ItemIndex),
 }
 
 impl Driver {
