@@ -28,8 +28,9 @@ use crate::{Batch, Error, Record, Storage, StorageError};
 /// Covers the schema and the encoding of every record.
 const FORMAT_VERSION: u32 = 1;
 /// How much of recent batches is kept unfiled. A gate's rows arrive at one place in the keys for each till of its
-/// site, so it takes thousands before they share pages. Filing them holds the device up for some 20 ms.
-const RECENT_BYTES_MAX: usize = 768 << 10;
+/// site, so it takes thousands before they share pages. Each device draws its own limit, or a site's gates, which
+/// all get the same rows, would all pause to file them at the same moment.
+const RECENT_BYTES_LIMITS: Range<usize> = 1 << 20..4 << 20;
 /// A larger batch is a page of a catch-up. Its rows are neighbours already, so it is filed at once.
 const SMALL_BATCH_BYTES_MAX: usize = 64 << 10;
 /// A log this long is copied into the database in the background.
@@ -37,14 +38,14 @@ const CHECKPOINT_PAGES: i64 = 1000;
 /// How many changes go by between looks at the log's length.
 const CHECKPOINT_CHECK_CHANGES: usize = 256;
 
-/// A background copy never quite catches up with a steady writer, so at 2,000 pages SQLite finishes it inline.
+/// A background copy never quite catches up with a steady writer, so at 8,000 pages SQLite finishes it inline.
 /// The log is not cut shorter than that, because syncing a file that grows takes twice as long.
 /// The cache is small because the operating system has the same pages.
 const SETTINGS: &str = "
     PRAGMA page_size = 2048;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
-    PRAGMA wal_autocheckpoint = 4000;
+    PRAGMA wal_autocheckpoint = 8000;
     PRAGMA journal_size_limit = 16777216;
     PRAGMA cache_size = -512;
 ";
@@ -57,6 +58,7 @@ pub struct Sqlite {
     /// What the batches in the table `recent` come to, and their size.
     recent: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     recent_bytes: usize,
+    recent_bytes_max: usize,
     unchecked_changes: usize,
     checkpoint: Option<JoinHandle<()>>,
 }
@@ -95,6 +97,7 @@ impl Sqlite {
             path: path.to_owned(),
             recent,
             recent_bytes,
+            recent_bytes_max: rand::random_range(RECENT_BYTES_LIMITS),
             unchecked_changes: 0,
             checkpoint: None,
         };
@@ -199,7 +202,7 @@ impl Storage for Sqlite {
     }
 
     fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
-        if self.recent_bytes > RECENT_BYTES_MAX || batch.bytes() > SMALL_BATCH_BYTES_MAX {
+        if self.recent_bytes > self.recent_bytes_max || batch.bytes() > SMALL_BATCH_BYTES_MAX {
             self.file(batch)?;
         } else {
             let changes =
