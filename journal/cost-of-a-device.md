@@ -33,6 +33,11 @@ climbed from 40 to 150 MB/s on each. And the first A/B at full size, with 48 kB,
 
 Filing after 768 kB, with 2 kB pages, held writes at 40 to 80 MB/s a machine over 180 s, at a higher rate of sales. It holds a gate up for some 20 ms every dozen seconds.
 
+A site's gates all get the same rows, so they all filed at the same moment. Each device now draws its own limit, from 1 to 4 MB. In one run each of `peak.toml`, on a machine with 5 to 7 cores
+of other work, p99 went from 1,028 to 543 ms, and writes from 404 to 343 MB/s. We expected more: most of the bytes turn out to be the log's pages for each small batch.
+
+We also tried sending gates a cut every 50 ms instead of 25. That run was swamped by other work and does not count, so the question is open.
+
 ## What is left
 
 A sale is two syncs, one of the database and one of the witness, and `peak.toml` makes about 45,000 writes a second on the one disk. If the witness file were a small redo log,

@@ -1,0 +1,57 @@
+# The journal
+
+One file for each key decision, written when it was made: the problem, the options with their numbers, the choice, and what we got wrong.
+Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+**The causal store**
+
+- [Causal metadata that does not grow with writers](causal-metadata.md)
+- [Catching a device up](catching-up-a-device.md)
+- [The server's storage engine](server-storage.md)
+- [The device's database, and who waits for it](device-storage.md)
+- [The device's view: folded edits over layered shapes](device-view.md)
+- [When a device leaves its server](device-failover.md)
+- [Secondary indexes](local-indexes.md)
+- [Identity: who may connect, and as whom](identity.md)
+
+**The seam and the sale**
+
+- [The seam has no state of its own](seam-without-state.md)
+- [The restart rule](restart-rule.md)
+- [The grant policy](grant-policy.md)
+- [Dealing the root's stock out to sites](dealing-stock.md)
+- [Telling a restart from a restore](device-witness.md)
+- [The rows of a sale](ticket-rows.md)
+- [Races between refunds, upgrades and scans](ticket-races.md)
+
+**Real machines**
+
+- [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
+- [Changing the cluster while it sells](changing-the-cluster.md)
+- [After a disk error, start afresh in the same process](disk-errors.md)
+- [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
+- [When every machine is slow](slow-everywhere.md)
+
+**Knowing that it is right**
+
+- [The simulator: how it knows what a view shows, and what it found](simulator.md)
+- [Judging a record](judging-a-record.md)
+- [The lab's network, and many hosts](lab-network.md)
+- [What the first full-size runs showed](lab-first-runs.md)
+
+**Speed**
+
+- [What a device costs](cost-of-a-device.md)
+- [What a sale costs a server](server-cost.md)
+- [Comparing with PostgreSQL](comparing-with-postgres.md)
+- [Bodies to hosts only](bodies-to-hosts.md)
+- [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
+- [The first run at full size](full-size.md)
+
+**For others to use**
+
+- [Transactions from Python and Kotlin](foreign-closures.md)
+- [A gateway that adds no promises of its own](gateway.md)
+- [The console asks, and keeps no books](console.md)
+- [Permissions, for devices that were offline when the rules changed](permissions.md)
+- [Checking dependencies](dependencies.md)
