@@ -8,6 +8,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::{ServerId, Topology, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -77,7 +78,12 @@ impl Reader {
     fn read<T: DeserializeOwned>(&mut self) -> Result<T, BackupError> {
         let (mut length, mut bytes) = ([0; 8], Vec::new());
         self.0.read_exact(&mut length).map_err(damaged)?;
-        (&mut self.0).take(u64::from_le_bytes(length)).read_to_end(&mut bytes).map_err(damaged)?;
+        // A piece came in one frame. Without a limit, a small damaged file could decompress to fill the memory.
+        let length = u64::from_le_bytes(length);
+        if length > FRAME_BYTES_MAX as u64 {
+            return Err(damaged(format!("it claims to have a piece of {length} bytes")));
+        }
+        (&mut self.0).take(length).read_to_end(&mut bytes).map_err(damaged)?;
         codec::decode(&bytes).map_err(damaged)
     }
 }
@@ -107,4 +113,51 @@ fn open_store(directory: &Path) -> disk::Result<(Box<dyn Store>, Syncer)> {
     let database = Database::open(&directory.join(storage::STATE_FOLDER))?;
     let sync = database.syncer();
     Ok((Box::new(database), sync))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use seamline_core::Incarnation;
+
+    use super::*;
+    use crate::backup::genesis;
+
+    /// Loads a file with a label of no scopes, and then whatever `write` adds.
+    fn reason_for_refusing(write: impl FnOnce(&mut Writer) -> io::Result<()>) -> String {
+        let directory = tempfile::tempdir().unwrap();
+        let topology = Topology {
+            incarnation: Incarnation::FIRST,
+            version: 1,
+            root: "tour".parse().unwrap(),
+            servers: BTreeMap::new(),
+            scopes: BTreeMap::new(),
+            roles: Default::default(),
+        };
+        let label = Label { cut: genesis(Incarnation::FIRST), topology, digests: BTreeMap::new() };
+        let path = directory.path().join("backup");
+        let mut writer = Writer::create(&path, &label).unwrap();
+        write(&mut writer).unwrap();
+        writer.write(&Piece(Content::End)).unwrap();
+        writer.finish().unwrap();
+        let Err(BackupError::Damaged(reason)) = Backup::load(&path, directory.path()) else {
+            panic!("it is not found damaged");
+        };
+        reason
+    }
+
+    #[test]
+    fn a_piece_of_a_scope_that_is_not_on_the_label_is_refused() {
+        let scope = "north".parse().unwrap();
+        for content in [Content::Rows(scope, Vec::new()), Content::Groups(scope, Vec::new())] {
+            assert!(reason_for_refusing(|writer| writer.write(&Piece(content))).contains("not on its label"));
+        }
+    }
+
+    #[test]
+    fn a_piece_that_is_too_long_is_refused_unread() {
+        let reason = reason_for_refusing(|writer| writer.stream.write_all(&u64::MAX.to_le_bytes()));
+        assert!(reason.contains("claims to have a piece"));
+    }
 }

@@ -42,9 +42,13 @@ impl Backup {
         state.expect_orphans();
         let loading = || Stage::Replaying(Frontier::default());
         label.digests.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
+        let listed = |scope| {
+            let is_listed = label.digests.contains_key(&scope);
+            is_listed.then_some(scope).ok_or_else(|| damaged(format!("scope {scope} is not on its label")))
+        };
         let mut piece = next()?;
         while let Content::Rows(scope, entries) = piece {
-            state.copy_in(scope, entries, loading())?;
+            state.copy_in(listed(scope)?, entries, loading())?;
             piece = next()?;
         }
         for (&scope, &digest) in &label.digests {
@@ -54,7 +58,7 @@ impl Backup {
             state.replay(scope, Vec::new(), Frontier::default())?;
         }
         while let Content::Groups(scope, groups) = piece {
-            state.replay(scope, groups, Frontier::default())?;
+            state.replay(listed(scope)?, groups, Frontier::default())?;
             piece = next()?;
         }
         Ok(Self { label, state })
