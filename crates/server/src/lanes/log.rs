@@ -51,6 +51,9 @@ impl LaneLog {
             let entry = codec::decode(bytes).map_err(Volume::Lanes.damaged())?;
             match &entry {
                 Entry::Base(base) => index.rebase(base, place),
+                Entry::Batch(batch) if index.held.includes(batch.position) => {
+                    return Err(DiskError::Damaged(Volume::Lanes, format!("it repeats {}", batch.position)));
+                }
                 Entry::Batch(batch) => index.add(batch.position, place),
             }
             replay(&entry);
@@ -182,5 +185,28 @@ impl Index {
         let places = self.places.get(&position.lane)?;
         let from_the_end = self.held.number(position.lane).checked_sub(position.number)?;
         places.iter().nth_back(usize::try_from(from_the_end).ok()?).copied()
+    }
+}
+
+#[cfg(test)]
+#[cfg(feature = "shell")]
+mod tests {
+    use seamline_core::ServerId;
+
+    use super::*;
+    use crate::storage::Folder;
+
+    #[test]
+    fn a_log_that_repeats_a_batch_is_damaged() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || LaneLog::open(Box::new(Folder::open(directory.path().into())?), 1 << 20, |_| {});
+        let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 1 };
+        let batch = Arc::new(Batch { position, after: Vec::new(), contents: Default::default() });
+        let mut log = open()?;
+        log.append(&batch)?;
+        log.records.append(&codec::encode(&Entry::Batch(batch)))?;
+        drop(log);
+        assert!(matches!(open(), Err(DiskError::Damaged(Volume::Lanes, _))));
+        Ok(())
     }
 }
