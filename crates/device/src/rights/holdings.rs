@@ -47,6 +47,10 @@ impl Holdings {
     pub fn set(&mut self, key: &str, right: Option<(Right, Units)>) -> Option<&Right> {
         let earlier = self.remove(key);
         let (right, left) = right.filter(|(_, left)| !left.is_empty())?;
+        // A seam writes a grant once, under its own key. Believing any other copy could use its units twice.
+        if key != right.grant.right_key() || self.get(&right.grant).is_some() {
+            return None;
+        }
         self.by_key.insert(key.to_owned(), right.grant.clone());
         let rights = self.items.entry(item_of(&right.grant)).or_default();
         let reserved = earlier.as_ref().map(|held| &held.reserved & &left).unwrap_or_default();

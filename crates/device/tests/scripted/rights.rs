@@ -198,3 +198,24 @@ fn a_refused_prefetch_rests_but_a_customer_still_asks() {
     bench.idle_ms(1000);
     assert_eq!(bench.claim().extra, 5);
 }
+
+#[test]
+fn a_right_that_arrives_under_two_keys_is_handed_back_once() {
+    let mut bench = Bench::online();
+    let right = bench.stock_up("cap", 0..10);
+    let twin = register(&format!("{}0", right.grant.right_key()), codec::encode(&right));
+    bench.cut(&[], vec![(RIGHTS, vec![twin])]);
+    bench.replica.hand_back(bench.now, None).unwrap();
+    bench.poll();
+    assert_eq!(returns(&bench.receipt()), [((0..10).collect(), true)]);
+}
+
+#[test]
+fn a_right_under_another_key_than_its_own_is_not_held() {
+    let mut bench = Bench::online();
+    let mut right = bench.stock_up("cap", 0..10);
+    let key = right.grant.right_key();
+    right.grant.number += 1;
+    bench.cut(&[], vec![(RIGHTS, vec![register(&key, codec::encode(&right))])]);
+    assert!(bench.replica.holdings().is_empty());
+}
