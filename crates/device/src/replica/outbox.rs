@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::rows::{Overlay, Shapes};
 use crate::storage::{self, Batch, Storage, StorageError, Table};
 
+/// No device commits this many groups, so counting on from a lower number cannot overflow.
+const NUMBERS_END: u64 = 1 << 63;
+
 /// A group's place in this device's outbox. Groups are saved in this order, and received in it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupNumber(pub u64);
@@ -62,8 +65,12 @@ impl Queued {
 impl Outbox {
     /// Reads the outbox, and what it does to the rows of these shapes.
     pub fn load(storage: &dyn Storage, shapes: &Shapes) -> Result<(Self, Overlay), StorageError> {
+        let beyond = (Table::Outbox.key_at(NUMBERS_END, ""), Table::Outbox.key_at(u64::MAX, ""));
+        if !storage.scan(&beyond.0..&beyond.1, 1)?.is_empty() {
+            return Err(StorageError::Damaged("a group in the outbox has an impossible number".into()));
+        }
         let (mut outbox, mut overlay) = (Self::default(), Overlay::default());
-        storage::for_each(storage, Table::Outbox, 1..u64::MAX, |number, group: Queued| {
+        storage::for_each(storage, Table::Outbox, 1..NUMBERS_END, |number, group: Queued| {
             if outbox.is_empty() {
                 (outbox.covered, outbox.last) = (GroupNumber(number - 1), GroupNumber(number - 1));
             }
