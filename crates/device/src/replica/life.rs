@@ -49,7 +49,7 @@ impl Life {
             id: vouched.map_or(fresh, |life| life.id),
             witness: Witness { run, groups: 0 },
             inherited: witness,
-            earlier_runs: stored.map_or(0, |life| life.earlier_runs + 1),
+            earlier_runs: stored.map_or(0, |life| life.earlier_runs.saturating_add(1)),
         }
     }
 
@@ -71,5 +71,16 @@ impl Life {
     fn is_abreast_of(&self, witness: Witness) -> bool {
         (witness.run == self.witness.run && witness.groups <= self.witness.groups)
             || Some(witness) == self.inherited
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_count_of_runs_does_not_overflow() {
+        let damaged = Life { earlier_runs: u64::MAX, ..Life::resume(None, None, RunId(1), LifeId(1)) };
+        assert_eq!(Life::resume(Some(damaged), None, RunId(2), LifeId(2)).id, LifeId(2));
     }
 }
