@@ -1,0 +1,91 @@
+//! What devices and servers say to each other, decoded and then acted on.
+
+use std::time::Duration;
+
+use seamline_core::protocol::{ToDevice, ToServer};
+use seamline_core::{Moment, ServerId};
+use seamline_server::{Action, Event, PeerDecoder, PeerEncoder};
+
+use super::Target;
+use crate::cluster::{Cluster, SESSION, VISIT_STEPS, after_visit};
+use crate::handheld::Handheld;
+use crate::input::{decode_all, encode_all, join, split};
+use crate::memory::{Memory, Volumes};
+
+pub const TO_SERVER: Target =
+    Target { name: "to_server", seeds: || prefixes(&after_visit().2.to_server), run: to_server };
+pub const TO_DEVICE: Target =
+    Target { name: "to_device", seeds: || prefixes(&after_visit().2.to_device), run: to_device };
+pub const PEERS: Target = Target { name: "peers", seeds: peer_seeds, run: peers };
+
+fn prefixes<T: serde::Serialize>(messages: &[T]) -> Vec<Vec<u8>> {
+    (1..=messages.len()).map(|count| encode_all(&messages[..count])).collect()
+}
+
+/// A device is not trusted, so here even an error is a failure: it would stop the server.
+fn to_server(input: &[u8]) {
+    let messages: Vec<ToServer> = decode_all(input);
+    if messages.is_empty() {
+        return;
+    }
+    let mut cluster = Cluster::found(&[Volumes::default()]);
+    cluster.connect().expect("the disk is sound");
+    for message in messages {
+        let served = cluster.handle(Event::Device(SESSION, message)).and_then(|()| cluster.run(2));
+        served.expect("no device can stop a server");
+    }
+    cluster.run(8).expect("no device can stop a server later");
+}
+
+fn to_device(input: &[u8]) {
+    let mut now = Moment::default();
+    let mut handheld = Handheld::open(Memory::default(), None, now).expect("empty storage is sound");
+    for message in decode_all::<ToDevice>(input) {
+        for _ in 0..3 {
+            now = now + Duration::from_millis(10);
+            handheld.poll(now);
+        }
+        handheld.receive(message, now);
+    }
+    handheld.poll(now);
+    handheld.close(now);
+}
+
+/// What the first server, which serves a handheld, tells the second after the founding; and every message alone.
+fn peer_seeds() -> Vec<Vec<u8>> {
+    let mut cluster = Cluster::found(&[Volumes::default(), Volumes::default()]);
+    let founding = cluster.between_peers.len();
+    cluster.serve_handheld(VISIT_STEPS).expect("the disks are sound");
+    let mut encoder = PeerEncoder::default();
+    let later = cluster.between_peers[founding..].iter().filter(|(from, ..)| *from == ServerId(1));
+    let stream = join(later.map(|(.., message)| encoder.encode(message)));
+    let alone = cluster.between_peers.iter().map(|(.., message)| PeerEncoder::default().encode(message));
+    alone.chain([stream]).collect()
+}
+
+/// Servers trust each other, so only batches are acted on: their contents are decoded as they are applied.
+fn peers(input: &[u8]) {
+    let mut decoder = PeerDecoder::default();
+    let is_batch = |frame: &[u8]| frame.first() != Some(&0);
+    let batches: Vec<_> =
+        split(input).filter_map(|frame| decoder.decode(frame).ok().filter(|_| is_batch(frame))).collect();
+    if batches.is_empty() {
+        return;
+    }
+    let mut cluster = Cluster::found(&[Volumes::default(), Volumes::default()]);
+    // The sender goes, so that it does not meet batches in its own lane that it never sealed.
+    let mut server = cluster.servers.remove(1);
+    let deliver = |batch| {
+        server.handle(Event::Peer(ServerId(1), batch), cluster.now)?;
+        for _ in 0..3 {
+            cluster.now = cluster.now + Duration::from_millis(15);
+            for action in server.poll(cluster.now)?.0 {
+                if let Action::Sync(volume) = action {
+                    server.handle(Event::Synced(volume), cluster.now)?;
+                }
+            }
+        }
+        seamline_server::disk::Result::Ok(())
+    };
+    batches.into_iter().try_for_each(deliver).ok();
+}

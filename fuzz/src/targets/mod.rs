@@ -1,0 +1,27 @@
+//! The targets. An error is a right answer to bad bytes; a panic, a hang or a huge allocation is not.
+
+mod disks;
+mod link;
+mod messages;
+mod operator;
+mod tickets;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Valid inputs, made by the code that writes them in production where that is public.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    pub run: fn(&[u8]),
+}
+
+pub static TARGETS: [Target; 10] = [
+    messages::TO_SERVER,
+    messages::TO_DEVICE,
+    messages::PEERS,
+    operator::OPERATOR,
+    operator::BACKUP,
+    link::LINK,
+    disks::LOGS,
+    disks::STATE,
+    disks::DEVICE_STORE,
+    tickets::TICKETS,
+];

@@ -1,0 +1,69 @@
+//! The keys and rows of the ticketing books, which any device may have written, and the catalog's CSV.
+
+use seamline_core::codec::encode;
+use seamline_core::{Bytes, Dot, Op, Row, Units, WriterId};
+use seamline_device::Entry;
+use seamline_tickets::{
+    Account, Admission, Catalog, Customer, GateList, Money, News, Order, Parts, Purchase, SaleName, Sample,
+    Taken, Ticket,
+};
+
+use super::Target;
+use crate::cluster::{after_visit, home};
+use crate::input::{join, pairs, tagged};
+
+pub const TICKETS: Target = Target { name: "tickets", seeds, run };
+
+const CATALOG: u8 = 0;
+const ROWS: u8 = 1;
+
+fn seeds() -> Vec<Vec<u8>> {
+    let (item, seats, units) = (String::from("hall"), vec![String::from("A1")], Units::from(0..1));
+    let purchase = Purchase { price: Money(500), spends: after_visit().2.sold, replaces: None };
+    let order = (vec![&purchase], None::<GateList>, Customer::from([("name".into(), "Ada".into())]));
+    let taken = Taken { scope: home(), item: item.clone(), units, seats: seats.clone() };
+    let rows = [
+        ("order/day/stall/id/", encode(&order)),
+        ("order/day/stall/id/add/line", encode(&purchase)),
+        ("order/day/stall/id/end/line", Vec::new()),
+        ("order/day/stall/id/note/first", encode("a note")),
+        ("order/day/stall/other/pending", vec![0; 4]),
+        ("stock/day/stall/id/", encode(&vec![taken])),
+        ("ledger/day/stall/id/", encode(&Money(500))),
+        ("ledger/day/stall/id/add/line", encode(&Money(500))),
+        ("gate/day/site/day/stall/id/", encode(&vec![Admission { item, count: 1, seats }])),
+        ("gate/day/site/day/stall/id/scan/first", vec![0; 4]),
+    ];
+    let rows = rows.map(|(key, value)| join([key.into(), value]));
+    let catalog = tagged(CATALOG, "scope,item,stock,seats\ntour,pass,100,\nsite,\"hall\",,A1 A2|B1\n");
+    rows.iter().chain([&join(rows.clone())]).map(|rows| tagged(ROWS, rows)).chain([catalog]).collect()
+}
+
+fn run(input: &[u8]) {
+    match input {
+        [CATALOG, file @ ..] => drop(Catalog::read(file)),
+        [ROWS, rows @ ..] => read_books(&Vec::from_iter(pairs(rows).filter_map(entry))),
+        _ => {}
+    }
+}
+
+fn entry((key, value): (Vec<u8>, Vec<u8>)) -> Option<Entry> {
+    let (mut row, dot) = (Row::default(), Dot { writer: WriterId::of_seam(home()), sequence: 1 });
+    row.merge(dot, &Op::Write { replaces: Vec::new(), value: Bytes::from(value) });
+    Some(Entry { scope: home(), key: String::from_utf8(key).ok()?, row })
+}
+
+fn read_books(entries: &[Entry]) {
+    for entry in entries {
+        News::of(entry);
+        entry.key.parse::<SaleName>().ok();
+    }
+    for order in Order::read_all(entries).flatten() {
+        for line in order.valid_lines() {
+            let _ = (line.detail.item(), line.detail.units(), line.detail.seats(), line.detail.cost());
+        }
+    }
+    Ticket::read_all(entries).flatten().for_each(|ticket| _ = ticket.verdict());
+    Account::read_all(entries).flat_map(|(_, account)| account).for_each(|account| _ = account.balance());
+    Parts::read_all(&Sample::day(home(), "day".parse().expect("it is a name")), entries);
+}
