@@ -1,0 +1,155 @@
+"""Drives this host's devices through one phase, and records every line that they are sent and give back.
+
+Run `stock` once. Then run `load` on every host, as often as it is killed. When all faults are healed,
+run `settle` on every host, and after that `final`.
+"""
+
+import argparse
+import collections
+import gzip
+import json
+import random
+import shutil
+import signal
+import threading
+import time
+from pathlib import Path
+
+from processes import SCOPES, Device, make_token
+from workload import CATALOG, Workload
+
+FAULTS = {"kill": 4, "pause": 2, "rollback": 2, "wipe": 1}
+ANSWER_WITHIN_S = 300
+
+
+class Recorder:
+    """The record of one run of one device. Each line is flushed, since the driver may be killed too."""
+
+    def __init__(self, path):
+        self.file, self.lock = gzip.open(path, "wb", 4), threading.Lock()
+
+    def note(self, direction, line):
+        with self.lock:
+            self.file.write(json.dumps([time.time(), direction, line], separators=(",", ":")).encode() + b"\n")
+            self.file.flush()
+
+
+class Handheld:
+    """A device through all its runs. Beside the record, `<name>.disk` names the run that last had its present disk."""
+
+    def __init__(self, given, number, recent_sales):
+        self.given, self.recent_sales = given, recent_sales
+        self.name, self.home, self.has_live_query = f"{given.name}{number}", SCOPES[1 + number % 2], number % 3 == 0
+        self.data, self.disk_note = given.data / self.name, given.record / f"{self.name}.disk"
+        self.backup, self.backup_run = given.data / f"{self.name}.backup", None
+        self.draw = random.Random(f"{given.seed}/{self.name}/{self.runs()}")
+
+    def runs(self):
+        return len(list(self.given.record.glob(f"{self.name}-*.gz")))
+
+    def start(self):
+        self.run = f"{self.name}-{self.runs()}"
+        self.recorder = Recorder(self.given.record / f"{self.run}.gz")
+        parent = self.disk_note.read_text() if self.disk_note.exists() else None
+        self.recorder.note("remark", {"run": self.run, "parent": parent, "home": self.home, "phase": self.given.phase})
+        self.disk_note.write_text(self.run)
+        token, log = make_token(self.given.binary, self.given.cluster, self.home, self.name), self.given.record / f"{self.name}.log"
+        self.device = Device(self.given.binary, self.data, f"{self.data}.witness", token, log, self.recorder.note)
+        self.workload = Workload(self.device, self.run, self.home, self.recent_sales)
+
+    def work(self, until):
+        self.workload.watch(self.has_live_query)
+        self.workload.read()
+        if self.given.phase == "settle":
+            self.workload.settle()
+        elif self.given.phase == "final":
+            self.workload.final_reads()
+        while time.time() < until and not self.device.is_dead:
+            self.workload.step()
+            time.sleep(random.expovariate(self.given.rate))
+
+    def end(self, worker, why):
+        has_crashed = self.device.process.poll() is not None
+        self.device.kill()
+        worker.join()
+        self.recorder.note("remark", {"ended": "crash" if has_crashed else why})
+        self.recorder.file.close()
+
+    def next_fault(self, worker, until):
+        """Waits for a fault that ends this run, or for the end of the phase."""
+        while self.given.fault_gap_s and time.time() < until:
+            worker.join(min(self.draw.expovariate(1 / self.given.fault_gap_s), until - time.time()))
+            if not worker.is_alive() or time.time() >= until:
+                break
+            fault = self.draw.choices(list(FAULTS), FAULTS.values())[0]
+            if fault != "pause":
+                return "kill" if fault == "rollback" and not self.backup_run else fault
+            self.recorder.note("remark", {"paused": True})
+            self.device.process.send_signal(signal.SIGSTOP)
+            time.sleep(self.draw.uniform(0.5, 6))
+            self.device.process.send_signal(signal.SIGCONT)
+        worker.join(max(0, until - time.time()) + ANSWER_WITHIN_S)
+        return "hang" if worker.is_alive() else "stop"
+
+    def treat_disk(self, fault):
+        """A rollback leaves the witness alone: rolling both back is outside the promises."""
+        if fault == "kill" and self.data.exists() and not (self.backup_run and self.draw.random() < 0.5):
+            shutil.rmtree(self.backup, ignore_errors=True)
+            shutil.copytree(self.data, self.backup)
+            self.backup_run = self.run
+        elif fault == "rollback":
+            shutil.rmtree(self.data)
+            shutil.copytree(self.backup, self.data)
+            self.disk_note.write_text(self.backup_run)
+        elif fault == "wipe":
+            shutil.rmtree(self.data, ignore_errors=True)
+            Path(f"{self.data}.witness").unlink(missing_ok=True)
+            self.disk_note.unlink()
+            self.backup_run = None
+
+    def live(self, until):
+        while True:
+            self.start()
+            worker = threading.Thread(target=self.work, args=(until,))
+            worker.start()
+            fault = self.next_fault(worker, until)
+            self.end(worker, fault)
+            self.treat_disk(fault)
+            if fault not in FAULTS:
+                return
+
+
+def create_stock(given):
+    token, data = make_token(given.binary, given.cluster, "east", "operator", "operator"), given.data / "operator"
+    operator = Device(given.binary, data, f"{data}.witness", token, given.record / "operator.log")
+    for scope in SCOPES:
+        assert operator.call("create_items", scope=scope, items=CATALOG) is not None, f"no stock in {scope}"
+    operator.kill()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("phase", choices=["stock", "load", "settle", "final"])
+    parser.add_argument("--binary", default="target/release/seamline")
+    parser.add_argument("--cluster", required=True, help="from `seamline init`, with the scopes tour, east and west")
+    parser.add_argument("--data", type=Path, required=True, help="for the devices' disks")
+    parser.add_argument("--record", type=Path, required=True, help="on a disk that no fault touches")
+    parser.add_argument("--name", default="d", help="letters that no other host uses")
+    parser.add_argument("--devices", type=int, default=10)
+    parser.add_argument("--rate", type=float, default=15, help="the most actions a second, for each device")
+    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--fault-gap-s", type=float, default=25, help="the mean for each device; 0 for no faults")
+    parser.add_argument("--seed", default="1")
+    given = parser.parse_args()
+    for folder in (given.data, given.record):
+        folder.mkdir(parents=True, exist_ok=True)
+    if given.phase == "stock":
+        return create_stock(given)
+    until = time.time() + given.seconds if given.phase == "load" else 0
+    recent_sales = collections.deque(maxlen=30)
+    for number in range(given.devices):
+        threading.Thread(target=Handheld(given, number, recent_sales).live, args=(until,)).start()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,108 @@
+"""Seamline's real processes, driven through their public interfaces only."""
+
+import json
+import signal
+import subprocess
+import threading
+import urllib.request
+from pathlib import Path
+
+SCOPES = ("tour", "east", "west")
+
+
+def found_cluster(binary, folder, addresses, hosts, tuning=()):
+    """Runs `seamline init`. Servers are numbered from 1; `hosts` maps each scope to three of them."""
+    text = 'root = "tour"\n'
+    for number, address in enumerate(addresses, 1):
+        text += f'[[server]]\nid = {number}\naddress = "{address}"\n'
+    for scope, numbers in hosts.items():
+        text += f'[[scope]]\nname = "{scope}"\nhosts = {numbers}\n'
+    text += "[tuning]\n" + "".join(f"{key} = {value}\n" for key, value in dict(tuning).items())
+    config = Path(f"{folder}.toml")
+    config.parent.mkdir(parents=True, exist_ok=True)
+    config.write_text(text)
+    subprocess.run([binary, "init", folder, "--config", config], check=True, capture_output=True)
+
+
+def make_token(binary, cluster, home, name, role="member"):
+    command = [binary, "token", "--cluster", cluster, "--home", home, "--name", name, "--role", role]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
+
+
+class Server:
+    """One server on this machine."""
+
+    def __init__(self, binary, cluster, number, data, admin_port):
+        self.number, self.data, self.admin = number, Path(data), f"127.0.0.1:{admin_port}"
+        self.command = [binary, "server", "--config", f"{cluster}/cluster.toml", "--supervised", "--data", data]
+        self.command += ["--identity", f"{cluster}/server-{number}.pem", "--admin", self.admin]
+        self.process = None
+
+    def start(self, *flags):
+        with open(f"{self.data}.log", "a") as log:
+            self.process = subprocess.Popen([*self.command, *flags], stdin=subprocess.PIPE, stdout=log, stderr=log)
+
+    def stop(self, how=signal.SIGKILL):
+        self.process.send_signal(how)
+        self.process.wait()
+        self.process.stdin.close()
+
+    def status(self):
+        """`GET /status`, or an empty one if the server does not answer."""
+        try:
+            with urllib.request.urlopen(f"http://{self.admin}/status", timeout=5) as answer:
+                return json.load(answer)
+        except OSError:
+            return {}
+
+
+class Device:
+    """One run of `seamline device --json`. `note(direction, line)` hears each line before anyone acts on it."""
+
+    def __init__(self, binary, data, witness, token, log, note=lambda direction, line: None):
+        command = [binary, "device", "--json", "--data", data, "--witness", witness, "--token", token]
+        with open(log, "a") as errors:
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
+        self.note, self.last_id, self.answers, self.is_dead = note, 0, {}, False
+        self.changed = threading.Condition()
+        self.reader = threading.Thread(target=self._read, daemon=True)
+        self.reader.start()
+
+    def _read(self):
+        for text in self.process.stdout:
+            if not text.endswith(b"\n"):
+                break  # It was killed in the middle of a line.
+            line = json.loads(text)
+            self.note("got", line)
+            if "event" not in line:
+                with self.changed:
+                    self.answers[line["id"]] = line
+                    self.changed.notify_all()
+        with self.changed:
+            self.is_dead = True
+            self.changed.notify_all()
+
+    def send(self, op, **fields):
+        self.last_id += 1
+        request = {"id": self.last_id, "op": op, **fields}
+        self.note("sent", request)
+        try:
+            self.process.stdin.write(json.dumps(request).encode() + b"\n")
+            self.process.stdin.flush()
+        except OSError:
+            pass  # It is dead, which `answer` will say.
+        return self.last_id
+
+    def answer(self, request_id):
+        """The `ok` of a request, or None after an error or the death of the process."""
+        with self.changed:
+            self.changed.wait_for(lambda: request_id in self.answers or self.is_dead)
+            return self.answers.pop(request_id, {}).get("ok")
+
+    def call(self, op, **fields):
+        return self.answer(self.send(op, **fields))
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+        self.reader.join()
