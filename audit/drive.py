@@ -8,6 +8,7 @@ import argparse
 import collections
 import gzip
 import json
+import os
 import random
 import shutil
 import signal
@@ -20,6 +21,12 @@ from workload import CATALOG, Workload
 
 FAULTS = {"kill": 4, "pause": 2, "rollback": 2, "wipe": 1}
 ANSWER_WITHIN_S = 300
+
+
+def copy_durably(source, target):
+    """A restored disk must not be torn by a later power loss."""
+    with open(shutil.copy(source, target), "rb") as file:
+        os.fsync(file.fileno())
 
 
 class Recorder:
@@ -99,7 +106,7 @@ class Handheld:
             self.backup_run = self.run
         elif fault == "rollback":
             shutil.rmtree(self.data)
-            shutil.copytree(self.backup, self.data)
+            shutil.copytree(self.backup, self.data, copy_function=copy_durably)
             self.disk_note.write_text(self.backup_run)
         elif fault == "wipe":
             shutil.rmtree(self.data, ignore_errors=True)

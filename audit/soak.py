@@ -16,7 +16,8 @@ from processes import Device, Server, found_cluster, make_token
 
 HOSTS = {"tour": [1, 2, 3], "east": [1, 2, 4], "west": [1, 2, 3]}
 # Small enough for a light load to fill every allowance within minutes.
-TUNING = {"segment_bytes": 65536, "log_bytes_min": 524288, "checkpoint_interval_ms": 3000, "tombstones": 500}
+TUNING = {"segment_bytes": 65536, "log_bytes_min": 524288, "checkpoint_interval_ms": 3000, "tombstones": 500,
+          "recent_bytes": 65536}
 KEYS = 200
 
 
