@@ -36,7 +36,7 @@ class Server:
         self.number, self.data, self.admin = number, Path(data), f"127.0.0.1:{admin_port}"
         self.command = [binary, "server", "--config", f"{cluster}/cluster.toml", "--supervised", "--data", data]
         self.command += ["--identity", f"{cluster}/server-{number}.pem", "--admin", self.admin]
-        self.process = None
+        self.process, self.token = None, Path(cluster, "monitor.token").read_text().strip()
 
     def start(self, *flags):
         with open(f"{self.data}.log", "a") as log:
@@ -49,8 +49,9 @@ class Server:
 
     def status(self):
         """`GET /status`, or an empty one if the server does not answer."""
+        request = urllib.request.Request(f"http://{self.admin}/status", headers={"Authorization": f"Bearer {self.token}"})
         try:
-            with urllib.request.urlopen(f"http://{self.admin}/status", timeout=5) as answer:
+            with urllib.request.urlopen(request, timeout=5) as answer:
                 return json.load(answer)
         except OSError:
             return {}
