@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import gc
 import graphlib
 import sys
 from pathlib import Path
@@ -30,6 +31,11 @@ class Verdict:
 
 def join(clock, other):
     clock.update({run: number for run, number in other.items() if number > clock.get(run, 0)})
+
+
+def lost(view, earlier):
+    return [(scope, run, number) for scope, heads in earlier.heads.items() for run, number in heads.items()
+            if view.heads[scope].get(run, 0) < number]
 
 
 def last_up_to(chain, number):
@@ -110,8 +116,7 @@ class Audit:
         return [(scope, group) for scope, group in needed if group and not has(view, scope, group)]
 
     def check_not_behind(self, where, view, earlier, except_run=None):
-        behind = [(scope, run, number) for scope, heads in earlier.heads.items() for run, number in heads.items()
-                  if view.heads[scope].get(run, 0) < number and run != except_run]
+        behind = [head for head in lost(view, earlier) if head[1] != except_run]
         self.expect("views_never_go_back", not behind, *where, "lost", behind)
 
     def check_views(self, run):
@@ -119,10 +124,11 @@ class Audit:
         parent, inherited = self.runs.get(run.parent), self.inherited(run)
         for view in run.views:
             reader, where = (view.source, *view.heads), (run.name, view.source, view.at)
-            # A detached read stands alone: the next may be answered by another server.
-            previous, clock = (None, {}) if view.source == "fetch" else (latest.get(reader), clocks[reader])
-            self.check_whole_and_causal(where, view, previous, clock)
-            if previous:
+            previous = latest.get(reader)
+            if view.source == "fetch" and previous and lost(view, previous):
+                previous, clocks[reader] = None, {}  # A detached read may be older than the last: another server answered.
+            self.check_whole_and_causal(where, view, previous, clocks[reader])
+            if previous and view.source != "fetch":
                 self.check_not_behind(where, view, previous)
             elif view.source == "read" and parent and parent.ended:
                 for earlier in [earlier for earlier in parent.views if earlier.source == "read"][-1:]:
@@ -189,6 +195,7 @@ class Audit:
 
 
 if __name__ == "__main__":
+    gc.disable()  # The whole history is kept to the end anyway.
     files = (read_lines(path) for folder in sys.argv[1:] for path in sorted(Path(folder).glob("*.gz")))
     audit = Audit([read_run(lines) for lines in files if lines])
     audit.judge().show()
