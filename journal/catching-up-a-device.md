@@ -25,3 +25,15 @@ the cut at which the scan began, and that is the same claim that a bookmark make
 
 Keeping tombstones for a day needs a clock that survives restarts, and lets their number follow the rate of removals. A ring of 100,000 for each scope needs no clock and no
 sweep, bounds the space, and never forces a resend in a quiet scope however long a device is away. The cost: in a scope that removes rows quickly, a short absence can mean a full resend.
+
+## A bug that 130,000 seeds missed
+
+One baseline run of `offline.toml` ended with two gates that had the same number of rows and different digests. We had only those three lines of the verdict, so what follows was found by reading, and has not been
+reproduced end to end. It is the only way that we could find to get that result.
+
+A device too far behind for one cut was staged the recent changes in pieces, each row as it was at the end of its piece. After a failover, "recent" starts from the cut of the new host that the bookmark includes, which is
+*older* than what the device shows. So a piece could carry an older version of a row than the device had. A later piece would mend that, unless the device moved again first, to a third host whose included cut already had the
+newer version. That host saw no reason to send the row, and the stale one was switched in for good. It takes a row written twice, a large piece, and two failovers in quick succession.
+
+The rule that was broken is the one at the top of "No snapshots": every staged row is no older than the bookmark. Pieces now carry each row as it is at present, and a unit test holds them to it.
+The simulator should be taught to aim at this.

@@ -75,11 +75,11 @@ impl Feed {
         now: &Age,
         page_bytes: usize,
         context: &mut Context,
-    ) -> Served {
+    ) -> Result<Served> {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
         for (&id, follower) in &mut self.followers {
-            match follower.next(watches.get(&follower.shape), now, page_bytes) {
+            match follower.next(watches.get(&follower.shape), context.state, now, page_bytes)? {
                 Next::Ready(rows) => {
                     ready.push((id, rows));
                     continue;
@@ -96,7 +96,7 @@ impl Feed {
         if is_whole {
             self.send_cut(ready, now, context);
         }
-        served
+        Ok(served)
     }
 
     /// Scans one page for the first shape that needs it. Held shapes go first, since cuts wait for them.

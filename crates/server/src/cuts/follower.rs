@@ -88,14 +88,22 @@ impl Follower {
     }
 
     /// What the device needs next, short of a scan.
-    pub fn next(&mut self, watch: &Watch, now: &Age, bytes_max: usize) -> Next {
+    pub fn next(&mut self, watch: &Watch, state: &State, now: &Age, bytes_max: usize) -> Result<Next> {
         let needs_scan = self.needs_scan(watch);
-        let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Next::Scan };
+        let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Ok(Next::Scan) };
         let recent = watch.since(since.stamp, bytes_max);
-        let Some(stamp) = recent.stopped_at else { return Next::Ready(recent.rows) };
+        let Some(stamp) = recent.stopped_at else { return Ok(Next::Ready(recent.rows)) };
         // The cut that these rows reach has no bookmark at hand, so an older one stands in for it.
         since.stamp = stamp;
-        Next::Stage(Box::new(self.stage(false, recent.rows, now)))
+        // They must then be no older than that bookmark, and as they were at `stamp` they may be: another host's
+        // bookmark is ahead of the stamp that it is resumed from. If the device moved on now, a third host would
+        // see no reason to send them again. So they go as they are now.
+        let current = |keyed: &KeyedRow| {
+            let row = Some(state.row(self.shape.scope, &keyed.0)?).filter(|row| !is_used_up(&keyed.0, row));
+            Ok(Arc::new((keyed.0.clone(), row.unwrap_or_default())))
+        };
+        let rows = recent.rows.iter().map(current).collect::<Result<_>>()?;
+        Ok(Next::Stage(Box::new(self.stage(false, rows, now))))
     }
 
     /// Scans one page. Returns what to stage, if anything.
@@ -146,5 +154,53 @@ impl Follower {
     /// The device has been sent a cut that covers this shape.
     pub fn on_shown(&mut self, now: &Age) {
         (self.is_held, self.is_staged, self.since) = (true, false, Some(now.clone()));
+    }
+}
+
+#[cfg(test)]
+#[cfg(feature = "shell")]
+mod tests {
+    use std::time::Duration;
+
+    use seamline_core::{Dot, Edit, Group, LaneId, Op, Position, ServerId, WriterId};
+
+    use super::*;
+    use crate::SessionId;
+    use crate::cuts::watches::Watches;
+    use crate::lanes::{Frontier, Step};
+    use crate::state::Stage as ScopeStage;
+    use crate::storage::Database;
+
+    #[test]
+    fn a_row_is_never_staged_as_it_was_some_cuts_ago() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut state = State::open(Box::new(Database::open(directory.path())?), 1)?;
+        let shape = Shape::new("site".parse().unwrap(), "");
+        state.start_scope(shape.scope, ScopeStage::Replaying(Frontier::default()))?;
+        state.replay(shape.scope, Vec::new(), Frontier::default())?;
+        let mut watches = Watches::default();
+        watches.add(&shape, (SessionId(1), ShapeId(1)), Duration::ZERO, state.stamp());
+
+        let position = |number| Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
+        for sequence in 1..=3 {
+            let edits = vec![Edit { scope: shape.scope, key: "count".into(), op: Op::Add(1) }];
+            let group = Group { dot: Dot { writer: WriterId([1; 10]), sequence }, home: shape.scope, edits };
+            let applied = state.apply(Step {
+                position: position(sequence),
+                causes: Vec::new(),
+                groups: vec![group],
+            })?;
+            watches.record(&applied.rows[0], state.stamp(), usize::MAX, &mut |_, _| ());
+        }
+
+        let bookmark = Arc::new(Bookmark { position: position(3), includes: Vec::new() });
+        let now = Age { stamp: state.stamp(), bookmark };
+        let since = Some(Age { stamp: Stamp(0), ..now.clone() });
+        let watch = watches.get(&shape);
+        let mut follower =
+            Follower { id: ShapeId(1), shape, is_held: true, is_staged: false, since, pass: None };
+        let Next::Stage(stage) = follower.next(watch, &state, &now, 1)? else { panic!("it fits no cut") };
+        assert_eq!(stage.rows[0].1.count, 3);
+        Ok(())
     }
 }

@@ -208,7 +208,7 @@ impl Cuts {
             if feed.has_room() {
                 let latest = latest(&mut self.latest, feed.home, context);
                 let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
-                let served = feed.serve(&self.watches, latest, share_bytes, context);
+                let served = feed.serve(&self.watches, latest, share_bytes, context)?;
                 if served.has_more {
                     reschedule(&mut self.schedule, session, feed, now);
                 }
