@@ -69,13 +69,13 @@ impl Driver {
         let (mut is_timer_set, mut rest_until) = (true, None);
         loop {
             let input = tokio::select! {
-                           biased;
-                           _ = &mut close => break,
-                           Some(synced) = driver.synced() => Some(synced),
-            input = next_input(&mut inbox, rest_until) => input,
-                           () = shared.poke.notified() => None,
-                           () = &mut timer, if is_timer_set => None,
-                       };
+                biased;
+                _ = &mut close => break,
+                Some(synced) = driver.synced() => Some(synced),
+                input = next_input(&mut inbox, rest_until) => input,
+                () = shared.poke.notified() => None,
+                () = &mut timer, if is_timer_set => None,
+            };
             let staged_at = matches!(input, Some(Input::Message(_, ToDevice::Stage(_)))).then(Instant::now);
             let wake_at = driver.step(input);
             is_timer_set = wake_at.is_some();
