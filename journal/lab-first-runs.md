@@ -7,7 +7,7 @@ were issued on time, so **none of the latencies counts**. They are kept for what
 | --- | --- |
 | `peak.toml` | Stopped by hand: still not drained 60 s after traffic. |
 | `flash.toml` | No violation, and converged. No flash seat was sold: the first rush found the tills offline, and the second got no grants. |
-| `offline.toml` | No violation, and converged, but not proven: two final reads failed, and the lab now tries those again. Offline fill was 99.5%. |
+| `offline.toml` | No violation, and converged, but not proven: two final reads failed. For a while the lab tried those again, which only made the test looser, so it no longer does. Offline fill was 99.5%. |
 | `faults.toml` | Failed: 50 convergence violations. 934 devices had not drained after 60 s, and saved 6,440 edits during the final reads. No other rule was broken. |
 
 **The disk fills before the cores do.** At 2,500 actions a second, 308 gates wrote 549 MB/s and 2,708 tills 173 MB/s, to a disk that took about 500. Nearly 3,000

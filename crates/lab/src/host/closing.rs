@@ -20,8 +20,6 @@ use crate::world::{Device, Job, Node, ROOT, SiteIndex, TODAY, World};
 const SETTLING_S_MAX: f64 = 60.0;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
-const READ_ATTEMPTS_MAX: usize = 3;
-const READ_RETRY_DELAY: Duration = Duration::from_secs(3);
 const READS_AT_ONCE: usize = 32;
 /// Where each office says that its server has all that its devices saved.
 const MARKER_PREFIX: &str = "lab/settled/";
@@ -105,30 +103,14 @@ impl Host {
     }
 
     async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
-        let reads = stream::iter(reads).map(async |(device, request)| read(device, request).await);
-        let outcomes: Vec<Result<usize>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
-        let retried = outcomes.iter().flatten().filter(|&&attempts| attempts > 1).count();
-        if retried > 0 {
-            self.stage
-                .say(format_args!("{retried} final reads failed at first, though the faults were over"));
-        }
+        let reads = stream::iter(reads)
+            .map(async |(device, request)| timeout(READ_TIMEOUT, device.ask(request)).await?);
+        let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
         let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         if let Some(first) = failures.first() {
             self.stage.say(format_args!("{} final reads failed, such as: {first:#}", failures.len()));
         }
     }
-}
-
-/// Asks again if the device was between servers just then. Every attempt is in the record. Returns how many it took.
-async fn read(device: &DeviceHandle, request: Value) -> Result<usize> {
-    let attempt = async || timeout(READ_TIMEOUT, device.ask(request.clone())).await;
-    for attempts in 1..READ_ATTEMPTS_MAX {
-        if attempt().await?.is_ok() {
-            return Ok(attempts);
-        }
-        sleep(READ_RETRY_DELAY).await;
-    }
-    attempt().await?.map(|()| READ_ATTEMPTS_MAX)
 }
 
 /// Succeeds once a device has answered everything, settled its pending sales, and had it all received.
