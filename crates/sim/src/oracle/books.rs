@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use seamline_core::rights::{
     CLOSED_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Right,
-    SeatMap, Slice, Supply, Terms,
+    SeatMap, Slice, Supply,
 };
 use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
 use serde::de::DeserializeOwned;
@@ -37,7 +37,7 @@ pub(crate) struct Account {
     stock: u64,
     /// What each of them can grant.
     pub free: Vec<Units>,
-    /// Whether any has a loan that a refusal should blame: for seats any open one, and else one for later.
+    /// Whether any has an open loan.
     pub is_held: bool,
     pub topped_up_slices: u64,
     pub gathered_slices: u64,
@@ -96,9 +96,8 @@ impl Stock {
         // From the loans themselves, since the item's totals are what the seam refuses by.
         let mut is_held = false;
         for (key, row) in scopes.values().flat_map(|rows| with_prefix(rows, OPEN_PREFIX)) {
-            let Loan { grant, out, terms, .. } = decode(key, Some(row))?;
-            is_held |=
-                grant.item == self.item && !out.is_empty() && (self.is_seated || terms != Terms::ForNow);
+            let Loan { grant, out, .. } = decode(key, Some(row))?;
+            is_held |= grant.item == self.item && !out.is_empty();
         }
         let mut free = vec![item.free];
         let (mut topped_up_slices, mut gathered_slices) = (0, 0);

@@ -59,12 +59,6 @@ impl Outlook {
         self.lent.recalled + self.gathering > 0
     }
 
-    /// The most units that are being kept for later customers. What a waiting customer was granted is left out,
-    /// being as good as sold: or a popular item would never be "sold out", since some refund is always being resold.
-    pub fn kept(&self) -> u64 {
-        self.lent.idle + self.lent.recalled + self.dealt + self.gathering
-    }
-
     /// The most units that are neither free nor known to be sold.
     pub fn held(&self) -> u64 {
         self.lent.open + self.dealt + self.gathering

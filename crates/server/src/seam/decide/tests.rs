@@ -156,7 +156,7 @@ fn repeats_and_refusals_make_no_decision() {
     assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
     let decisions = seam.book.sequence();
     assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
-    assert_eq!(seam.claim(2, &claim(1, Want::Count(2))), Outcome::Refused(Refusal::SoldOut));
+    assert_eq!(seam.claim(2, &claim(1, Want::Count(2))), Outcome::Refused(Refusal::HeldByOthers));
     assert_eq!(seam.claim(2, &claim(2, Want::Count(u64::MAX))), Outcome::Refused(Refusal::SoldOut));
     assert_eq!(seam.claim(2, &claim(3, Want::Together(1))), Outcome::Refused(Refusal::UnknownSeat));
     let unknown = Claim { item: "other".into(), ..claim(4, Want::Count(1)) };

@@ -49,15 +49,10 @@ impl Shelf {
         if item.slice.is_some() { 0 } else { lent.idle + dealt + owed }
     }
 
-    /// The units that count as held by other devices, in a refusal.
-    fn held(item: &Item) -> u64 {
-        if item.seated { Outlook::of(item).held() } else { Outlook::of(item).kept() }
-    }
-
     /// Why a claim gets nothing of an item that has nothing free, as far as can be told without its seat map.
     pub fn none_free(item: &Item, want: &Want) -> Refusal {
         match want {
-            _ if Self::held(item) > 0 => Refusal::HeldByOthers,
+            _ if Outlook::of(item).held() > 0 => Refusal::HeldByOthers,
             Want::Seats(_) => Refusal::SeatTaken,
             Want::Count(_) | Want::Together(_) => Refusal::SoldOut,
         }
@@ -93,7 +88,7 @@ impl Shelf {
         let is_unspoken_for = awaited < item.free.len() + Self::recallable(item);
         if !claim.for_later && is_unspoken_for && could_be_met_with(Self::recallable(item), recallable) {
             Verdict::Wait
-        } else if could_be_met_with(Self::held(item), &[&item.open]) {
+        } else if could_be_met_with(Outlook::of(item).held(), &[&item.open]) {
             Verdict::Refuse(Refusal::HeldByOthers)
         } else if matches!(wanted, Wanted::These(_)) {
             Verdict::Refuse(Refusal::SeatTaken)
