@@ -55,3 +55,4 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [The console asks, and keeps no books](console.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Checking dependencies](dependencies.md)
+- [Changes that made a check easier to pass](changes-taken-back.md)

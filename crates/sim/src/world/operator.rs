@@ -127,8 +127,6 @@ impl World {
             return Some("no server 1".into());
         };
         let scopes = || overview.charters.keys().copied();
-        let was_rash = self.plan.changes.contains(&Change::ForceRashly)
-            && overview.charters.values().any(|charter| !charter.overruled.is_empty());
         for scope in scopes().filter(|&scope| may_force && overview.leader(scope).is_none()) {
             // Only a dead voter excuses a seam, or a sole one that has lost data and has nobody to ask for it.
             let voters = overview.voters(scope);
@@ -136,9 +134,6 @@ impl World {
                 .iter()
                 .map(|voter| &self.hosts[voter])
                 .any(|host| host.is_gone || (voters.len() == 1 && host.has_been_casualty));
-            // Or one that was removed on one side of a partition, while a rash force made it a voter on the other.
-            let is_excused = is_excused
-                || (was_rash && voters.iter().any(|voter| overview.placement.removed.contains_key(voter)));
             let host = self.servers().into_iter().find(|&server| overview.serves(server, scope));
             if let Some(host) = host.filter(|_| is_excused) {
                 self.give_order(host, &Order::ForceSeam(scope, overview.charters[&scope].epoch));
