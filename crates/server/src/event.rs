@@ -102,6 +102,6 @@ impl Context<'_> {
 
     /// Every other server.
     pub fn peers(&self) -> Vec<ServerId> {
-        self.topology.servers.keys().copied().filter(|&server| server != self.me).collect()
+        self.atlas.participants().map(|(server, _)| server).filter(|&server| server != self.me).collect()
     }
 }

@@ -308,8 +308,7 @@ impl Server {
 
     /// The servers that it may send to, with their addresses.
     pub fn peers(&self) -> impl Iterator<Item = (ServerId, &str)> {
-        let members = self.topology().servers.iter().map(|(&id, info)| (id, info.address.as_str()));
-        members.chain(self.placing.visitors(&self.atlas)).filter(|(id, _)| *id != self.id)
+        self.atlas.participants().chain(self.placing.visitors(&self.atlas)).filter(|(id, _)| *id != self.id)
     }
 
     /// How the server is doing.

@@ -51,6 +51,20 @@ impl Atlas {
         self.charters.get(&scope).map_or(&[], |charter| &charter.voters)
     }
 
+    /// The members, and any removed server that still votes, each with its address.
+    ///
+    /// A seam may be forced on one side of a partition while the other side removes its new voters. Only they can
+    /// hand it over, so they take part until they have.
+    pub fn participants(&self) -> impl Iterator<Item = (ServerId, &str)> {
+        let members = self.topology().servers.iter().map(|(&id, info)| (id, info.address.as_str()));
+        let voters = self.placement.removed.iter().filter(|(id, _)| self.is_voter(**id));
+        members.chain(voters.map(|(&id, address)| (id, address.as_str())))
+    }
+
+    pub fn is_voter(&self, server: ServerId) -> bool {
+        self.charters.values().any(|charter| charter.voters.contains(&server))
+    }
+
     /// Whether a server is a member, or once was.
     pub fn knows(&self, server: ServerId) -> bool {
         self.topology().servers.contains_key(&server) || self.placement.removed.contains_key(&server)

@@ -90,7 +90,8 @@ impl Placing {
     /// their removal, and so that whatever only they hold is pulled.
     pub fn visitors<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = (ServerId, &'a str)> {
         let removed = atlas.placement.removed.iter();
-        removed.filter(|(id, _)| self.reports.contains_key(id)).map(|(&id, address)| (id, address.as_str()))
+        let is_visiting = |id: &ServerId| self.reports.contains_key(id) && !atlas.is_voter(*id);
+        removed.filter(move |(id, _)| is_visiting(id)).map(|(&id, address)| (id, address.as_str()))
     }
 
     /// Reports to the others, hands over the seams that are due, and returns the cluster as it now looks.
@@ -136,7 +137,7 @@ impl Placing {
 
     pub fn overview(&self, context: &Context) -> Overview {
         let (mut present, mut absent) = (BTreeMap::new(), BTreeMap::new());
-        for &server in context.topology.servers.keys() {
+        for (server, _) in context.atlas.participants() {
             let report = self.reports.get(&server).map(|(standing, _)| standing);
             if let Some(standing) = if server == context.me { Some(&self.own) } else { report } {
                 present.insert(server, standing.clone());
@@ -152,7 +153,7 @@ impl Placing {
     /// Takes an order, without waiting for its outcome.
     pub fn on_order(&mut self, order: &Order, seams: &mut Seams, context: &mut Context) -> Result<Verdict> {
         let overview = self.overview(context);
-        if !self.own.is_serving || !overview.present.contains_key(&context.me) {
+        if !self.own.is_serving || !context.topology.servers.contains_key(&context.me) {
             // It knows too little to refuse anything, or to say that anything is agreed.
             return Ok(Ok(Progress::Submitted));
         }
