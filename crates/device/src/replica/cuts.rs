@@ -111,7 +111,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn tidy(&mut self, now: Moment) -> Result<(), Error> {
         if !self.shapes.is_tidy() {
             let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
-            shapes.tidy(&self.storage, &mut batch)?;
+            shapes.tidy(&self.storage, self.tidy_step_rows.get(), &mut batch)?;
             self.write(&batch)?;
             self.shapes = shapes;
             self.chores_at = now + TIDY_INTERVAL;

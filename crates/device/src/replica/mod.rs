@@ -28,6 +28,7 @@ mod permission;
 mod status;
 
 use std::mem;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -70,6 +71,13 @@ pub struct Setup {
     pub seed: u64,
     /// The wall clock, as time since 1970. It is used only to tell people how old the outbox is.
     pub unix_time: Duration,
+    /// How many rows are filed at a time after a catch-up. Normally [`Self::TIDY_STEP_ROWS`].
+    pub tidy_step_rows: NonZeroUsize,
+}
+
+impl Setup {
+    /// Few enough that a commit which arrives during a step hardly notices.
+    pub const TIDY_STEP_ROWS: NonZeroUsize = NonZeroUsize::new(200).unwrap();
 }
 
 /// A device's logic, for a simulator or a runtime of your own. Apps want [`crate::Device`].
@@ -107,6 +115,7 @@ pub struct Replica<S> {
 
     /// Handing back and tidying wait until then.
     chores_at: Moment,
+    tidy_step_rows: NonZeroUsize,
     /// As of the last poll.
     was_offline: bool,
     /// The monotonic and the wall clock at one instant.
@@ -120,7 +129,7 @@ pub struct Replica<S> {
 impl<S: Storage> Replica<S> {
     /// Begins a new run on empty or used storage. It connects once its first sync is done.
     pub fn open(now: Moment, storage: S, setup: Setup) -> Result<Self, Error> {
-        let Setup { identity, topology, witness, seed, unix_time } = setup;
+        let Setup { identity, topology, witness, seed, unix_time, tidy_step_rows } = setup;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let stored_life: Option<Life> = storage::load(&storage, &Table::Life.key())?;
         let life = Life::resume(stored_life, witness, RunId(random.random()), LifeId(random.random()));
@@ -148,6 +157,7 @@ impl<S: Storage> Replica<S> {
             till: Till::new(life.first_claim()),
             pendings: Pendings::load(&storage)?,
             chores_at: now,
+            tidy_step_rows,
             was_offline: false,
             opened: (now, unix_time),
             last_error: None,

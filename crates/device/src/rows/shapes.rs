@@ -15,9 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::{self, Batch, Record, Storage, StorageError, Table};
 
-/// Few enough that a commit which arrives during a step hardly notices.
-const TIDY_STEP_ROWS: usize = 200;
-
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Shapes {
     stacks: BTreeMap<ShapeId, Stack>,
@@ -150,11 +147,16 @@ impl Shapes {
     }
 
     /// One small step towards a single layer for each shape. It changes nothing that a reader can see.
-    pub fn tidy(&mut self, storage: &dyn Storage, batch: &mut Batch) -> Result<(), StorageError> {
+    pub fn tidy(
+        &mut self,
+        storage: &dyn Storage,
+        rows_max: usize,
+        batch: &mut Batch,
+    ) -> Result<(), StorageError> {
         if let Some(stack) = self.stacks.values_mut().find(|stack| stack.layers.len() > 1) {
-            let records = stack.layers[1].records(storage, "", None, TIDY_STEP_ROWS)?;
+            let records = stack.layers[1].records(storage, "", None, rows_max)?;
             let (bottom, empty) = (stack.layers[0], codec::encode(&Row::default()));
-            if records.len() < TIDY_STEP_ROWS {
+            if records.len() < rows_max {
                 stack.layers.remove(1);
             }
             for (key, value) in records {
@@ -162,8 +164,8 @@ impl Shapes {
                 batch.delete(key);
             }
         } else if let Some(layer) = self.discarded.last() {
-            let records = layer.records(storage, "", None, TIDY_STEP_ROWS)?;
-            if records.len() < TIDY_STEP_ROWS {
+            let records = layer.records(storage, "", None, rows_max)?;
+            if records.len() < rows_max {
                 self.discarded.pop();
             }
             records.into_iter().for_each(|(key, _)| batch.delete(key));

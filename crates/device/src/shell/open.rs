@@ -87,7 +87,14 @@ impl Device {
 
         let started = Instant::now();
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let setup = Setup { identity, topology, witness, seed: rand::random(), unix_time };
+        let setup = Setup {
+            identity,
+            topology,
+            witness,
+            seed: rand::random(),
+            unix_time,
+            tidy_step_rows: Setup::TIDY_STEP_ROWS,
+        };
         let replica = unblocked(move || Replica::open(Moment::default(), database, setup)).await?;
         Ok(Self::start(replica, started, dialer, disk))
     }

@@ -106,6 +106,7 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
         witness,
         seed,
         unix_time: now.0,
+        tidy_step_rows: Setup::TIDY_STEP_ROWS,
     }
 }
 

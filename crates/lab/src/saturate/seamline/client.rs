@@ -44,6 +44,7 @@ impl Client {
             witness: None,
             seed: rand::random(),
             unix_time: SystemTime::UNIX_EPOCH.elapsed()?,
+            tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
         Ok(Self {
             replica: Replica::open(Moment::default(), Memory::default(), setup)?,
