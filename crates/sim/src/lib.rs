@@ -5,6 +5,7 @@
 //! | part | what it is |
 //! | --- | --- |
 //! | `plan` | what a seed draws: the cluster, its tuning, the traffic and the kinds of fault |
+//! | `theme` | kinds of run, which aim at what chance seldom arranges |
 //! | `story` | the phases of a run, and what must hold at the end of each |
 //! | `world` | time, the network, the processes, and the faults that befall them |
 //! | `machine` | the clock and the disks under one process |
@@ -19,12 +20,15 @@ mod machine;
 mod metadata;
 mod oracle;
 mod plan;
+mod schism;
 mod story;
+mod theme;
 mod violation;
 mod workload;
 mod world;
 
 pub use coverage::Coverage;
 pub use metadata::{Metadata, measure_metadata};
-pub use story::{FIRST_ACCESS_SEED, Outcome, run};
+pub use story::{Outcome, run};
+pub use theme::Theme;
 pub use violation::{Rule, Violation};

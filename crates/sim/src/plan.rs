@@ -5,16 +5,19 @@
 //! here. And some runs have almost no traffic, which uncovers the stalls that the next message would hide.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use seamline_core::{Incarnation, Scope, ServerId, ServerInfo, Topology};
+use seamline_device::Setup;
 use seamline_server::Tuning;
 
 use crate::dice::Dice;
 use crate::machine::Starvation;
 use crate::oracle::Stock;
+use crate::theme::Theme;
 use crate::workload::Action;
-use crate::world::{AccessChange, Change, Fault};
+use crate::world::{Change, Fault};
 
 const SITES: [&str; 3] = ["north", "south", "west"];
 /// A busy run is cut short after about this many actions.
@@ -22,9 +25,11 @@ const ACTIONS_MAX: u32 = 500;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Plan {
+    pub theme: Theme,
     /// The first, and then the latest that the operator has seen.
     pub topology: Topology,
     pub tuning: Tuning,
+    pub tidy_step_rows: NonZeroUsize,
     /// The home of each device.
     pub homes: Vec<Scope>,
     /// How many shapes a new device tries to watch.
@@ -65,7 +70,9 @@ impl Plan {
         }
         let action_gap = if dice.percent(20) { dice.millis(500..=4000) } else { dice.millis(8..=250) };
         let mut plan = Self {
+            theme: Theme::General,
             tuning: draw_tuning(dice),
+            tidy_step_rows: Setup::TIDY_STEP_ROWS,
             faults: some_of(&Fault::ALL, dice),
             first_shapes: dice.within(1..=5),
             fault_gap: dice.millis(60..=2000),
@@ -97,13 +104,11 @@ impl Plan {
         plan
     }
 
-    /// The same plan, with an operator who also changes what devices may do.
-    pub fn with_access_changes(mut self) -> Self {
-        self.topology.roles = AccessChange::first_roles();
-        // That may undo the root's latest changes, and with them an edition that devices have committed under.
-        self.changes.retain(|&change| change != Change::ForceRashly);
-        self.changes.extend(AccessChange::ALL.map(Change::Access));
-        self
+    /// The same timing, tuning and apps, in the cluster of [`Self::calm`], with nothing to sell.
+    pub fn in_two_regions(mut self) -> Self {
+        let Self { topology, homes, .. } = Self::calm(self.homes.len() + 2);
+        self.actions.retain(|action| !Action::LIMITED.contains(action));
+        Self { topology, homes, stock: Vec::new(), changes: Vec::new(), ..self }
     }
 
     /// Six servers in two regions, each region with one site, and devices that do nothing by themselves.
@@ -125,7 +130,9 @@ impl Plan {
                 servers: (1..=6).map(server).collect(),
                 scopes,
             },
+            theme: Theme::General,
             tuning: Tuning::default(),
+            tidy_step_rows: Setup::TIDY_STEP_ROWS,
             homes: (0..devices).map(|device| scope(SITES[device % 2])).collect(),
             first_shapes: 0,
             stock: Vec::new(),

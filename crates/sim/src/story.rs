@@ -20,13 +20,11 @@ use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::disaster::disaster;
 use crate::oracle::{Bucket, Copies, Holders};
-use crate::plan::Plan;
+use crate::schism;
+use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::World;
-
-/// From this seed on, an operator also changes roles and revokes devices.
-pub const FIRST_ACCESS_SEED: u64 = 1_000_000_000;
 
 /// Long enough for the most patient device to give up on a silent server, twice over.
 pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
@@ -39,7 +37,7 @@ const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 /// How a run went.
@@ -60,8 +58,7 @@ pub struct Outcome {
 /// Runs one seed.
 pub fn run(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
-    let plan = Plan::draw(&mut dice.fork());
-    let plan = if seed >= FIRST_ACCESS_SEED { plan.with_access_changes() } else { plan };
+    let plan = Theme::of(seed).draw_plan(&mut dice.fork());
     tracing::warn!(?plan);
     let mut world = World::new(plan, dice);
     let verdict = catch_unwind(AssertUnwindSafe(|| tell(&mut world))).unwrap_or_else(|panic| {
@@ -74,11 +71,15 @@ pub fn run(seed: u64) -> Outcome {
 
 fn tell(world: &mut World) -> Verdict {
     found(world)?;
+    if world.plan.theme == Theme::Ousting {
+        schism::oust(world)?;
+    }
     world.begin_turmoil();
     world.run_for(world.plan.turmoil_time)?;
     world.has_faults = false;
     if !world.plan.changes.is_empty() {
         finish_changes(world)?;
+        world.begin_traffic();
     }
     if world.plan.has_standoff {
         standoff(world)?;
@@ -109,7 +110,7 @@ pub(crate) fn found(world: &mut World) -> Verdict {
 }
 
 /// Every move that was agreed must finish, and a server that was lost must be replaced.
-fn finish_changes(world: &mut World) -> Verdict {
+pub(crate) fn finish_changes(world: &mut World) -> Verdict {
     tracing::warn!("finishing the changes");
     world.has_traffic = false;
     world.mend_servers();
@@ -125,7 +126,6 @@ fn finish_changes(world: &mut World) -> Verdict {
     }
     world.scrap_removed_servers();
     world.note_charters();
-    world.begin_traffic();
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use rayon::prelude::*;
-use seamline_sim::{Coverage, FIRST_ACCESS_SEED, run};
+use seamline_sim::{Coverage, Theme, run};
 
 /// What the first seeds must reach between them. If one of these stops happening, the simulator has gone blind.
 const RARE_PATHS: &[&str] = &[
@@ -44,20 +44,33 @@ fn assert_clean(seeds: Vec<u64>) -> Coverage {
     coverage
 }
 
-#[test]
-fn the_first_seeds_are_clean_and_reach_the_rare_paths() {
-    let coverage = assert_clean((0..300).collect());
-    for path in RARE_PATHS {
+/// A theme's first seeds must be clean, and reach these paths between them.
+fn assert_theme(theme: Theme, seeds: u64, paths: &[&str]) {
+    let coverage = assert_clean((theme.first_seed()..theme.first_seed() + seeds).collect());
+    for path in paths {
         assert!(coverage.times(path) > 0, "no seed reached {path:?}");
     }
 }
 
 #[test]
+fn the_first_seeds_are_clean_and_reach_the_rare_paths() {
+    assert_theme(Theme::General, 300, RARE_PATHS);
+}
+
+#[test]
 fn seeds_with_role_changes_and_revocations_are_clean() {
-    let coverage = assert_clean((FIRST_ACCESS_SEED..FIRST_ACCESS_SEED + 100).collect());
-    for path in ["access: accepted from quarantine", "access: taken under an earlier edition"] {
-        assert!(coverage.times(path) > 0, "no seed reached {path:?}");
-    }
+    let paths = ["access: accepted from quarantine", "access: taken under an earlier edition"];
+    assert_theme(Theme::Access, 100, &paths);
+}
+
+#[test]
+fn devices_that_change_host_in_the_middle_of_catching_up_show_no_stale_row() {
+    assert_theme(Theme::Chase, 40, &["device: lost its server between two pieces"]);
+}
+
+#[test]
+fn a_forced_voter_that_was_removed_meanwhile_hands_its_seam_over() {
+    assert_theme(Theme::Ousting, 8, &["change: a seam's only voter was removed"]);
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub(crate) struct Handheld {
     pub(super) witness: Option<Witness>,
     pub offline_until: Duration,
     pub is_gone: bool,
+    /// Until then, any piece of a catch-up may be the last that its connection brings.
+    pub(super) chased_until: Duration,
     pub(super) start_at: Duration,
     pub(super) wires: BTreeMap<ConnectionId, WireId>,
     inbox: Vec<Input>,
@@ -65,6 +67,7 @@ impl World {
             witness,
             offline_until,
             is_gone,
+            chased_until: Duration::ZERO,
             start_at,
             wires,
             inbox,
@@ -108,6 +111,7 @@ impl World {
             witness: handheld.witness,
             seed: self.dice.number(),
             unix_time: Duration::from_secs(self.dice.within(0..4_000_000_000)),
+            tidy_step_rows: self.plan.tidy_step_rows,
         };
         match Replica::open(
             handheld.machine.clock.read(self.now),

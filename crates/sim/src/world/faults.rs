@@ -23,6 +23,8 @@ pub(crate) enum Fault {
     CutLink,
     Offline,
     FrayedWire,
+    /// A device's connection is reset, and then again and again in the middle of catching up. Only in its theme.
+    Chase,
     /// These four strike a server or a device.
     Pause,
     Clock,
@@ -200,6 +202,11 @@ impl World {
             Fault::Offline => {
                 self.take_offline(device, until + time);
                 "fault: device offline"
+            }
+            Fault::Chase => {
+                self.handhelds[device].chased_until = until;
+                self.reset_wires(device);
+                "fault: device chased from host to host"
             }
             Fault::FrayedWire => {
                 self.fray_wires(device, time);

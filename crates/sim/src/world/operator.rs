@@ -215,7 +215,7 @@ impl World {
     }
 
     /// Returns the server's overview, if it is running. New devices get the latest topology that was seen so.
-    pub(super) fn give_order(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
+    pub fn give_order(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
         let now = self.hosts[&id].machine.clock.read(self.now);
         let answer = self.host(id).server.as_mut()?.order(order, now);
         let (_, overview) = answer.expect("an order only reads the state, which no fault harms");

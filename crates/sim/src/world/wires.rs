@@ -5,6 +5,7 @@
 use std::hash::Hash;
 use std::time::Duration;
 
+use seamline_core::protocol::ToDevice;
 use seamline_core::{ServerId, codec};
 use seamline_device::ConnectionId;
 use seamline_server::{Event, SessionId};
@@ -114,7 +115,14 @@ impl World {
             (End::Server, Packet::Close) => self.tell_server(server, Event::Disconnected(session)),
             (End::Device, Packet::Open) => self.tell_device(device, Input::Connected(connection)),
             (End::Device, Packet::Frame(frame)) => {
-                self.tell_device(device, Input::Message(connection, decode(&frame)?))
+                let message = decode(&frame)?;
+                let is_chased =
+                    matches!(message, ToDevice::Stage(_)) && self.now < self.handhelds[device].chased_until;
+                self.tell_device(device, Input::Message(connection, message));
+                if is_chased && self.has_faults && self.dice.percent(30) {
+                    self.coverage.note("device: lost its server between two pieces");
+                    self.reset_wires(device);
+                }
             }
             (End::Device, Packet::Close) => self.tell_device(device, Input::Disconnected(connection)),
         }
@@ -135,6 +143,14 @@ impl World {
         for wire in self.wires_of(node) {
             self.sever(wire, End::Device);
             self.sever(wire, End::Server);
+        }
+    }
+
+    /// Ends a device's wires. It is told at once, and its servers as usual.
+    pub(super) fn reset_wires(&mut self, device: usize) {
+        for wire in self.wires_of(Node::Device(device)) {
+            self.deliver_packet(wire, End::Device, Packet::Close).expect("only a frame can be malformed");
+            self.send_packet(wire, End::Server, Packet::Close);
         }
     }
 

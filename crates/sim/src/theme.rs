@@ -1,0 +1,77 @@
+//! Kinds of run. Most of what chance can find, it finds in the general ones. The others each go where it seldom does.
+//!
+//! A theme has a billion seeds of its own, so a new one changes no run that was there before.
+
+use std::num::NonZeroUsize;
+
+use crate::dice::Dice;
+use crate::plan::Plan;
+use crate::workload::Action;
+use crate::world::{AccessChange, Change, Fault};
+
+const SEEDS_PER_THEME: u64 = 1_000_000_000;
+
+/// What a run is about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Theme {
+    /// Nothing in particular.
+    General,
+    /// An operator also changes roles and revokes devices.
+    Access,
+    /// Devices catch up in small pieces while their rows are overwritten, and are chased from host to host meanwhile.
+    Chase,
+    /// A seam is forced on one side of a partition, while the other side removes its new voter.
+    Ousting,
+}
+
+impl Theme {
+    const ALL: [Self; 4] = [Self::General, Self::Access, Self::Chase, Self::Ousting];
+
+    /// The first of its seeds.
+    pub fn first_seed(self) -> u64 {
+        self as u64 * SEEDS_PER_THEME
+    }
+
+    pub(crate) fn of(seed: u64) -> Self {
+        Self::ALL[(seed / SEEDS_PER_THEME) as usize % Self::ALL.len()]
+    }
+
+    pub(crate) fn draw_plan(self, dice: &mut Dice) -> Plan {
+        let mut plan = Plan { theme: self, ..Plan::draw(dice) };
+        match self {
+            Self::General => {}
+            Self::Access => add_access_changes(&mut plan),
+            Self::Chase => add_chase(&mut plan, dice),
+            Self::Ousting => plan = plan.in_two_regions(),
+        }
+        plan
+    }
+}
+
+fn add_access_changes(plan: &mut Plan) {
+    plan.topology.roles = AccessChange::first_roles();
+    // That may undo the root's latest changes, and with them an edition that devices have committed under.
+    plan.changes.retain(|&change| change != Change::ForceRashly);
+    plan.changes.extend(AccessChange::ALL.map(Change::Access));
+}
+
+/// The devices share a home and their shapes, so whichever host one turns to has the recent changes in memory.
+fn add_chase(plan: &mut Plan, dice: &mut Dice) {
+    plan.homes = vec![plan.homes[0]; dice.within(4..=7)];
+    plan.first_shapes = dice.within(3..=8);
+    plan.actions.extend([Action::Burst; 4]);
+    plan.action_gap = dice.millis(20..=150);
+    plan.turmoil_time = plan.turmoil_time.min(plan.action_gap * 100);
+    plan.faults.truncate(dice.one_of([0, 0, 4, usize::MAX]));
+    plan.faults.extend(vec![Fault::Chase; 2 * plan.faults.len() + 1]);
+    plan.fault_gap = dice.millis(30..=300);
+    // The further apart the hosts are, the older the cut of one that another's bookmark includes.
+    plan.near_delay = dice.millis(8..=100);
+    plan.device_delay = dice.millis(1..=16);
+    plan.tuning.seal_interval = dice.millis(1..=8);
+    plan.tuning.cut_interval = dice.millis(1..=30);
+    plan.tuning.page_bytes = dice.scale(256..=1024) as usize;
+    plan.tuning.recent_bytes = dice.scale(1024..=65_536) as usize;
+    plan.tuning.batch_bytes = dice.scale(1..=512) as usize;
+    plan.tidy_step_rows = NonZeroUsize::MIN.saturating_add(dice.one_of([0, 0, 1, 7]));
+}
