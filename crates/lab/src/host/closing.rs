@@ -19,6 +19,8 @@ use crate::world::{Device, Job, Node, ROOT, SiteIndex, TODAY, World};
 /// The final reads are taken this long after traffic stops at the latest, whether the fleet is at rest or not.
 const SETTLING_S_MAX: f64 = 60.0;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A read is final only if it is dated after every host's `quiet`, and the hosts' clocks are a little apart.
+const CLOCKS_APART_MAX: Duration = Duration::from_millis(250);
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const READS_AT_ONCE: usize = 32;
 /// Where each office says that its server has all that its devices saved.
@@ -48,6 +50,7 @@ impl Host {
         self.settle("synced", &[&handhelds[..], &offices].concat(), sync).await?;
         self.stage.recorder.quiet();
         self.board.meet("quiet").await?;
+        sleep(CLOCKS_APART_MAX).await;
 
         self.stage.say("taking the final reads");
         let readers: Vec<_> =
