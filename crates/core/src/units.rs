@@ -3,42 +3,54 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Range, Sub};
 
-use range_set_blaze::RangeSetBlaze;
+use range_collections::RangeSet2;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
 
 /// A set of unit numbers, held as ranges: "units 0 to 59,999" is as small as "unit 7".
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct Units(RangeSetBlaze<u64>);
+///
+/// The ranges lie in one array. Most sets are a single range, which takes no allocation, and a recalled
+/// best-seller's are thousands, which every server decodes.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Units {
+    set: RangeSet2<u64>,
+    count: u64,
+}
 
 impl Units {
+    fn new(set: RangeSet2<u64>) -> Self {
+        let count = set.boundaries().chunks_exact(2).map(|ends| ends[1] - ends[0]).sum();
+        Self { set, count }
+    }
+
     /// How many units there are.
     pub fn len(&self) -> u64 {
-        u64::try_from(self.0.len()).unwrap_or(u64::MAX)
+        self.count
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.count == 0
     }
 
     /// Whether `unit` is one of them.
     pub fn contains(&self, unit: u64) -> bool {
-        self.0.contains(unit)
+        self.set.contains(&unit)
     }
 
     /// Whether all of these are in `other`.
     pub fn is_subset(&self, other: &Self) -> bool {
-        self.0.is_subset(&other.0)
+        self.set.is_subset(&other.set)
     }
 
     /// The unbroken runs, in order.
-    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> + '_ {
-        self.0.ranges().map(|range| *range.start()..*range.end() + 1)
+    pub fn ranges(&self) -> impl ExactSizeIterator<Item = Range<u64>> + '_ {
+        self.set.boundaries().chunks_exact(2).map(|ends| ends[0]..ends[1])
     }
 
     /// Every unit, in order.
     pub fn iter(&self) -> impl Iterator<Item = u64> + '_ {
-        self.0.iter()
+        self.ranges().flatten()
     }
 
     /// The lowest `count` of them, or all if there are fewer.
@@ -54,17 +66,22 @@ impl Units {
 
 impl From<Range<u64>> for Units {
     fn from(range: Range<u64>) -> Self {
-        [range].into_iter().collect()
+        Self::new(range.into())
     }
 }
 
 impl FromIterator<Range<u64>> for Units {
     fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
-        let mut set = RangeSetBlaze::new();
-        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
-            set.ranges_insert(range.start..=range.end - 1);
+        let mut ranges: SmallVec<[_; 1]> = ranges.into_iter().filter(|range| !range.is_empty()).collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        let mut boundaries = SmallVec::with_capacity(2 * ranges.len());
+        for range in ranges {
+            match boundaries.last_mut() {
+                Some(end) if range.start <= *end => *end = range.end.max(*end),
+                _ => boundaries.extend([range.start, range.end]),
+            }
         }
-        Self(set)
+        Self::new(RangeSet2::new(boundaries).expect("the ranges are in order and apart"))
     }
 }
 
@@ -78,7 +95,7 @@ impl BitOr for &Units {
     type Output = Units;
 
     fn bitor(self, other: Self) -> Units {
-        Units(&self.0 | &other.0)
+        Units::new(self.set.union(&other.set))
     }
 }
 
@@ -86,7 +103,7 @@ impl BitAnd for &Units {
     type Output = Units;
 
     fn bitand(self, other: Self) -> Units {
-        Units(&self.0 & &other.0)
+        Units::new(self.set.intersection(&other.set))
     }
 }
 
@@ -94,7 +111,7 @@ impl Sub for &Units {
     type Output = Units;
 
     fn sub(self, other: Self) -> Units {
-        Units(&self.0 - &other.0)
+        Units::new(self.set.difference(&other.set))
     }
 }
 
@@ -107,8 +124,7 @@ impl fmt::Debug for Units {
 /// Encoded as `(first, count)` pairs.
 impl Serialize for Units {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let pairs: Vec<_> = self.ranges().map(|range| (range.start, range.end - range.start)).collect();
-        pairs.serialize(serializer)
+        serializer.collect_seq(self.ranges().map(|range| (range.start, range.end - range.start)))
     }
 }
 
@@ -121,5 +137,34 @@ impl<'de> Deserialize<'de> for Units {
                 .ok_or_else(|| de::Error::custom("unit out of range"))
         };
         Vec::deserialize(deserializer)?.into_iter().map(range).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn any_ranges() -> impl Strategy<Value = Vec<Range<u64>>> {
+        prop::collection::vec((0..40u64, 0..6u64).prop_map(|(first, count)| first..first + count), 0..8)
+    }
+
+    proptest! {
+        #[test]
+        fn they_act_like_a_set_of_numbers(ranges in [any_ranges(), any_ranges()]) {
+            let [one, other] = ranges.clone().map(Units::from_iter);
+            let [left, right] = ranges.map(|ranges| ranges.into_iter().flatten().collect::<BTreeSet<_>>());
+            let results =
+                [(&one | &other, &left | &right), (&one & &other, &left & &right), (&one - &other, &left - &right)];
+            for (units, model) in results {
+                assert!(units.iter().eq(model.iter().copied()) && units.len() == model.len() as u64);
+                assert!((0..50).all(|unit| units.contains(unit) == model.contains(&unit)));
+                assert_eq!(units, model.into_iter().collect());
+            }
+            assert_eq!(one.is_subset(&other), left.is_subset(&right));
+        }
     }
 }
