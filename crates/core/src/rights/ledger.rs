@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClaimId, Deal, Grant, Slice, Totals};
+use super::{ClaimId, Deal, Grant, Sellout, Slice, Totals};
 use crate::{DeviceId, HolderId, Identity, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
@@ -29,7 +29,9 @@ pub struct Item {
     pub seated: bool,
     /// How many of its loans are open.
     pub open_loans: u64,
-    /// What is out on those loans. The seam sees no sales, so some of it may be sold.
+    /// The most that have been open at once, which is about how many devices sell it.
+    pub open_loans_max: u64,
+    /// What is out on the open loans. The seam sees no sales, so some of it may be sold.
     pub open: Lent,
     /// The part of that which is out on [`Terms::ForLater`].
     pub idle: Lent,
@@ -37,6 +39,8 @@ pub struct Item {
     pub recalled: Lent,
     /// Whether a recall is under way, so that units may soon be free.
     pub recalling: bool,
+    /// When it was last sold out. Kept only for counted stock, at its own seam.
+    pub sellout: Sellout,
     /// For an item of the root, what has been dealt out to sites.
     pub deal: Deal,
     /// Present if this is a site's slice of an item of the root.

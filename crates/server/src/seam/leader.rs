@@ -68,12 +68,24 @@ struct Queue {
     bytes: usize,
 }
 
-/// The customers, and any withdrawals, that are waiting for one item's recall.
+/// The customers, and any withdrawals, that are waiting for one item's recall, or for its last sales to settle.
 struct RecallWait {
     ends_at: Moment,
-    /// Oldest first, each with the time at which it is refused.
-    claims: VecDeque<(Moment, Sender, Request)>,
+    /// Oldest first.
+    claims: VecDeque<Asked>,
     units: u64,
+    /// Whether the last decision changed the item. Only as it closed can it have found the item sold out.
+    has_news: bool,
+}
+
+/// A request that is being decided.
+struct Asked {
+    sender: Sender,
+    request: Request,
+    /// The last decision before it was taken up.
+    sequence: u64,
+    /// When it may wait no longer.
+    until: Moment,
 }
 
 impl Leader {
@@ -142,6 +154,7 @@ impl Leader {
     /// Deals with the requests that have gathered, and returns the decision if they call for one.
     pub fn decide(&mut self, now: Moment, cut: &dyn Rows) -> Option<Group> {
         let requests = &mut self.requests;
+        let sequence = self.book.sequence();
         let mut draft = self.book.draft(cut);
         // Returns come first, then those who have waited for them, then newcomers.
         for _ in 0..REQUESTS_PER_DECISION_MAX / 2 {
@@ -151,11 +164,15 @@ impl Leader {
         requests.review_recalls(now, &mut draft);
         for _ in 0..REQUESTS_PER_DECISION_MAX {
             let Some((sender, request)) = requests.next(&draft) else { break };
-            requests.decide(now, now + RECALL_WAIT, &mut draft, sender, request);
+            let asked = Asked { sender, request, sequence, until: now + RECALL_WAIT };
+            requests.decide(now, &mut draft, asked);
         }
         requests.is_anyone_waiting &= requests.has_work();
         for item in draft.recalled_items() {
             requests.wait_for(item, now).ends_at = now + RECALL_WAIT;
+        }
+        for (item, wait) in &mut requests.recalls {
+            wait.has_news = draft.changes_item(item);
         }
         requests.add_shelves(&mut draft);
 
@@ -202,28 +219,29 @@ impl Requests {
         Some((sender, request))
     }
 
-    fn decide(
-        &mut self,
-        now: Moment,
-        until: Moment,
-        draft: &mut Draft<'_>,
-        sender: Sender,
-        request: Request,
-    ) {
-        let answer = match request {
+    fn decide(&mut self, now: Moment, draft: &mut Draft<'_>, asked: Asked) {
+        let Asked { sender, sequence, until, .. } = asked;
+        let answer = match asked.request {
             Request::Claim(claimant, claim) => {
                 let awaited = self.recalls.get(&claim.item).map_or(0, |wait| wait.units);
                 let outcome = draft.claim(claimant, &claim, awaited);
+                let item = draft.item(&claim.item);
+                let was_sold_out = item.is_some_and(|item| item.sellout.is_since(sequence));
                 // The recall may be an earlier leader's, and its end is now this one's business.
-                if draft.item(&claim.item).is_some_and(|item| item.recalling) {
+                if item.is_some_and(|item| item.recalling) {
                     self.wait_for(&claim.item, now);
                 }
                 match outcome {
                     Outcome::Granted => Answer::Granted,
+                    Outcome::Waiting if was_sold_out => {
+                        return self.refuse(sender, claim.item, Refusal::SoldOut);
+                    }
                     Outcome::Waiting if now < until && self.waiting_claims() < WAITING_CLAIMS_MAX => {
                         let wait = self.wait_for(&claim.item, now);
                         wait.units += claim.want.count();
-                        return wait.claims.push_back((until, sender, Request::Claim(claimant, claim)));
+                        return wait
+                            .claims
+                            .push_back(Asked { request: Request::Claim(claimant, claim), ..asked });
                     }
                     Outcome::Waiting => return self.refuse(sender, claim.item, Refusal::HeldByOthers),
                     Outcome::Refused(refusal) => return self.refuse(sender, claim.item, refusal),
@@ -233,7 +251,7 @@ impl Requests {
                 if now < until
                     && let Some(item) = draft.gather_for(operator, &request)
                 {
-                    let waiting = (until, sender, Request::Stock(operator, request));
+                    let waiting = Asked { request: Request::Stock(operator, request), ..asked };
                     return self.wait_for(&item, now).claims.push_back(waiting);
                 }
                 Answer::Stock(draft.change_stock(operator, &request))
@@ -266,9 +284,7 @@ impl Requests {
             if !draft.item(&item).is_some_and(|item| item.recalling) {
                 self.recalls.remove(&item);
             }
-            for (until, sender, request) in claims {
-                self.decide(now, until, draft, sender, request);
-            }
+            claims.into_iter().for_each(|asked| self.decide(now, draft, asked));
         }
     }
 
@@ -277,7 +293,8 @@ impl Requests {
     }
 
     fn wait_for(&mut self, item: &str, now: Moment) -> &mut RecallWait {
-        let begin = || RecallWait { ends_at: now + RECALL_WAIT, claims: VecDeque::new(), units: 0 };
+        let begin =
+            || RecallWait { ends_at: now + RECALL_WAIT, claims: VecDeque::new(), units: 0, has_news: false };
         self.recalls.entry(item.to_owned()).or_insert_with(begin)
     }
 
@@ -304,6 +321,10 @@ impl Requests {
 
 impl RecallWait {
     fn due_at(&self) -> Moment {
-        self.claims.front().map_or(self.ends_at, |(until, ..)| self.ends_at.min(*until))
+        match self.claims.front() {
+            Some(_) if self.has_news => Moment::default(),
+            Some(oldest) => self.ends_at.min(oldest.until),
+            None => self.ends_at,
+        }
     }
 }

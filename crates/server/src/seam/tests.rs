@@ -56,6 +56,11 @@ fn seat(number: u64) -> Want {
 
 impl Fleet {
     fn with_seats(seats: u64, hosts: usize) -> Self {
+        let map = SeatMap(vec![(0..seats).map(|number| format!("seat {number}")).collect()]);
+        Self::with(Supply::Seats(map), hosts)
+    }
+
+    fn with(supply: Supply, hosts: usize) -> Self {
         let rows = BTreeMap::new();
         let mut fleet = Self {
             ms: 0,
@@ -70,8 +75,7 @@ impl Fleet {
             forwarded: 0,
             customers: Vec::new(),
         };
-        let map = SeatMap(vec![(0..seats).map(|number| format!("seat {number}")).collect()]);
-        let changes = vec![(ITEM.into(), StockChange::Create(Supply::Seats(map)))];
+        let changes = vec![(ITEM.into(), StockChange::Create(supply))];
         let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
         fleet.leader.take_request(ServerId(0), Ticket(u64::MAX), Request::Stock(DeviceId(0), request));
         fleet.announce_leader();
@@ -163,11 +167,17 @@ impl Fleet {
         self.answers().iter().filter(|(_, answer)| *answer == Answer::Granted).count() as u64
     }
 
-    /// Has the first holder hand back its right.
-    fn hand_back(&mut self) {
-        let (_, row) = self.rows.iter().find(|(key, _)| key.starts_with(RIGHT_PREFIX)).unwrap();
-        let (right, units) = Right::from_row(row).unwrap();
-        let notice = Return::new(right.grant, units, true);
+    /// How a customer has been answered so far.
+    fn told(&self, customer: usize) -> Option<Answer> {
+        self.customers[customer].answer.clone()?.1
+    }
+
+    /// Has a customer's till close its loan, and return the unit or not.
+    fn close(&mut self, customer: u64, returns_unit: bool) {
+        let mut rights = self.rows.iter().filter(|(key, _)| key.starts_with(RIGHT_PREFIX));
+        let theirs = |row| Right::from_row(row).filter(|(right, _)| right.grant.claim == ClaimId(customer));
+        let (right, units) = rights.find_map(|(_, row)| theirs(row)).unwrap();
+        let notice = Return::new(right.grant, if returns_unit { units } else { Units::default() }, true);
         let (edit, now) = (notice.edit(), self.now());
         self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, ITEM));
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
@@ -226,7 +236,7 @@ fn a_customer_waits_for_a_recalled_seat_and_gets_it_when_it_comes_back() {
     fleet.run(500);
     fleet.claim(seat(1), false);
     fleet.run(1000);
-    fleet.hand_back();
+    fleet.close(0, true);
     fleet.run(500);
     assert_eq!(fleet.granted(), 2);
 }
@@ -236,7 +246,7 @@ fn a_returned_seat_can_be_claimed_before_any_cut_shows_it_free() {
     let mut fleet = Fleet::with_seats(1, DESKS);
     fleet.claim(seat(0), false);
     fleet.run(500);
-    fleet.hand_back();
+    fleet.close(0, true);
     fleet.claim(seat(0), false);
     fleet.run(500);
     assert_eq!(fleet.granted(), 2);
@@ -251,6 +261,44 @@ fn a_silent_holder_keeps_its_seat_and_makes_only_the_first_customers_wait() {
     }
     let held = || Answer::Refused(Refusal::HeldByOthers);
     assert_eq!(fleet.answers()[1..], [(1500 + 2 * ONE_WAY_MS, held()), (0, held())]);
+}
+
+/// Two units. Customer 0 has bought one, 1 has been granted the other, and twelve more are waiting.
+fn selling_its_last_unit() -> Fleet {
+    let mut fleet = Fleet::with(Supply::Count(2), DESKS);
+    (0..2).for_each(|_| fleet.claim(Want::Count(1), false));
+    fleet.run(300);
+    fleet.close(0, false);
+    fleet.run(200);
+    (2..14).for_each(|_| fleet.claim(Want::Count(1), false));
+    fleet.run(100);
+    assert!((2..14).all(|customer| fleet.told(customer).is_none()));
+    fleet
+}
+
+#[test]
+fn customers_hear_sold_out_once_the_last_sale_goes_through_although_a_refund_is_being_resold() {
+    let mut fleet = selling_its_last_unit();
+    fleet.close(0, true);
+    fleet.run(10);
+    fleet.close(1, false);
+    fleet.run(500);
+    let sold_out = Some(Answer::Refused(Refusal::SoldOut));
+    assert_eq!((fleet.granted(), (2..14).filter(|&each| fleet.told(each) == sold_out).count()), (3, 11));
+
+    // This one asks after the refund, so for it the item was never sold out.
+    fleet.claim(Want::Count(1), false);
+    fleet.run(2000);
+    assert_eq!(fleet.told(14), Some(Answer::Refused(Refusal::HeldByOthers)));
+}
+
+#[test]
+fn nobody_hears_sold_out_while_a_unit_that_came_back_unsold_has_no_sale() {
+    let mut fleet = selling_its_last_unit();
+    fleet.close(1, true);
+    fleet.run(2000);
+    let held = Some(Answer::Refused(Refusal::HeldByOthers));
+    assert_eq!((fleet.granted(), (2..14).filter(|&each| fleet.told(each) == held).count()), (3, 11));
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub struct Claimant {
 pub enum Outcome {
     /// It has a right, by this decision or an earlier one.
     Granted,
-    /// Rights that could meet it have been recalled. It should be tried again when some come back.
+    /// Rights that could meet it have been recalled, or are being sold. It should be tried again when some settle.
     Waiting,
     /// It gets nothing.
     Refused(Refusal),
@@ -63,6 +63,7 @@ impl Draft<'_> {
                 self.recall(&claim.item, Recall { seats: named.unwrap_or_default(), units });
                 Outcome::Waiting
             }
+            Verdict::Unsettled => Outcome::Waiting,
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
         }
     }
@@ -88,6 +89,7 @@ impl Draft<'_> {
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
+        item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
         if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
             self.recall(&claim.item, Recall::default());
         } else if let units @ 1.. = policy::early_recall_units(item)

@@ -7,7 +7,7 @@
 //! Nor is it known what was dealt or given back since. So a restore ends every slice: the root freezes its units and
 //! takes over its loans, and the site passes on any return of those.
 
-use seamline_core::rights::{Deal, Grant, Item, Lent, Loan, Return, Slice, Terms};
+use seamline_core::rights::{Grant, Item, Loan, Return, Slice, Terms};
 use seamline_core::{DeviceId, Incarnation, Scope, Units, codec};
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +65,8 @@ impl Draft<'_> {
             let sold = self.read_all::<Loan>(&Loan::closed_prefix(&Slice::name(self.scope(), name)));
             frozen = &frozen | &(&away - &sold.iter().flat_map(|loan| loan.out.ranges()).collect());
         }
-        let (free, deal, [open, idle, recalled]) =
-            (Units::default(), Deal::default(), <[Lent; 3]>::default());
-        self.put_item(
-            name,
-            Item { frozen, free, deal, open_loans: 0, open, idle, recalled, recalling: false, ..item },
-        );
+        let Item { stock, added, next_unit, seated, .. } = item;
+        self.put_item(name, Item { stock, added, next_unit, seated, frozen, ..Item::default() });
         Ok(())
     }
 

@@ -19,8 +19,9 @@ const SLICE_UNITS_MIN: u64 = 4;
 ///
 /// A lone till may have half. In a crowd, each may have twice an even share, which comes to nothing once there
 /// are fewer free units than half the loans: the last units go to waiting customers, exactly as they ask.
+/// A recall closes the loans but does not send the crowd away, so it is reckoned at its largest.
 pub fn extra_units(item: &Item, spare: u64, asked: u64) -> u64 {
-    if item.recalling { 0 } else { asked.min(spare / (Outlook::of(item).lent.loans / 2 + 2)) }
+    if item.recalling { 0 } else { asked.min(spare / (item.open_loans_max / 2 + 2)) }
 }
 
 /// Whether a claim for a count would get all that it asks for, extra units included.

@@ -3,6 +3,8 @@
 //! Freeing a unit that its holder can still sell would sell it twice. Only the holder's home knows what is sold, so
 //! a lender that is not that home passes the refund on, and gets back a plain return. A refund comes after the sale
 //! that it refunds, and so does each of those decisions: whichever seam checks it has the sale in its cut.
+//!
+//! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 
 use seamline_core::codec;
 use seamline_core::rights::{Return, Right};
@@ -15,11 +17,15 @@ impl Draft<'_> {
         if Right::from_row(&row).is_some_and(|(right, _)| right.grant == refund.grant) {
             let sold = row.usage.map(|usage| &refund.units & &usage.spent).unwrap_or_default();
             self.vouch_for(&Return { units: sold, ..refund });
-        } else if let Some((loan, _)) = self.loan(&refund.grant)
+        } else if let Some((loan, is_open)) = self.loan(&refund.grant)
             && loan.home != self.scope()
             && !(&refund.units & &loan.out).is_empty()
         {
-            self.put(loan.home, refund.refund_key(), Some(codec::encode(&refund).into()));
+            if is_open {
+                self.put(loan.home, refund.refund_key(), Some(codec::encode(&refund).into()));
+            } else {
+                self.take_return(&Return::new(refund.grant, refund.units, false));
+            }
         }
     }
 

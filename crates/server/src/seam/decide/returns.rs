@@ -8,7 +8,7 @@ use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, REFUND_PREFIX, Return};
 use seamline_core::{Op, codec};
 
 use super::Draft;
-use super::book::decode_own;
+use super::book::{decision_of, decode_own};
 use super::claims::{count_in, count_out};
 use super::dealing::Outlook;
 use super::stock::is_item_name;
@@ -65,6 +65,7 @@ impl Draft<'_> {
         let item = self.item_mut(name);
         if was_open {
             count_out(item, &loan);
+            item.sellout.on_settled(decision_of(&loan.grant), freed.is_empty());
         }
         loan.out = &loan.out - &freed;
         let shelf = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };

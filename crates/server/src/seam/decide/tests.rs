@@ -365,3 +365,32 @@ fn a_refund_frees_only_what_was_sold() {
     assert_eq!(seam.values::<Item>(ITEM_PREFIX)[0].free, units.lowest(1));
     seam.audit();
 }
+
+#[test]
+fn a_refund_of_another_homes_sale_is_checked_there_unless_its_loan_is_closed() {
+    let mut seam = Seam::with(Supply::Count(2));
+    let stranger = Claimant { home: "elsewhere".parse().unwrap(), ..claimant(1) };
+    seam.decide(|draft| draft.claim(stranger, &claim(1, Want::Count(2)), 0));
+    let Right { grant, units, .. } = seam.right(1);
+    seam.cut.remove(&grant.right_key());
+    let refund = Return::new(grant.clone(), units.lowest(1), false).refund_edit();
+    seam.upload(refund.clone());
+    assert!(seam.item().free.is_empty());
+
+    seam.give_back(&grant, Units::default(), true);
+    seam.upload(refund);
+    assert_eq!(seam.item().free, units.lowest(1));
+    seam.audit();
+}
+
+#[test]
+fn a_recall_does_not_make_the_last_units_seem_plenty() {
+    let mut seam = Seam::with(Supply::Count(20));
+    (1..=20).for_each(|till| assert_eq!(seam.claim(till, &claim(1, Want::Count(1))), Outcome::Granted));
+    for till in 1..=20 {
+        let Right { grant, units, .. } = seam.right(till);
+        seam.give_back(&grant, if till <= 10 { units } else { Units::default() }, true);
+    }
+    seam.claim(21, &Claim { extra: 100, ..claim(1, Want::Count(1)) });
+    assert_eq!(seam.right(21).units.len(), 1);
+}

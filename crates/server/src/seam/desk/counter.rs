@@ -19,6 +19,9 @@ const HINT_AGE_MAX: Duration = Duration::from_millis(600);
 /// For this long after a return, one claim at a time is let through, whatever the cut says.
 const RETURN_LAG: Duration = Duration::from_millis(500);
 
+/// Customers stop waiting to hear whether an item is sold out when its seam has not been able to tell for this long.
+const SETTLE_WAIT: Duration = Duration::from_millis(1000);
+
 /// A scope that this server hosts, as of its latest cut.
 #[derive(Clone, Copy)]
 pub struct Hosted<'a> {
@@ -45,7 +48,10 @@ pub struct Counter {
     forwarded_claims: usize,
     forwarded_units: u128,
     forwarded_seats: BTreeSet<String>,
-    pub parked: VecDeque<Ticket>,
+    /// Each with the latest of the seam's decisions that the desk knew of when it came.
+    pub parked: VecDeque<(Ticket, u64)>,
+    /// The last sell-out that customers had to wait beyond, and when the first of them did.
+    unsettled: Option<(Option<u64>, Moment)>,
     pub used_at: Moment,
     pub returned_at: Option<Moment>,
 }
@@ -97,10 +103,32 @@ impl Counter {
         }
         match Shelf::judge(item, awaited, seating.as_deref(), claim) {
             Verdict::Grant(_) | Verdict::Wait => self.within(supply, claim),
+            Verdict::Unsettled => {
+                let as_of = item.sellout.as_of;
+                self.unsettled.take_if(|(earlier, _)| *earlier < as_of);
+                let (_, began_at) = *self.unsettled.get_or_insert((as_of, now));
+                if now - began_at < SETTLE_WAIT {
+                    self.within(supply, claim)
+                } else {
+                    Triage::Refuse(Refusal::HeldByOthers)
+                }
+            }
             // A seat that was added just now, perhaps.
             Verdict::Refuse(Refusal::UnknownSeat) if self.forwarded_claims == 0 => Triage::Forward,
             Verdict::Refuse(refusal) => Triage::Refuse(refusal),
         }
+    }
+
+    /// The latest of the seam's decisions that an answer could now be based on.
+    pub fn latest_decision(&self, hosted: Option<Hosted<'_>>) -> u64 {
+        let hinted = self.hint.as_ref().map(|hint| hint.sequence);
+        hinted.max(hosted.map(|cut| cut.mark)).unwrap_or(u64::MAX)
+    }
+
+    /// Whether the item is known to have been sold out after a decision.
+    pub fn was_sold_out_since(&mut self, name: &str, sequence: u64, hosted: Option<Hosted<'_>>) -> bool {
+        self.hint.as_ref().is_some_and(|hint| hint.shelf.item.sellout.is_since(sequence))
+            || hosted.and_then(|cut| self.read(name, cut)).is_some_and(|item| item.sellout.is_since(sequence))
     }
 
     /// The item as it is in the cut.

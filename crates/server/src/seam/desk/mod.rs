@@ -134,7 +134,7 @@ impl<Client> Desk<Client> {
                 return self.replies.push((client, Some(refuse(claimant, &claim, hosted, refusal))));
             }
             Triage::Park => {
-                counter.parked.push_back(ticket);
+                counter.parked.push_back((ticket, counter.latest_decision(hosted)));
                 self.crowded.insert(claim.item.clone());
             }
             Triage::Forward => {
@@ -247,15 +247,20 @@ impl<Client> Desk<Client> {
     }
 
     fn review_parked(&mut self, now: Moment, item: String, hosted: Option<Hosted<'_>>) {
-        for ticket in std::mem::take(&mut self.counter(&item).parked) {
+        for (ticket, sequence) in std::mem::take(&mut self.counter(&item).parked) {
             let (Some(pending), Some(counter)) =
                 (self.pending.get_mut(&ticket), self.counters.get_mut(&item))
             else {
                 continue;
             };
             let Request::Claim(claimant, claim) = &pending.request else { continue };
-            match counter.triage(now, claim, hosted, &mut self.seatings) {
-                Triage::Park => counter.parked.push_back(ticket),
+            let triage = if counter.was_sold_out_since(&item, sequence, hosted) {
+                Triage::Refuse(Refusal::SoldOut)
+            } else {
+                counter.triage(now, claim, hosted, &mut self.seatings)
+            };
+            match triage {
+                Triage::Park => counter.parked.push_back((ticket, sequence)),
                 Triage::Forward => {
                     counter.forwarded(claim);
                     pending.sent_at = Some(now);
