@@ -1,10 +1,13 @@
-//! Lines in and lines out, both bounded. Pipes are polled directly, which saves a thread and a hop each way.
+//! Lines in and lines out, both bounded. Pipes and sockets are polled directly, which saves a thread and a hop each way.
 
+use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileTypeExt;
 
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
 
@@ -27,10 +30,15 @@ enum Message {
 
 impl Input {
     pub fn open() -> Self {
-        match io::stdin().as_fd().try_clone_to_owned().and_then(pipe::Receiver::from_owned_fd) {
-            Ok(pipe) => Self(BufReader::new(Box::new(pipe))),
-            Err(_) => Self(BufReader::new(Box::new(tokio::io::stdin()))),
-        }
+        let source: Box<dyn AsyncRead + Unpin> =
+            if let Ok(pipe) = own(io::stdin()).and_then(pipe::Receiver::from_owned_fd) {
+                Box::new(pipe)
+            } else if let Ok(socket) = own(io::stdin()).and_then(socket) {
+                Box::new(socket)
+            } else {
+                Box::new(tokio::io::stdin())
+            };
+        Self(BufReader::new(source))
     }
 
     /// The next line, or why it cannot be used. None at the end of the input.
@@ -56,9 +64,12 @@ impl Output {
     /// Also returns the work of writing, which ends only if standard output is closed.
     pub fn open(format: fn(&Value, &mut Vec<u8>)) -> (Self, impl Future<Output = io::Result<()>>) {
         let mut sink: Box<dyn AsyncWrite + Unpin> =
-            match io::stdout().as_fd().try_clone_to_owned().and_then(pipe::Sender::from_owned_fd) {
-                Ok(pipe) => Box::new(pipe),
-                Err(_) => Box::new(tokio::io::stdout()),
+            if let Ok(pipe) = own(io::stdout()).and_then(pipe::Sender::from_owned_fd) {
+                Box::new(pipe)
+            } else if let Ok(socket) = own(io::stdout()).and_then(socket) {
+                Box::new(socket)
+            } else {
+                Box::new(tokio::io::stdout())
             };
         let (sender, mut receiver) = mpsc::channel(UNWRITTEN_MAX);
         let writing = async move {
@@ -97,4 +108,19 @@ impl Output {
         self.0.send(Message::Flush(done)).await.ok();
         is_done.await.ok();
     }
+}
+
+fn own(stream: impl AsFd) -> io::Result<OwnedFd> {
+    stream.as_fd().try_clone_to_owned()
+}
+
+/// Many runtimes, Node's for one, give a child sockets where a shell would give it pipes.
+fn socket(descriptor: OwnedFd) -> io::Result<UnixStream> {
+    let file = File::from(descriptor);
+    if !file.metadata()?.file_type().is_socket() {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    let socket = std::os::unix::net::UnixStream::from(OwnedFd::from(file));
+    socket.set_nonblocking(true)?;
+    UnixStream::from_std(socket)
 }
