@@ -21,6 +21,9 @@ pub(crate) struct Shapes {
     discarded: Vec<Layer>,
     shapes_made: u32,
     layers_made: u64,
+    /// The last key that tidying took out of a layer. Starting after it saves passing over all that it has deleted.
+    #[serde(skip)]
+    tidied: Option<(Layer, String)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ struct Staged {
     progress: Progress,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layer(u64);
 
 impl Shapes {
@@ -153,8 +156,16 @@ impl Shapes {
         rows_max: usize,
         batch: &mut Batch,
     ) -> Result<(), StorageError> {
+        let mut next_records = |layer: Layer| {
+            let after = self.tidied.take().filter(|(tidied, _)| *tidied == layer).map(|(_, key)| key);
+            let records = layer.records(storage, "", after.as_deref(), rows_max)?;
+            if let Some((last, _)) = records.last() {
+                self.tidied = Some((layer, Table::split(last)?.1.to_owned()));
+            }
+            Ok::<_, StorageError>(records)
+        };
         if let Some(stack) = self.stacks.values_mut().find(|stack| stack.layers.len() > 1) {
-            let records = stack.layers[1].records(storage, "", None, rows_max)?;
+            let records = next_records(stack.layers[1])?;
             let (bottom, empty) = (stack.layers[0], codec::encode(&Row::default()));
             if records.len() < rows_max {
                 stack.layers.remove(1);
@@ -164,7 +175,7 @@ impl Shapes {
                 batch.delete(key);
             }
         } else if let Some(layer) = self.discarded.last() {
-            let records = layer.records(storage, "", None, rows_max)?;
+            let records = next_records(*layer)?;
             if records.len() < rows_max {
                 self.discarded.pop();
             }
