@@ -55,7 +55,7 @@ pub use seamline_core::{
 pub use seamline_link::{Proxy, Token};
 pub use shell::{
     Basket, Commit, Device, Fetched, HolderUnits, Index, ItemReport, LiveQuery, Options, Outcome, RowSource,
-    Sqlite, SqliteLog, StockChanges, report_on_items,
+    StockChanges, report_on_items,
 };
 pub use storage::{Batch, Record, Storage, StorageError};
 pub use uplink::{ConnectionId, Reply};

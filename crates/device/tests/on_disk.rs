@@ -108,25 +108,3 @@ async fn a_directory_that_cannot_be_used_gets_a_clear_error() {
     fs::write(&database, [7; 8192]).unwrap();
     assert!(matches!(open().await, Err(Error::Storage(StorageError::Damaged(_)))));
 }
-
-#[test]
-fn sqlite_keeps_order_and_content_through_its_checkpoints() {
-    let directory = tempdir().unwrap();
-    let path = directory.path().join("db");
-    let key = |number: u32| number.to_be_bytes().to_vec();
-    let (mut database, log) = Sqlite::open(&path).unwrap();
-    for number in 0..4000 {
-        let removal = (number % 2 == 1).then(|| (key(number - 1), None));
-        let changes = [(key(number), Some(vec![number as u8; 3000]))].into_iter().chain(removal).collect();
-        database.write(&Batch { changes }).unwrap();
-    }
-    log.sync().unwrap();
-    drop(database);
-
-    let (database, _) = Sqlite::open(&path).unwrap();
-    let records = database.scan(&key(0)..&key(4000), usize::MAX).unwrap();
-    assert!(
-        records.into_iter().eq((1..4000).step_by(2).map(|number| (key(number), vec![number as u8; 3000])))
-    );
-    assert_eq!((database.get(&key(2)), database.scan(&key(2)..&key(9), 2).unwrap().len()), (Ok(None), 2));
-}

@@ -16,6 +16,9 @@ use seamline_lab::workload::{Workload, draw_faults};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs workloads on real Seamline processes, under faults, and judges them
 #[derive(Parser)]
 #[command(version)]

@@ -11,8 +11,8 @@ use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::task::JoinHandle;
 
 use super::RowSource;
-use super::Sqlite;
-use super::driver::{Disk, Driver};
+use super::disk::{Disk, Store};
+use super::driver::Driver;
 use super::shared::Shared;
 use crate::{Committed, Entry, Error, Event, GroupNumber, Replica, Reply, Signal, Status, Transaction, View};
 
@@ -65,7 +65,7 @@ impl RowSource for Device {
 }
 
 impl Device {
-    pub(super) fn start(replica: Replica<Sqlite>, started: Instant, dialer: Dialer, disk: Disk) -> Self {
+    pub(super) fn start(replica: Replica<Store>, started: Instant, dialer: Dialer, disk: Disk) -> Self {
         let (identity, root) = (replica.identity().clone(), replica.topology().root);
         let (first_holder, writer) = (replica.holder(), replica.writer());
         let shared = Arc::new(Shared::new(replica, started));
@@ -186,7 +186,7 @@ impl Device {
 
     /// Waits until a watched prefix can be read. Only the first time needs a server.
     pub async fn held(&self, scope: Scope, prefix: &str) -> Result<(), Error> {
-        let is_held = |replica: &mut Replica<Sqlite>, _| {
+        let is_held = |replica: &mut Replica<Store>, _| {
             if replica.shapes().iter().any(|shape| shape.covers(scope, prefix)) {
                 replica.view().holds(scope, prefix).then_some(Ok(()))
             } else {
@@ -300,7 +300,7 @@ impl Device {
 
     pub(super) async fn request(
         &self,
-        start: impl FnOnce(&mut Replica<Sqlite>, Moment) -> Result<RequestId, Error>,
+        start: impl FnOnce(&mut Replica<Store>, Moment) -> Result<RequestId, Error>,
     ) -> Result<Reply, Error> {
         let _turn = self.0.requests.acquire().await;
         let id = self.shared().call(start)?;

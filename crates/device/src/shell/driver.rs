@@ -1,7 +1,6 @@
 //! The task that does what a replica asks: one more task for each connection, and a blocking call for each sync.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +11,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{self, AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::disk::{Disk, Store};
 use super::shared::Shared;
-use super::witness::WitnessFile;
-use super::{Sqlite, SqliteLog};
-use crate::{ConnectionId, Event, Output, Replica, Signal, SyncFailure, Witness};
+use crate::{ConnectionId, Event, Output, Replica, Signal, SyncFailure};
 
 /// Small, so that a catch-up waits in the network and not in this device's memory.
 const INPUTS_MAX: usize = 8;
@@ -28,13 +26,6 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// sales mostly find the device and its disk idle.
 const STAGE_REST_RATIO: u32 = 3;
 const STAGE_REST_MAX: Duration = Duration::from_millis(20);
-
-/// What makes a device durable, and keeps others out of its directory until the last sync is over.
-pub(super) struct Disk {
-    pub log: SqliteLog,
-    pub witness: WitnessFile,
-    pub lock: File,
-}
 
 enum Input {
     Connected(ConnectionId),
@@ -120,7 +111,7 @@ impl Driver {
         wake_at
     }
 
-    fn act(&mut self, replica: &mut Replica<Sqlite>, output: Output) -> Option<Signal> {
+    fn act(&mut self, replica: &mut Replica<Store>, output: Output) -> Option<Signal> {
         match output {
             Output::Connect { connection, server, address } => self.connect(connection, server, address),
             Output::Send(connection, message) => {
@@ -133,7 +124,8 @@ impl Driver {
             Output::Close(connection) => drop(self.connections.remove(&connection)),
             Output::Sync(witness) => {
                 let disk = self.disk.clone();
-                self.sync = Some(task::spawn_blocking(move || disk.sync(witness)));
+                // The handle is dropped there, so that the directory is not still locked after the result is known.
+                self.sync = Some(task::spawn_blocking(move || { disk }.sync(witness)));
             }
             Output::Signal(signal) => return Some(signal),
             Output::Event(event) => {
@@ -166,7 +158,7 @@ impl Driver {
         self.connections.insert(id, Connection { unsent, task: task.abort_handle() });
     }
 
-    fn end(&mut self, replica: &mut Replica<Sqlite>, connection: ConnectionId, reason: &str) {
+    fn end(&mut self, replica: &mut Replica<Store>, connection: ConnectionId, reason: &str) {
         self.connections.remove(&connection);
         replica.disconnected(self.shared.now(), connection, reason);
     }
@@ -182,22 +174,6 @@ impl Drop for Driver {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.task.abort();
-    }
-}
-
-/// Closing the file is not enough: a child that the app is spawning just then shares the lock until it execs.
-impl Drop for Disk {
-    fn drop(&mut self) {
-        self.lock.unlock().ok();
-    }
-}
-
-impl Disk {
-    /// Takes its handle by value, so that the directory is not still locked after the result is known.
-    fn sync(self: Arc<Self>, witness: Option<Witness>) -> Result<(), SyncFailure> {
-        self.log.sync().map_err(|error| SyncFailure::Database(error.to_string()))?;
-        let written = witness.map_or(Ok(()), |witness| self.witness.write(witness));
-        written.map_err(|error| SyncFailure::Witness(error.to_string()))
     }
 }
 

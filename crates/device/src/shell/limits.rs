@@ -5,7 +5,8 @@ use std::time::Duration;
 use seamline_core::{Bytes, Moment, Scope};
 use tokio::time::timeout;
 
-use super::{Commit, Device, Sqlite};
+use super::disk::Store;
+use super::{Commit, Device};
 use crate::{
     BasketId, Committed, Error, Forecast, Holding, Need, Pending, Refused, Replica, Signal, Spends,
     Transaction,
@@ -71,8 +72,8 @@ impl Device {
         basket: Basket,
         transaction: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<T, E>,
     ) -> Result<Outcome<T>, E> {
-        let reserve = |replica: &mut Replica<Sqlite>, now| replica.reserve(now, &basket.needs, basket.wait);
-        let finish = |replica: &mut Replica<Sqlite>, now, id, decision: Result<(), Refused>| {
+        let reserve = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
+        let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| {
             decision.map(|()| replica.confirm(now, id, transaction))
         };
         Ok(match self.decide(reserve, finish).await? {
@@ -94,8 +95,8 @@ impl Device {
         transaction: impl FnOnce(&mut Transaction<'_>, Option<Spends>) -> Result<T, E>,
     ) -> Result<Outcome<T>, E> {
         let pending = Pending { key: key.to_owned(), needs: basket.needs.clone(), intent: intent.into() };
-        let reserve = |replica: &mut Replica<Sqlite>, now| replica.reserve(now, &basket.needs, basket.wait);
-        let finish = |replica: &mut Replica<Sqlite>, now, id, decision: Result<(), Refused>| match decision {
+        let reserve = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
+        let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| match decision {
             Ok(()) => Ok((replica.confirm(now, id, |tx, spends| transaction(tx, Some(spends))), true)),
             Err(refused) if refused.is_definite() => Err(refused),
             Err(_) => Ok((replica.defer(now, pending, |tx| transaction(tx, None)), false)),
@@ -116,7 +117,7 @@ impl Device {
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Result<Commit<T>, E> {
         let mut transaction = Some(transaction);
-        let settle = |replica: &mut Replica<Sqlite>, now| {
+        let settle = |replica: &mut Replica<Store>, now| {
             transaction.take_if(|_| replica.can_settle()).map(|transaction| replica.settle(now, transaction))
         };
         let committed = self.shared().until(Signal::Settlement, settle).await??;
@@ -185,13 +186,13 @@ impl Device {
     /// Opens a basket, and calls `finish` under the same lock that finds it decided.
     async fn decide<T>(
         &self,
-        open: impl FnOnce(&mut Replica<Sqlite>, Moment) -> Result<BasketId, Error>,
-        finish: impl FnOnce(&mut Replica<Sqlite>, Moment, BasketId, Result<(), Refused>) -> T,
+        open: impl FnOnce(&mut Replica<Store>, Moment) -> Result<BasketId, Error>,
+        finish: impl FnOnce(&mut Replica<Store>, Moment, BasketId, Result<(), Refused>) -> T,
     ) -> Result<T, Error> {
         let id = self.shared().call(open)?;
         let _cleanup = self.shared().on_drop(Signal::Decided(id), |replica| replica.release(id));
         let mut finish = Some(finish);
-        let attempt = |replica: &mut Replica<Sqlite>, now| {
+        let attempt = |replica: &mut Replica<Store>, now| {
             let decision = replica.decision(id)?;
             finish.take().map(|finish| finish(replica, now, id, decision))
         };

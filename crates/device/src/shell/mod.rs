@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is where real clocks, threads and randomness come in")]
 
 mod device;
+mod disk;
 mod driver;
 mod index;
 mod limits;
@@ -10,9 +11,7 @@ mod open;
 mod report;
 mod shared;
 mod source;
-mod sqlite;
 mod stock;
-mod witness;
 
 pub use device::{Commit, Device, Fetched};
 pub use index::Index;
@@ -21,5 +20,4 @@ pub use live::LiveQuery;
 pub use open::Options;
 pub use report::{HolderUnits, ItemReport, report_on_items};
 pub use source::RowSource;
-pub use sqlite::{Sqlite, SqliteLog};
 pub use stock::StockChanges;

@@ -1,7 +1,6 @@
 //! Opening a device, and enrolling it the first time.
 
-use std::fs::{self, File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use seamline_core::{Bytes, Moment};
@@ -9,12 +8,10 @@ use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Proxy, Token, enrol
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::driver::Disk;
-use super::sqlite::sync_directory_of;
-use super::witness::WitnessFile;
-use super::{Device, Sqlite};
+use super::Device;
+use super::disk::{Disk, Store};
 use crate::storage::{self, Table};
-use crate::{Batch, Error, Replica, Setup, Storage, StorageError, Witness};
+use crate::{Batch, Error, Replica, Setup, Storage, StorageError, SyncFailure};
 
 const ENROLMENT_TIME: Duration = Duration::from_secs(60);
 const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
@@ -64,7 +61,7 @@ impl Device {
         let Options { directory, witness, token, proxy } = options;
         let witness_path = witness.unwrap_or_else(|| directory.join("witness"));
         let path = directory.clone();
-        let (mut database, disk, witness) = unblocked(move || open_files(&path, &witness_path)).await?;
+        let (mut database, disk, witness) = unblocked(move || Disk::open(&path, &witness_path)).await?;
 
         let Enrolled { credentials, topology } = match storage::load(&database, &Table::Credentials.key())? {
             Some(Membership::Enrolled(enrolled)) => enrolled,
@@ -100,35 +97,12 @@ impl Device {
     }
 }
 
-fn open_files(directory: &Path, witness_path: &Path) -> Result<(Sqlite, Disk, Option<Witness>), Error> {
-    let failed = |path: &Path, error| StorageError::Failed(format!("{}: {error}", path.display()));
-    create_private_directory(directory).map_err(|error| failed(directory, error))?;
-    let lock_path = directory.join("lock");
-    let lock = File::create(&lock_path).map_err(|error| failed(&lock_path, error))?;
-    match lock.try_lock() {
-        Ok(()) => {}
-        Err(TryLockError::WouldBlock) => return Err(Error::InUse(directory.to_owned())),
-        Err(TryLockError::Error(error)) => return Err(failed(&lock_path, error).into()),
-    }
-    let (database, log) = Sqlite::open(&directory.join("device.db"))?;
-    let (file, witness) = WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
-    Ok((database, Disk { log, witness: file, lock }, witness))
-}
-
-/// The database holds the device's private key.
-fn create_private_directory(directory: &Path) -> std::io::Result<()> {
-    let mut builder = fs::DirBuilder::new();
-    #[cfg(unix)]
-    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    builder.recursive(true).create(directory)?;
-    sync_directory_of(directory)
-}
-
-fn save(database: &mut Sqlite, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
+fn save(database: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
     let mut batch = Batch::default();
     batch.put(Table::Credentials.key(), membership);
     database.write(&batch)?;
-    Ok(disk.log.sync()?)
+    disk.sync(None)
+        .map_err(|(SyncFailure::Database(error) | SyncFailure::Witness(error))| StorageError::Failed(error))
 }
 
 /// A cluster that is just starting, or changing a seam's leader, cannot enrol anyone for a moment.

@@ -13,7 +13,7 @@ use std::time::Instant;
 use seamline_core::Moment;
 use tokio::sync::{Notify, broadcast};
 
-use super::Sqlite;
+use super::disk::Store;
 use crate::{Error, Event, GroupNumber, Replica, Signal};
 
 /// How far a listener may fall behind before it misses events.
@@ -29,7 +29,7 @@ pub(super) struct Shared {
 
 pub(super) struct State {
     /// None once the device is closed.
-    pub replica: Option<Replica<Sqlite>>,
+    pub replica: Option<Replica<Store>>,
     waiters: BTreeMap<Signal, Vec<Waker>>,
     /// The last group that was saved, and the last that was received, when the device was closed.
     closed_at: (GroupNumber, GroupNumber),
@@ -37,7 +37,7 @@ pub(super) struct State {
 
 impl Shared {
     /// Takes a replica that was opened at moment zero, which was `started`.
-    pub fn new(replica: Replica<Sqlite>, started: Instant) -> Self {
+    pub fn new(replica: Replica<Store>, started: Instant) -> Self {
         let state = Mutex::new(State {
             replica: Some(replica),
             waiters: BTreeMap::new(),
@@ -61,7 +61,7 @@ impl Shared {
 
     pub fn look<T, E: From<Error>>(
         &self,
-        look: impl FnOnce(&Replica<Sqlite>) -> Result<T, E>,
+        look: impl FnOnce(&Replica<Store>) -> Result<T, E>,
     ) -> Result<T, E> {
         look(self.lock().open_replica()?)
     }
@@ -69,7 +69,7 @@ impl Shared {
     /// Makes a call that may give the driver something to do.
     pub fn call<T, E: From<Error>>(
         &self,
-        call: impl FnOnce(&mut Replica<Sqlite>, Moment) -> Result<T, E>,
+        call: impl FnOnce(&mut Replica<Store>, Moment) -> Result<T, E>,
     ) -> Result<T, E> {
         let result = call(self.lock().open_replica()?, self.now());
         self.poke.notify_one();
@@ -80,7 +80,7 @@ impl Shared {
     pub async fn until<T>(
         &self,
         signal: Signal,
-        mut attempt: impl FnMut(&mut Replica<Sqlite>, Moment) -> Option<T>,
+        mut attempt: impl FnMut(&mut Replica<Store>, Moment) -> Option<T>,
     ) -> Result<T, Error> {
         poll_fn(|context| {
             let mut state = self.lock();
@@ -106,7 +106,7 @@ impl Shared {
             Signal::Covered(number) => number <= covered,
             _ => unreachable!("only groups pass"),
         };
-        let attempt = |replica: &mut Replica<Sqlite>, _| {
+        let attempt = |replica: &mut Replica<Store>, _| {
             has_passed(replica.saved_through(), replica.received_through(), replica.covered_through())
                 .then_some(())
         };
@@ -117,13 +117,13 @@ impl Shared {
     }
 
     /// Runs `end` when the guard is dropped, so that a cancelled call leaves nothing behind.
-    pub fn on_drop<F: FnMut(&mut Replica<Sqlite>)>(&self, signal: Signal, end: F) -> Cleanup<'_, F> {
+    pub fn on_drop<F: FnMut(&mut Replica<Store>)>(&self, signal: Signal, end: F) -> Cleanup<'_, F> {
         Cleanup { shared: self, signal, end }
     }
 }
 
 impl State {
-    fn open_replica(&mut self) -> Result<&mut Replica<Sqlite>, Error> {
+    fn open_replica(&mut self) -> Result<&mut Replica<Store>, Error> {
         self.replica.as_mut().ok_or_else(|| Error::Stopped("it was closed".into()))
     }
 
@@ -150,13 +150,13 @@ impl State {
     }
 }
 
-pub(super) struct Cleanup<'a, F: FnMut(&mut Replica<Sqlite>)> {
+pub(super) struct Cleanup<'a, F: FnMut(&mut Replica<Store>)> {
     shared: &'a Shared,
     signal: Signal,
     end: F,
 }
 
-impl<F: FnMut(&mut Replica<Sqlite>)> Drop for Cleanup<'_, F> {
+impl<F: FnMut(&mut Replica<Store>)> Drop for Cleanup<'_, F> {
     fn drop(&mut self) {
         let mut state = self.shared.lock();
         state.waiters.remove(&self.signal);

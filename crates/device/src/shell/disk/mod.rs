@@ -1,0 +1,93 @@
+//! A device's files, and how they are made durable.
+//!
+//! | file | holds | is synced |
+//! | --- | --- | --- |
+//! | `journal` | the latest batches, whole and in order | for an edit that uses no right |
+//! | `witness` | the witness, and a copy of the journal's unsynced end | for an edit that does |
+//! | `database` | all earlier batches, filed by key | in the background, every few megabytes |
+//!
+//! So saving anything takes one sync, of about one page. `store` reads through all three as one ordered map.
+
+mod database;
+mod journal;
+mod store;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+
+pub(super) use store::Store;
+
+use self::witness::WitnessFile;
+use crate::{Error, StorageError, SyncFailure, Witness};
+
+/// Makes a [`Store`]'s writes durable, from any thread, and keeps others out of its directory while it lives.
+pub(super) struct Disk {
+    journal: Arc<journal::Files>,
+    witness: Mutex<WitnessFile>,
+    lock: File,
+}
+
+impl Disk {
+    /// Opens or creates a device's files. Also returns what its witness says.
+    pub fn open(directory: &Path, witness_path: &Path) -> Result<(Store, Self, Option<Witness>), Error> {
+        let failed = |path: &Path, error| StorageError::Failed(format!("{}: {error}", path.display()));
+        // The database holds the device's private key.
+        let created = fs::DirBuilder::new().mode(0o700).recursive(true).create(directory);
+        created.and_then(|()| sync_directory_of(directory)).map_err(|error| failed(directory, error))?;
+        let lock_path = directory.join("lock");
+        let lock = File::create(&lock_path).map_err(|error| failed(&lock_path, error))?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::InUse(directory.to_owned())),
+            Err(TryLockError::Error(error)) => return Err(failed(&lock_path, error).into()),
+        }
+        let (witness, testimony) =
+            WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
+        let (store, journal) = Store::open(directory, testimony.records)?;
+        Ok((store, Self { journal, witness: Mutex::new(witness), lock }, testimony.witness))
+    }
+
+    /// Waits until every write that has returned is durable, and then, or at the same instant, the witness.
+    pub fn sync(&self, witness: Option<Witness>) -> Result<(), SyncFailure> {
+        let mut file = self.witness.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(witness) = witness
+            && self.journal.take_tail().is_some_and(|records| file.append(witness, &records))
+        {
+            return Ok(());
+        }
+        self.journal.sync().map_err(|error| SyncFailure::Database(error.to_string()))?;
+        let written = witness.map_or(Ok(()), |witness| file.start_over(witness));
+        written.map_err(|error| SyncFailure::Witness(error.to_string()))
+    }
+}
+
+/// Closing the file is not enough: a child that the app is spawning just then shares the lock until it execs.
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
+}
+
+/// Opens a file, or creates it for its owner alone.
+fn open_private(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    sync_directory_of(path)?;
+    Ok(file)
+}
+
+/// A new file survives a power cut only once its directory has been synced.
+fn sync_directory_of(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+impl From<io::Error> for StorageError {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::StorageFull { Self::Full } else { Self::Failed(error.to_string()) }
+    }
+}

@@ -1,0 +1,180 @@
+//! [`Storage`] on real files, arranged so that whoever holds the replica never waits for the disk.
+//!
+//! A sale or a cut touches a few rows that are far apart, and would cost SQLite a page for each. So a batch is only
+//! appended to the journal, and read from a copy in memory. When enough have gathered, a thread files them in the
+//! database. By then many rows share a page, and most of an outbox has come and gone.
+
+use std::ops::{Bound, Range};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::{iter, mem};
+
+use itertools::Itertools;
+use seamline_core::{Bytes, codec};
+use serde_bytes::Bytes as Blob;
+
+use super::database::{Changes, Database};
+use super::journal::{self, Files, Journal};
+use crate::{Batch, Error, Record, Storage, StorageError};
+
+const DATABASE_NAME: &str = "device.db";
+/// How much is journalled between two filings. A gate's rows arrive at one place in the keys for each till of its
+/// site, so it takes thousands before they share pages.
+#[cfg(not(test))]
+const UNFILED_BYTES: usize = 4 << 20;
+#[cfg(test)]
+const UNFILED_BYTES: usize = 1 << 10;
+/// The most that a change's lengths and tag take.
+const CHANGE_OVERHEAD_BYTES: usize = 6;
+
+/// A device's records.
+#[derive(Debug)]
+pub(in crate::shell) struct Store {
+    path: PathBuf,
+    database: Database,
+    journal: Journal,
+    /// What the journal's current file comes to.
+    recent: Changes,
+    /// Its other file, until the database is known to have that.
+    filing: Option<Filing>,
+}
+
+#[derive(Debug)]
+struct Filing {
+    changes: Arc<Changes>,
+    next: u64,
+    /// None after a failure.
+    thread: Option<JoinHandle<Result<(), StorageError>>>,
+}
+
+impl Store {
+    /// Opens or creates a store, which nothing else may have open. `witnessed` has records that a power cut may have
+    /// taken from the journal.
+    pub(super) fn open(directory: &Path, witnessed: Bytes) -> Result<(Self, Arc<Files>), Error> {
+        let path = directory.join(DATABASE_NAME);
+        let mut database = Database::open(&path)?;
+        let (journal, [first, second]) =
+            Journal::open(directory, rand::random()).map_err(StorageError::from)?;
+        let mut recovered = Changes::new();
+        for record in journal::recover(&[first, second, witnessed], database.next()?) {
+            take_in(&mut recovered, &record)?;
+        }
+        database.file(&recovered, journal.next)?;
+        database.hold_snapshot(true)?;
+        let files = journal.files();
+        Ok((Self { path, database, journal, recent: Changes::new(), filing: None }, files))
+    }
+
+    /// Starts a filing when one is due. It waits, or fails, only if the one before has fallen a whole turn behind.
+    fn make_room(&mut self) -> Result<(), StorageError> {
+        let is_done = |filing: &Filing| filing.thread.as_ref().is_some_and(JoinHandle::is_finished);
+        if self.journal.bytes >= 2 * UNFILED_BYTES {
+            self.finish_filing()?;
+        } else if self.filing.as_ref().is_some_and(is_done)
+            && let Err(error) = self.finish_filing()
+        {
+            tracing::warn!(%error, "could not file the journal, which still has everything");
+        }
+        if self.journal.bytes >= UNFILED_BYTES && self.filing.is_none() {
+            self.start_filing()?;
+        }
+        Ok(())
+    }
+
+    fn start_filing(&mut self) -> Result<(), StorageError> {
+        self.database.hold_snapshot(false)?;
+        let (changes, next) = (Arc::new(mem::take(&mut self.recent)), self.journal.next);
+        let (path, to_file) = (self.path.clone(), changes.clone());
+        let file = move || Database::connect(&path)?.file(&to_file, next);
+        let thread = thread::Builder::new().name("filing".into()).spawn(file).ok();
+        self.filing = Some(Filing { changes, next, thread });
+        self.journal.change_files();
+        Ok(())
+    }
+
+    /// Waits for the filing that is under way, or repeats the one that failed.
+    pub(super) fn finish_filing(&mut self) -> Result<(), StorageError> {
+        let Some(filing) = &mut self.filing else { return Ok(()) };
+        match filing.thread.take() {
+            Some(thread) => thread.join().map_err(|_| StorageError::Failed("filing panicked".into()))??,
+            None => self.database.file(&filing.changes, filing.next)?,
+        }
+        self.filing = None;
+        self.database.hold_snapshot(true)
+    }
+
+    /// The changes that are laid over the database, the newest first.
+    fn unfiled(&self) -> impl Iterator<Item = &Changes> {
+        iter::once(&self.recent).chain(self.filing.as_ref().map(|filing| &*filing.changes))
+    }
+}
+
+/// Keys and values are not copied: they share the record's memory.
+fn take_in(changes: &mut Changes, record: &Bytes) -> Result<(), StorageError> {
+    for (key, value) in codec::decode::<Vec<(&[u8], Option<&[u8]>)>>(record)? {
+        changes.insert(record.slice_ref(key), value.map(|value| record.slice_ref(value)));
+    }
+    Ok(())
+}
+
+impl Storage for Store {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        match self.unfiled().find_map(|changes| changes.get(key)) {
+            Some(value) => Ok(value.as_deref().map(<[u8]>::to_vec)),
+            None => self.database.get(key),
+        }
+    }
+
+    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError> {
+        let bounds = (Bound::Included(keys.start), Bound::Excluded(keys.end.max(keys.start)));
+        let by_age = self.unfiled().enumerate();
+        let mut unfiled = by_age
+            .map(|(age, changes)| changes.range::<[u8], _>(bounds).map(move |(key, value)| (key, age, value)))
+            .kmerge()
+            .dedup_by(|newer, older| newer.0 == older.0)
+            .peekable();
+        self.database.scan(keys, |filed| {
+            let (mut records, mut next_filed) = (Vec::new(), filed.next().transpose()?);
+            while records.len() < limit {
+                let filed_key = next_filed.as_ref().map(|(key, _)| &key[..]);
+                match unfiled.next_if(|(key, ..)| filed_key.is_none_or(|filed_key| &key[..] <= filed_key)) {
+                    Some((key, _, value)) => {
+                        if filed_key == Some(key) {
+                            next_filed = filed.next().transpose()?;
+                        }
+                        records.extend(value.as_ref().map(|value| (key.to_vec(), value.to_vec())));
+                    }
+                    None if next_filed.is_none() => break,
+                    None => records.extend(mem::replace(&mut next_filed, filed.next().transpose()?)),
+                }
+            }
+            Ok(records)
+        })
+    }
+
+    fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
+        self.make_room()?;
+        let changes: Vec<_> = batch
+            .changes
+            .iter()
+            .map(|(key, value)| (Blob::new(key), value.as_deref().map(Blob::new)))
+            .collect();
+        let bytes = batch.bytes() + CHANGE_OVERHEAD_BYTES * (changes.len() + 1);
+        let record = self.journal.append(bytes, |buffer| codec::encode_onto(buffer, &changes))?;
+        take_in(&mut self.recent, &record)
+    }
+}
+
+/// A closed device's database has everything, so that a copy of that one file is a backup.
+impl Drop for Store {
+    fn drop(&mut self) {
+        let filed = self.finish_filing().and_then(|()| {
+            self.database.hold_snapshot(false)?;
+            self.database.file(&self.recent, self.journal.next)
+        });
+        if let Err(error) = filed {
+            tracing::warn!(%error, "could not file the journal, which still has everything");
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Whatever a power cut leaves of each file, what was synced is there, and the witness is not ahead of it.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use proptest::prelude::*;
+use seamline_core::{RunId, codec};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{Batch, Record, Storage};
+
+#[derive(Debug, Clone)]
+enum Step {
+    Write(Batch),
+    Sync,
+    SyncWitness,
+    Close,
+    Kill,
+    CutPower,
+}
+
+/// A device's files, and what each journal file held when it was last synced.
+struct Bench {
+    store: Store,
+    disk: Disk,
+    directory: TempDir,
+    synced: [Vec<u8>; 2],
+}
+
+fn journal_paths(directory: &Path) -> [PathBuf; 2] {
+    [0, 1].map(|turn| directory.join(format!("device.journal-{turn}")))
+}
+
+fn witness(run: u64, groups: u64) -> Witness {
+    codec::decode(&codec::encode(&(RunId(run as _), groups))).unwrap()
+}
+
+impl Bench {
+    fn open(directory: TempDir) -> (Self, Option<Witness>) {
+        let (store, disk, witness) = Disk::open(directory.path(), &directory.path().join("witness")).unwrap();
+        (Self { store, disk, directory, synced: Default::default() }, witness)
+    }
+
+    fn sync(&mut self, witness: Option<Witness>) {
+        self.disk.sync(witness).unwrap();
+        if self.disk.journal.is_synced() {
+            self.synced = journal_paths(self.directory.path()).map(|path| fs::read(path).unwrap());
+        }
+    }
+
+    /// A copy of the files as they are, with no closing.
+    fn copy(&mut self) -> TempDir {
+        self.store.finish_filing().unwrap();
+        let copy = tempfile::tempdir().unwrap();
+        for file in fs::read_dir(self.directory.path()).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+        }
+        copy
+    }
+
+    fn records(&self) -> Vec<Record> {
+        self.store.scan(&[0]..&[40], usize::MAX).unwrap()
+    }
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let value = (any::<u8>(), prop_oneof![30 => 0..20usize, 3 => 0..8000usize, 1 => 0..40_000usize]);
+    let change = (0..40u8, prop::option::of(value))
+        .prop_map(|(key, value)| (vec![key], value.map(|(byte, length)| vec![byte; length])));
+    let step = prop_oneof![
+        20 => prop::collection::vec(change, 0..6).prop_map(|changes| Step::Write(Batch { changes })),
+        2 => Just(Step::Sync),
+        10 => Just(Step::SyncWitness),
+        1 => prop_oneof![Just(Step::Close), Just(Step::Kill)],
+        1 => Just(Step::CutPower),
+    ];
+    prop::collection::vec(step, 0..100)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn is_an_ordered_map_that_loses_only_unsynced_writes(steps in steps(), from in 0..40u8, limit in 1..40usize) {
+        let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+        // What it held at the last sync, and after each write since.
+        let (mut states, mut witnessed) = (vec![Vec::<Record>::new()], None);
+        for (number, step) in steps.into_iter().enumerate() {
+            let latest = states.last().unwrap().clone();
+            let reopened = match step {
+                Step::Write(batch) => {
+                    bench.store.write(&batch).unwrap();
+                    let mut model: BTreeMap<_, _> = latest.into_iter().map(|(key, value)| (key, Some(value))).collect();
+                    model.extend(batch.changes);
+                    states.push(model.into_iter().filter_map(|(key, value)| Some((key, value?))).collect());
+                    None
+                }
+                Step::Sync | Step::SyncWitness => {
+                    let next = matches!(step, Step::SyncWitness).then(|| witness(1, number as u64));
+                    bench.sync(next);
+                    (states, witnessed) = (vec![latest], next.or(witnessed));
+                    None
+                }
+                Step::Close | Step::Kill => {
+                    states = vec![latest];
+                    if matches!(step, Step::Kill) {
+                        Some(bench.copy())
+                    } else {
+                        let unused = Bench::open(tempfile::tempdir().unwrap()).0;
+                        Some(std::mem::replace(&mut bench, unused).directory)
+                    }
+                }
+                Step::CutPower => {
+                    let copy = bench.copy();
+                    std::iter::zip(journal_paths(copy.path()), &bench.synced).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+                    Some(copy)
+                }
+            };
+            if let Some(directory) = reopened {
+                let found;
+                (bench, found) = Bench::open(directory);
+                prop_assert_eq!(found, witnessed);
+                prop_assert!(states.contains(&bench.records()));
+                states = vec![bench.records()];
+            }
+            let model = states.last().unwrap().iter().filter(|(key, _)| key[0] >= from);
+            prop_assert_eq!(bench.store.scan(&[from]..&[40], limit).unwrap(), model.clone().take(limit).cloned().collect::<Vec<_>>());
+            prop_assert_eq!(bench.store.get(&[from]).unwrap(), model.clone().find(|(key, _)| key[0] == from).map(|(_, value)| value.clone()));
+        }
+    }
+}
+
+fn put(bench: &mut Bench, key: u8) {
+    bench.store.write(&Batch { changes: vec![(vec![key], Some(vec![key]))] }).unwrap();
+}
+
+#[test]
+fn a_torn_frame_takes_its_witness_and_its_records_with_it() {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    for groups in 0..3 {
+        put(&mut bench, groups);
+        bench.sync(Some(witness(1, groups.into())));
+    }
+    let copy = bench.copy();
+    fs::write(&journal_paths(copy.path())[0], &bench.synced[0]).unwrap();
+    let mut bytes = fs::read(copy.path().join("witness")).unwrap();
+    *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() = 0;
+    fs::write(copy.path().join("witness"), bytes).unwrap();
+
+    let (bench, found) = Bench::open(copy);
+    assert_eq!((found, bench.records().len()), (Some(witness(1, 1)), 2));
+}
+
+#[test]
+fn an_old_copy_takes_no_record_from_beyond_a_gap() {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    put(&mut bench, 0);
+    bench.sync(Some(witness(1, 0)));
+    let backup = bench.copy();
+    put(&mut bench, 1);
+    bench.sync(None);
+    put(&mut bench, 2);
+    bench.sync(Some(witness(1, 1)));
+    fs::copy(bench.directory.path().join("witness"), backup.path().join("witness")).unwrap();
+
+    let (bench, found) = Bench::open(backup);
+    assert_eq!((found, bench.records().len()), (Some(witness(1, 1)), 1));
+}
