@@ -1,29 +1,29 @@
 //! The pipe to one run of a device. Sending never waits, so a slow device cannot slow its own schedule.
 
 use std::io;
+use std::process::{ChildStdin, ChildStdout};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::UnixStream;
-use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::unix::pipe;
 
 /// A device that leaves this much unread has stopped, and further actions count as never answered.
 const UNSENT_BYTES_MAX: usize = 16 << 20;
 const READ_BYTES_MIN: usize = 4 << 10;
 
 pub(super) struct Terminal {
-    output: OwnedReadHalf,
+    output: pipe::Receiver,
     unread: BytesMut,
     /// How much of `unread` is known to have no line end. A final read is one line of many megabytes.
     searched: usize,
-    input: OwnedWriteHalf,
+    input: pipe::Sender,
     unsent: BytesMut,
 }
 
 impl Terminal {
-    pub fn new(pipe: std::os::unix::net::UnixStream) -> io::Result<Self> {
-        pipe.set_nonblocking(true)?;
-        let (output, input) = UnixStream::from_std(pipe)?.into_split();
+    pub fn new((input, output): (ChildStdin, ChildStdout)) -> io::Result<Self> {
+        let (input, output) =
+            (pipe::Sender::from_owned_fd(input.into())?, pipe::Receiver::from_owned_fd(output.into())?);
         Ok(Self { output, unread: BytesMut::new(), searched: 0, input, unsent: BytesMut::new() })
     }
 

@@ -19,8 +19,8 @@ pub use supervisor::{Blow, Supervisor};
 /// How a full disk is brought about, for the report.
 pub const DISK_FULL_METHOD: &str = "RLIMIT_FSIZE set to 0 from outside: every write to a file fails";
 
-/// Its pipe, and the proxy's two ends of its connection.
-const FILES_PER_DEVICE: u64 = 3;
+/// Its two pipes, and the proxy's two ends of its connection.
+const FILES_PER_DEVICE: u64 = 4;
 /// For servers' links, logs, and old connections that have not closed yet.
 const FILES_SPARE: u64 = 200;
 

@@ -6,10 +6,8 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,13 +86,12 @@ impl Process {
         self.child.as_ref().map(Child::id)
     }
 
-    /// Starts a run. Returns one socket for both its standard input and output, which saves a descriptor.
-    pub fn start(&mut self, arguments: &[OsString]) -> Result<UnixStream> {
+    /// Starts a run. Returns the pipes to and from it. A socket would wake each end whenever the other reads.
+    pub fn start(&mut self, arguments: &[OsString]) -> Result<(ChildStdin, ChildStdout)> {
         assert!(self.child.is_none(), "two runs would share one disk");
-        let (ours, theirs) = UnixStream::pair()?;
         let mut log = File::options().create(true).append(true).open(self.path("log"))?;
         let mut command = self.command();
-        command.args(arguments).stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+        command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped());
         // A process that can write to no file could not say why it stopped, so the lab writes its log.
         command.stderr(if self.exposure.to_full_disk { Stdio::piped() } else { log.try_clone()?.into() });
         let mut spawn = || self.nursery.spawn(&mut command);
@@ -105,8 +102,9 @@ impl Process {
         if let Some(mut pipe) = child.stderr.take() {
             std::thread::spawn(move || io::copy(&mut pipe, &mut log));
         }
+        let pipes = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         self.child = Some(child);
-        Ok(ours)
+        Ok(pipes)
     }
 
     fn command(&self) -> Command {
@@ -258,10 +256,11 @@ mod tests {
         let mut process = Process::new(nursery, Path::new("sh"), directory.to_owned(), exposure).unwrap();
         fs::create_dir(process.path("data")).unwrap();
         let script = "while read -r line; do echo $line >> $0; echo $?; done";
-        let pipe = process.start(&["-c".into(), script.into(), process.path("data/file").into()]).unwrap();
-        let mut answers = BufReader::new(pipe.try_clone().unwrap()).lines();
+        let (input, output) =
+            process.start(&["-c".into(), script.into(), process.path("data/file").into()]).unwrap();
+        let mut answers = BufReader::new(output).lines();
         let write = move |line: &str| {
-            writeln!(&pipe, "{line}").unwrap();
+            writeln!(&input, "{line}").unwrap();
             answers.next().unwrap().unwrap() == "0"
         };
         (process, write)

@@ -6,10 +6,11 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::io::ErrorKind;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::time::Duration;
 
-use tokio::io::{AsyncWriteExt, Interest};
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::time::{Instant, sleep_until};
 
@@ -33,7 +34,7 @@ struct Chunk {
 }
 
 /// Relays until the sender's end of stream is due.
-pub(super) async fn relay(from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: Path) {
+pub(super) async fn relay(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: Path) {
     let mut in_flight = VecDeque::<Chunk>::new();
     let mut in_flight_bytes = 0;
     let mut has_ended = false;
@@ -49,7 +50,7 @@ pub(super) async fn relay(from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: P
                 // If the receiver is gone, the other direction finds that out, and delivers its last words.
                 let _ = to.write_all(&bytes).await;
             }
-            bytes = read(&from), if !has_ended && in_flight_bytes < WINDOW_BYTES => {
+            bytes = read(&mut from), if !has_ended && in_flight_bytes < WINDOW_BYTES => {
                 has_ended = bytes.is_empty();
                 in_flight_bytes += bytes.len();
                 let delay = path.now().crossing_time(bytes.len()).saturating_sub(TIMER_LATENESS);
@@ -84,16 +85,12 @@ fn take_due(in_flight: &mut VecDeque<Chunk>) -> Vec<u8> {
 }
 
 /// Whatever the sender has written, or nothing once it has closed or died.
-async fn read(from: &ReadHalf<'_>) -> Vec<u8> {
-    loop {
-        if from.ready(Interest::READABLE).await.is_err() {
-            return Vec::new();
-        }
-        let read =
-            SCRATCH.with_borrow_mut(|scratch| from.try_read(scratch).map(|count| scratch[..count].to_vec()));
-        match read {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            read => return read.unwrap_or_default(),
-        }
-    }
+async fn read(from: &mut ReadHalf<'_>) -> Vec<u8> {
+    poll_fn(|context| {
+        SCRATCH.with_borrow_mut(|scratch| {
+            let mut buffer = ReadBuf::new(scratch);
+            Pin::new(&mut *from).poll_read(context, &mut buffer).map(|_| buffer.filled().to_vec())
+        })
+    })
+    .await
 }
