@@ -91,7 +91,7 @@ fn milliseconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            seal_interval: Duration::from_millis(4),
+            seal_interval: Duration::from_millis(10),
             batch_bytes: 256 << 10,
             causes_bytes: 1 << 20,
             cut_interval: Duration::from_millis(25),

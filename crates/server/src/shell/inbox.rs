@@ -27,7 +27,7 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 const DEVICE_BUDGET_BYTES: usize = UPLOAD_FRAME_BYTES_MAX;
 const PEER_BUDGET_BYTES: usize = FRAME_BYTES_MAX;
 const DEVICE_BYTES_PER_TURN: usize = 128 << 10;
-/// Half the usual time between two batches, which is what an upload would have waited for anyway.
+/// Less than an upload would usually have waited for its batch anyway.
 const GATHERING_MAX: Duration = Duration::from_millis(2);
 
 pub(crate) enum Input {
