@@ -15,6 +15,8 @@ pub struct Device {
     pub faults: Vec<FaultKind>,
     /// What its next run will find.
     pub next_disk: Disk,
+    /// When a fault replaced its disk, and with what.
+    replacements: Vec<(i64, Disk)>,
     pub server: Option<u64>,
     /// When the last `sync` that succeeded in its last run was asked for.
     pub synced_us: Option<i64>,
@@ -80,15 +82,26 @@ impl Device {
         });
     }
 
-    pub fn suffer(&mut self, kind: FaultKind) {
+    pub fn suffer(&mut self, at_us: i64, kind: FaultKind) {
         self.faults.push(kind);
         self.next_disk = match kind {
             FaultKind::Wipe => Disk::Wiped,
-            FaultKind::Rollback { as_of_us } => Disk::RolledBack { as_of_us },
+            FaultKind::Rollback { as_of_us } => self.disk_copied_at(as_of_us),
             // A full disk may have taken a cut in memory only.
             FaultKind::PowerLoss | FaultKind::DiskFull => self.next_disk.max(Disk::Unsynced),
             _ => self.next_disk,
         };
+        if matches!(kind, FaultKind::Wipe | FaultKind::Rollback { .. }) {
+            self.replacements.push((at_us, self.next_disk));
+        }
+    }
+
+    /// A copy is of what the last run left, unless an earlier fault had replaced that and no run had begun since.
+    fn disk_copied_at(&self, as_of_us: i64) -> Disk {
+        let replacement = self.replacements.iter().rfind(|&&(at_us, _)| at_us < as_of_us);
+        let has_run_since = |at_us| self.runs.iter().any(|run| (at_us..as_of_us).contains(&run.ready.at_us));
+        let untouched = replacement.filter(|&&(at_us, _)| !has_run_since(at_us));
+        untouched.map_or(Disk::RolledBack { as_of_us }, |&(_, disk)| disk)
     }
 
     /// Whether it is still unable to sync at the end of the record.

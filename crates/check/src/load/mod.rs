@@ -76,7 +76,7 @@ impl Loader {
             }
             Remark::Preloaded { ref sale, ref lines } => self.preloaded(moment, sale, lines),
             Remark::Fault { target: Target::Device(device), kind } => {
-                history.devices.entry(device).or_default().suffer(kind);
+                history.devices.entry(device).or_default().suffer(moment.at_us, kind);
             }
             Remark::Healed { target: Target::Device(device), kind } => {
                 let faults = &mut history.devices.entry(device).or_default().faults;

@@ -25,6 +25,16 @@ fn a_sale_may_die_in_a_rollback_to_before_it() {
 }
 
 #[test]
+fn a_copy_of_a_disk_that_was_just_wiped_is_empty() {
+    let mut story = clean();
+    let as_of_us = story.time_us("healed 5");
+    let rollback = json!({"target": {"device": DOOMED_TILL}, "kind": {"rollback": {"as_of_us": as_of_us}}});
+    story.before("enrol").remark("rolled back", json!({"fault": rollback}));
+    story.before("enrol").remark("back again", json!({"healed": rollback}));
+    story.assert_passes();
+}
+
+#[test]
 fn a_till_that_is_still_away_keeps_its_sale_and_strands_its_rights() {
     let mut story = clean();
     *story.at("fault 5", "/fault/kind") = json!("isolate");
