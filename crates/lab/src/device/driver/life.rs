@@ -101,7 +101,8 @@ impl Driver {
                 if harm.kills() {
                     self.kill().await?;
                 }
-                if harm == Harm::Wipe {
+                // A rollback may be to a copy from before it enrolled. If not, the new token goes unused.
+                if harm.loses_data() {
                     self.token = None;
                 }
                 self.record_fault(cause, harm, false);
