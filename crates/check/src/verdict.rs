@@ -18,6 +18,8 @@ pub struct Verdict {
     pub gaps: Vec<String>,
     /// What a reader should know in weighing this verdict.
     pub caveats: Vec<String>,
+    /// What was still going on when the final reads were taken. It excuses nothing, but may explain a failure.
+    pub unrest: Vec<String>,
     /// Whether all replicas that were compared in the end agreed. `None` if none were compared.
     pub converged: Option<bool>,
     /// Units with no received sale that are with a device that is away, or was wiped or rolled back.
@@ -108,10 +110,15 @@ impl fmt::Display for Verdict {
         )?;
         self.caveats.iter().try_for_each(|caveat| writeln!(out, "note: {caveat}"))?;
         self.gaps.iter().try_for_each(|gap| writeln!(out, "gap in the evidence: {gap}"))?;
+        self.unrest.iter().try_for_each(|what| writeln!(out, "not at rest: {what}"))?;
         match self.violation_count() {
             0 if self.passed() => write!(out, "PASSED"),
             0 => write!(out, "NOT PROVEN: no violation, but too little evidence"),
-            count => write!(out, "FAILED: {count} violations"),
+            count if self.unrest.is_empty() => write!(out, "FAILED: {count} violations"),
+            count => write!(
+                out,
+                "FAILED: {count} violations. The fleet was not at rest, so any that cite a final read may be only lag"
+            ),
         }
     }
 }

@@ -91,6 +91,10 @@ impl Recorder {
         self.add(0, Entry::Remark(Box::new(Remark::Quiet)));
     }
 
+    pub fn restless(&self, what: String) {
+        self.add(0, Entry::Remark(Box::new(Remark::Restless(what))));
+    }
+
     /// Records the start or the end of a harm. For a rollback, the disk was copied just after `copied_us`.
     pub fn fault(&self, node: Node, harm: Harm, copied_us: i64, is_healed: bool) {
         let (file, target) = match node {

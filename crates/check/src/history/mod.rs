@@ -35,6 +35,8 @@ pub struct History {
     /// What looked wrong in reads of several pages. It counts only if nothing was changing meanwhile.
     pub doubts: Vec<Reading<Findings>>,
     pub quiet: Option<Moment>,
+    /// What was still going on then, if the recorder could wait no longer.
+    pub unrest: Vec<String>,
     /// Server faults that have begun and not ended.
     pub server_faults: Vec<(u64, FaultKind)>,
     /// Whether a server lost its disk while another was still down without its own.

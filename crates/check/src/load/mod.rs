@@ -93,6 +93,7 @@ impl Loader {
                 end_one(faults, |(hit, fault)| *hit == server && discriminant(fault) == discriminant(&kind));
             }
             Remark::Quiet => history.quiet = history.quiet.max(Some(moment)),
+            Remark::Restless(ref what) => history.unrest.push(what.clone()),
         }
     }
 

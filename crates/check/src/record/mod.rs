@@ -58,6 +58,8 @@ pub enum Remark {
     },
     /// Traffic has stopped and the fleet is in sync: reads sent from now on are final reads.
     Quiet,
+    /// The recorder ran out of time before the fleet came to rest. This says what was still going on.
+    Restless(String),
 }
 
 /// One recorder's clock, against the clock that all files of a record share.

@@ -46,6 +46,7 @@ pub fn judge(history: &History, mut findings: Findings, files: &[PathBuf]) -> Ve
         tallies: findings.tallies(),
         violations: findings.violations(files),
         caveats: caveats(history),
+        unrest: history.unrest.clone(),
         converged: (convergence.checked > 0).then_some(convergence.violated == 0),
         stranded_units: figures.map(|figures| figures.stranded_units),
         leaked_units: figures.map(|figures| figures.leaked_units),

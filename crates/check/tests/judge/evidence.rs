@@ -1,6 +1,7 @@
 //! A record that shows too little, or cannot be read, must not pass.
 
-use seamline_check::{Error, Verdict, check};
+use seamline_check::{Error, Rule, Verdict, check};
+use serde_json::json;
 
 use crate::festival::clean;
 
@@ -33,6 +34,16 @@ fn each_missing_read_is_named() {
     without(&["refusal?"], "belong to no recorded");
     assert_eq!(without(&["final stock"], "items with no final `stock`: 3").leaked_units, None);
     assert_eq!(without(&["final holdings"], "no final `holdings`").leaked_units, None);
+}
+
+#[test]
+fn a_leak_in_a_fleet_that_was_not_at_rest_still_fails_and_says_so() {
+    let mut story = clean();
+    *story.at("final holdings", "/ok/rights") = json!([]);
+    assert!(!story.judge().to_string().contains("not at rest"));
+    story.before("quiet").remark("late", json!({"restless": "a seam has returns to act on"}));
+    let verdict = story.assert_breaks(&[Rule::NoLeak]);
+    assert!(verdict.to_string().contains("not at rest: a seam has returns"), "{verdict}");
 }
 
 #[test]

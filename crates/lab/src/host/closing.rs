@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use seamline_core::rights::{NOTICE_PREFIX, RETURN_PREFIX};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -48,6 +49,7 @@ impl Host {
         self.settle("marked", &offices, async |office| mark(world, office).await).await?;
         self.settle("spread", &offices, async |office| count_markers(office, markers).await).await?;
         self.settle("synced", &[&handhelds[..], &offices].concat(), sync).await?;
+        self.settle("booked", &offices, async |office| count_returns(world, office).await).await?;
         self.stage.recorder.quiet();
         self.board.meet("quiet").await?;
         sleep(CLOCKS_APART_MAX).await;
@@ -100,7 +102,9 @@ impl Host {
         let late = devices.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err());
         let late: Vec<_> = late.map(|(device, _)| Node::Device(device.index)).collect();
         if !late.is_empty() {
-            self.stage.say(format_args!("not {name} in time: {}", self.stage.world.describe(&late)));
+            let what = format!("not {name} in time: {}", self.stage.world.describe(&late));
+            self.stage.say(&what);
+            self.stage.recorder.restless(what);
         }
         self.board.meet(name).await
     }
@@ -142,6 +146,17 @@ async fn count_markers(office: &DeviceHandle, expected: usize) -> Result<()> {
         .call_unrecorded(json!({"op": "fetch", "scope": ROOT, "prefixes": [MARKER_PREFIX], "digest": true}))
         .await?;
     ensure!(found["count"] == expected, "its server has not heard from all the others");
+    Ok(())
+}
+
+/// Until a seam has acted on a return, its units are neither free nor held, and would be taken for leaked.
+async fn count_returns(world: &World, office: &DeviceHandle) -> Result<()> {
+    // A refund of the root's stock may pass through the site's seam, and back.
+    for scope in [ROOT, &world.fleet[world.fleet[office.index].site].name, ROOT] {
+        let prefixes = [RETURN_PREFIX, NOTICE_PREFIX];
+        let request = json!({"op": "fetch", "scope": scope, "prefixes": prefixes, "digest": true});
+        ensure!(office.call_unrecorded(request).await?["count"] == 0, "a seam has returns to act on");
+    }
     Ok(())
 }
 

@@ -31,6 +31,7 @@ pub fn judge(record: &Path, output: &Path) -> Result<(Report, Verdict)> {
     report.violations = Some(verdict.violation_count());
     (report.converged, report.stranded_units) = (verdict.converged, verdict.stranded_units);
     report.leaked_units = verdict.leaked_units;
+    report.note("at_rest", verdict.unrest.is_empty());
     report.note("evidence_gaps", verdict.gaps.len());
     report.note("edits_lost_with_devices", verdict.edits_lost_with_devices);
     report.compare_with(&run.world.workload.expect);
