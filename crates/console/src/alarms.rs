@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use crate::cluster::RollCall;
 use crate::devices::Fleet;
+use crate::survey::DoubleSpend;
 use crate::{Console, Coverage, Error};
 
 const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
@@ -151,12 +152,16 @@ fn counted_alarms(status: &Status) -> impl Iterator<Item = Alarm> + use<> {
     alarms.into_iter().flatten()
 }
 
-fn double_spend((right, units): &(Right, u64), fleet: &Fleet) -> Alarm {
-    let (scope, item) = (right.grant.scope, &right.grant.item);
+fn double_spend(DoubleSpend { key, right, units }: &DoubleSpend, fleet: &Fleet) -> Alarm {
+    let what = match right {
+        Some(Right { grant, .. }) => format!("{}:{}", grant.scope, grant.item),
+        None => format!("the right {key}, which is gone,"),
+    };
+    let device = right.as_ref().map_or_else(|| fleet.holder_of(key), |right| fleet.get(right.device));
     Alarm {
         kind: AlarmKind::DoubleSpend,
-        subject: fleet.get(right.device).map_or_else(|| right.device.to_string(), |it| it.name.clone()),
-        detail: format!("It used {} of {scope}:{item} twice. Both uses are kept.", counted(*units, "unit")),
+        subject: device.map_or_else(|| key.clone(), |it| it.name.clone()),
+        detail: format!("It used {} of {what} twice. Both uses are kept.", counted(*units, "unit")),
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use seamline_core::protocol::Read;
-use seamline_core::rights::Enrolment;
+use seamline_core::rights::{Enrolment, Right};
 use seamline_core::{DeviceId, HolderId, Identity, Role, Scope, ServerId, codec};
 use seamline_device::RowSource;
 use seamline_server::{Contact, Finding, Inquiry, Presence, Ruling};
@@ -153,6 +153,11 @@ impl Console {
 impl Fleet {
     pub fn get(&self, device: DeviceId) -> Option<&DeviceRow> {
         self.places.get(&device).map(|&place| &self.devices[place])
+    }
+
+    /// The device whose right has this key. It takes a hash for each device.
+    pub fn holder_of(&self, key: &str) -> Option<&DeviceRow> {
+        self.get(*self.places.keys().find(|&&device| key.starts_with(&Right::prefix_of_device(device)))?)
     }
 
     pub fn can_reach(&self, holder: HolderId) -> bool {

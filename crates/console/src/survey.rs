@@ -47,8 +47,14 @@ pub struct Coverage {
 pub(crate) struct Findings {
     pub pending: Examples<PendingSale>,
     pub second_scans: Examples<Ticket>,
-    /// Each right, and how many of its units.
-    pub double_spends: Examples<(Right, u64)>,
+    pub double_spends: Examples<DoubleSpend>,
+}
+
+pub(crate) struct DoubleSpend {
+    /// The key of the right, and the right itself unless it is gone.
+    pub key: String,
+    pub right: Option<Right>,
+    pub units: u64,
 }
 
 pub(crate) struct Examples<T> {
@@ -160,11 +166,13 @@ impl Pass<'_> {
         Ok(Examples { count: repeated.count, first: tickets })
     }
 
-    async fn double_spends(&mut self) -> Result<Examples<(Right, u64)>, Error> {
+    async fn double_spends(&mut self) -> Result<Examples<DoubleSpend>, Error> {
         let mut found = Examples::default();
         self.walk(RIGHT_PREFIX, Sieve::UsedTwice, |keyed| {
-            if let Some(((right, _), usage)) = Right::from_row(&keyed.1).zip(keyed.1.usage.as_ref()) {
-                found.add((right, usage.twice.len()));
+            let (key, row) = &*keyed;
+            if let Some(usage) = &row.usage {
+                let right = Right::from_row(row).map(|(right, _)| right);
+                found.add(DoubleSpend { key: key.clone(), right, units: usage.twice.len() });
             }
         })
         .await?;

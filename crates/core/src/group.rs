@@ -52,6 +52,10 @@ pub enum Op {
     Spend(Units),
     /// Gives up units of a right, unsold.
     HandBack(Units),
+    /// A seam writes a right again, unless it has been retired.
+    Revise(Bytes),
+    /// A seam forgets a right of which every unit has come back. Only an alarm outlasts that.
+    Retire,
 }
 
 /// Why no server would take a group.
@@ -134,6 +138,7 @@ fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
             })
         }
         Op::Write { .. } | Op::Remove { .. } | Op::Add(_) => !key::is_system(&edit.key),
+        Op::Revise(_) | Op::Retire => false,
     }
 }
 

@@ -62,11 +62,7 @@ impl Row {
     /// Merges one edit of the group named `dot`.
     pub fn merge(&mut self, dot: Dot, op: &Op) {
         match op {
-            Op::Write { replaces, value } => {
-                self.forget(dot, replaces);
-                let index = self.versions.partition_point(|other| (&other.value, other.dot) > (value, dot));
-                self.versions.insert(index, Version { dot, value: value.clone() });
-            }
+            Op::Write { replaces, value } => self.write(dot, replaces, value),
             Op::Remove { replaces } => self.forget(dot, replaces),
             Op::Add(amount) => self.count = self.count.wrapping_add(*amount),
             Op::Spend(units) => {
@@ -77,7 +73,20 @@ impl Row {
                 let usage = self.use_up(units);
                 usage.handed_back = &usage.handed_back | units;
             }
+            Op::Revise(_) if self.versions.is_empty() => {}
+            Op::Revise(value) => self.write(dot, &[], value),
+            Op::Retire => {
+                self.versions.clear();
+                let twice = self.usage.take().map(|usage| usage.twice).filter(|twice| !twice.is_empty());
+                self.usage = twice.map(|twice| Box::new(Usage { twice, ..Usage::default() }));
+            }
         }
+    }
+
+    fn write(&mut self, dot: Dot, replaces: &[Dot], value: &Bytes) {
+        self.forget(dot, replaces);
+        let index = self.versions.partition_point(|other| (&other.value, other.dot) > (value, dot));
+        self.versions.insert(index, Version { dot, value: value.clone() });
     }
 
     /// A writer has always seen its own earlier writes, even to a key that it doesn't watch.

@@ -85,7 +85,7 @@ impl Server {
             tuning,
         };
         if topology.incarnation.is_restored() {
-            server.state.expect_orphans();
+            server.state.expect_orphans(topology.incarnation);
             server.lanes.skip_to(&[backup::genesis(topology.incarnation)].into_iter().collect())?;
         }
         // A crash can come between a cut and the atlas that follows it, and no peer need know better.

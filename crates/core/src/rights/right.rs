@@ -79,6 +79,9 @@ pub struct Return {
 }
 
 impl Grant {
+    /// A grant's number is the sequence number of its decision, and then so many bits for its place in that.
+    pub const PLACE_BITS: u32 = u16::BITS;
+
     /// The key of this grant's [`Right`], in its holder's home.
     pub fn right_key(&self) -> String {
         format!("{RIGHT_PREFIX}{}/{}/{:x}", self.holder, self.lender, self.number)
@@ -104,6 +107,13 @@ impl Right {
         let mut prefix = Self::prefix(HolderId::of_life(device, LifeId(0)));
         prefix.truncate(Self::DEVICE_PREFIX_BYTES);
         prefix
+    }
+
+    /// The lender and the number of the grant whose right has this key.
+    pub fn parse_key(key: &str) -> Option<(Scope, u64)> {
+        let (_holder, grant) = key.strip_prefix(RIGHT_PREFIX)?.split_once('/')?;
+        let (lender, number) = grant.split_once('/')?;
+        Some((lender.parse().ok()?, u64::from_str_radix(number, 16).ok()?))
     }
 
     /// The right in a row, and the units of it that are neither spent nor handed back.

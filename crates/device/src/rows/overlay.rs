@@ -41,6 +41,7 @@ impl Overlay {
             Op::Add(amount) => delta.count = delta.count.wrapping_add(*amount),
             Op::Spend(units) => delta.spent = &delta.spent | units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back | units,
+            Op::Revise(_) | Op::Retire => {}
         }
     }
 
@@ -58,6 +59,7 @@ impl Overlay {
             Op::Add(amount) => delta.count = delta.count.wrapping_sub(*amount),
             Op::Spend(units) => delta.spent = &delta.spent - units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back - units,
+            Op::Revise(_) | Op::Retire => {}
         }
         delta.edits -= 1;
         if delta.edits == 0 {
@@ -98,8 +100,6 @@ impl Overlay {
 fn replaced(op: &mut Op) -> &mut Vec<Dot> {
     match op {
         Op::Write { replaces, .. } | Op::Remove { replaces } => replaces,
-        Op::Add(_) | Op::Spend(_) | Op::HandBack(_) => {
-            unreachable!("only writes and removals are kept whole")
-        }
+        _ => unreachable!("only writes and removals are kept whole"),
     }
 }

@@ -39,7 +39,7 @@ impl Backup {
     ) -> std::result::Result<Self, BackupError> {
         let mut next = || pieces.next().ok_or_else(|| damaged("it has no end"))?.map(|piece| piece.0);
         let mut state = open_state(scratch)?;
-        state.expect_orphans();
+        state.expect_orphans(label.topology.incarnation);
         let loading = || Stage::Replaying(Frontier::default());
         label.digests.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
         let listed = |scope| {

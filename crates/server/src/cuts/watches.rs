@@ -145,12 +145,12 @@ impl Watch {
 /// A customer may be waiting for a new right, here, or for a recalled one, elsewhere.
 fn is_awaited(key: &str, row: &Row) -> bool {
     let is_recalled = || Right::from_row(row).is_some_and(|(right, left)| right.recalled && !left.is_empty());
-    key.starts_with(RIGHT_PREFIX) && (row.usage.is_none() || is_recalled())
+    key.starts_with(RIGHT_PREFIX) && !row.is_empty() && (row.usage.is_none() || is_recalled())
 }
 
-/// Servers keep a right after its last unit is used, to catch a second use. Its device has no need of it.
+/// Servers keep a right after its last unit is used, to check refunds by. Its device has no need of it.
 pub(super) fn is_used_up(key: &str, row: &Row) -> bool {
     key.starts_with(RIGHT_PREFIX)
         && row.usage.is_some()
-        && Right::from_row(row).is_some_and(|(_, left)| left.is_empty())
+        && Right::from_row(row).is_none_or(|(_, left)| left.is_empty())
 }

@@ -181,8 +181,8 @@ fn check_use(edit: &Edit, identity: &Identity, context: &Context) -> Result<(), 
     let is_under_own_prefix = || edit.key.starts_with(&Right::prefix_of_device(identity.device));
     match context.state.system_value::<Right>(edit.scope, &edit.key)? {
         Some(right) if right.device == identity.device && units.is_subset(&right.units) => Ok(()),
-        // It was granted after the backup. The sale was confirmed, and is kept.
-        None if context.topology.incarnation.is_restored() && is_under_own_prefix() => Ok(()),
+        // It was retired, and this is an old outbox or a second use. Or a restore lost it, and the sale is kept.
+        None if is_under_own_prefix() => Ok(()),
         _ => Err(format!("these units of {} were never granted to this device", edit.key).into()),
     }
 }

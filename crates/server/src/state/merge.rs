@@ -9,10 +9,10 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use seamline_core::protocol::KeyedRow;
-use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec};
+use seamline_core::{Dot, Edit, Group, Row, Scope, WriterId, codec};
 
 use super::layout::{self, Changes};
-use super::{Stamp, State, StoredRow, UNWATCHABLE_PREFIXES};
+use super::{Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, uses};
 use crate::disk::Result;
 
 const CACHED_MARKS_MAX: usize = 1 << 18;
@@ -47,7 +47,7 @@ impl State {
                 applied.marks.push(group.dot);
             }
             applied.groups += u64::from(!fresh.is_empty());
-            if self.expects_orphans {
+            if self.incarnation.is_restored() {
                 self.adopt((group.dot, &mut group.edits), &fresh, &marks, &mut rows)?;
             }
             for edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
@@ -79,15 +79,11 @@ impl State {
 
     /// Returns whether the edit used a unit of a right for a second time.
     fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
-        let row = self.changing_row(edit.scope, edit.key, rows)?;
-        let twice = match (&edit.op, &row.usage) {
-            (Op::Spend(units) | Op::HandBack(units), Some(usage)) => !(&usage.used() & units).is_empty(),
-            _ => false,
-        };
+        let may_be_lost = uses::may_be_lost(&edit.key, self.incarnation);
+        let twice = uses::merge(self.changing_row(edit.scope, edit.key, rows)?, dot, &edit.op, may_be_lost);
         if twice {
             tracing::error!(%dot, scope = %edit.scope, "alarm: a right was used twice; both uses are kept");
         }
-        row.merge(dot, &edit.op);
         Ok(twice)
     }
 

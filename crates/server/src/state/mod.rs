@@ -9,6 +9,7 @@ mod kept;
 mod layout;
 mod merge;
 mod orphans;
+mod uses;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -20,7 +21,7 @@ pub(crate) use kept::{Entries, Recount, ScopeSnapshot, Stage};
 pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
-use seamline_core::{Position, Row, Scope, Topology, WriterId, codec, key};
+use seamline_core::{Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
 use serde::de::DeserializeOwned;
 
 use self::history::History;
@@ -41,7 +42,7 @@ pub(crate) struct State {
     position: Option<Position>,
     cached_marks: HashMap<(Scope, WriterId), u64>,
     tombstones: u64,
-    expects_orphans: bool,
+    incarnation: Incarnation,
 }
 
 impl State {
@@ -74,13 +75,13 @@ impl State {
             position: None,
             cached_marks: HashMap::default(),
             tombstones,
-            expects_orphans: false,
+            incarnation: Incarnation::FIRST,
         })
     }
 
-    /// Must be called before anything is merged, if the cluster was ever restored. See [`orphans`].
-    pub fn expect_orphans(&mut self) {
-        self.expects_orphans = true;
+    /// Must be called before anything is merged, if the cluster was ever restored. See [`orphans`] and [`uses`].
+    pub fn expect_orphans(&mut self, incarnation: Incarnation) {
+        self.incarnation = incarnation;
     }
 
     /// Moves to the next cut.

@@ -73,7 +73,7 @@ impl State {
 #[cfg(test)]
 #[cfg(feature = "shell")]
 mod tests {
-    use seamline_core::Group;
+    use seamline_core::{Group, Incarnation};
 
     use super::*;
     use crate::lanes::Frontier;
@@ -102,7 +102,7 @@ mod tests {
             for together in [1, 3] {
                 let directory = tempfile::tempdir().unwrap();
                 let mut state = State::open(Box::new(Database::open(directory.path())?), 10)?;
-                state.expect_orphans();
+                state.expect_orphans(Incarnation(1));
                 state.start_scope(scope, Stage::Replaying(Frontier::default()))?;
                 for step in order.map(|index| groups[index].clone()).chunks(together) {
                     state.replay(scope, step.to_vec(), Frontier::default())?;

@@ -203,7 +203,7 @@ impl Draft<'_> {
     /// Unique without a counter of its own, because no two decisions share a sequence number.
     pub(super) fn next_grant_number(&mut self) -> u64 {
         self.grants = self.grants.checked_add(1).expect("a decision is full long before");
-        self.sequence() << u16::BITS | u64::from(self.grants)
+        self.sequence() << Grant::PLACE_BITS | u64::from(self.grants)
     }
 
     pub(super) fn value(&self, key: &str) -> Option<Bytes> {
@@ -253,6 +253,16 @@ impl Draft<'_> {
             None => Op::Remove { replaces },
         };
         self.edit(scope, key, op);
+    }
+
+    /// Writes a right again. A plain write could bring back one that overruled voters have retired.
+    pub(super) fn revise(&mut self, scope: Scope, key: String, value: Bytes) {
+        if self.edits.contains_key(&(scope, key.clone())) {
+            // It is this very decision that grants it.
+            return self.put(scope, key, Some(value));
+        }
+        self.bytes += value.len();
+        self.edit(scope, key, Op::Revise(value));
     }
 
     pub(super) fn edit(&mut self, scope: Scope, key: String, op: Op) {

@@ -113,7 +113,12 @@ impl Draft<'_> {
             for_later: loan.terms != Terms::ForNow,
             recalled: loan.terms == Terms::Recalled,
         };
-        self.put(loan.home, loan.grant.right_key(), Some(codec::encode(&right).into()));
+        let (key, value) = (loan.grant.right_key(), codec::encode(&right).into());
+        if right.recalled {
+            self.revise(loan.home, key, value);
+        } else {
+            self.put(loan.home, key, Some(value));
+        }
     }
 }
 

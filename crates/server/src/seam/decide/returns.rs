@@ -2,7 +2,7 @@
 //!
 //! A return frees what it names *and* is still out on its grant. A freed unit is never out on that grant
 //! again, so acting on a return twice, or on two that overlap, frees each unit once. One that matches no
-//! loan is just removed.
+//! loan is just removed. That rests on the loan alone, so when its last unit is back, the right is retired too.
 
 use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, REFUND_PREFIX, Return};
 use seamline_core::{Op, codec};
@@ -79,6 +79,8 @@ impl Draft<'_> {
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
         if !loan.out.is_empty() {
             self.write(if is_open { open_key } else { closed_key }, &loan);
+        } else if !is_from_before_a_restore {
+            self.edit(loan.home, loan.grant.right_key(), Op::Retire);
         }
     }
 }
