@@ -4,6 +4,7 @@
 //!
 //! - The backup is one cut: exactly the merge of some groups with all their causes.
 //! - No unit is sold again. The oracle remembers the lost sales, and goes on checking each new one against them.
+//! - Selling a right that the restore lost raises no alarm.
 //! - Whatever a device saved that no old server can have seen arrives.
 //! - All hosts and all devices end up with the same rows.
 
@@ -85,6 +86,10 @@ fn lose_a_future(world: &mut World, act_time: Duration) -> Verdict<Vec<Past>> {
 
 fn audit(world: &mut World, seen: &[Past]) -> Verdict {
     let scopes = crate::oracle::agreed_scopes(copies(world)?)?;
+    for (key, row) in scopes.values().flatten() {
+        let is_calm = row.usage.as_ref().is_none_or(|usage| usage.twice.is_empty());
+        Rule::Alarm.require(is_calm, || format!("{key} raises an alarm, and was used only once"))?;
+    }
     for device in world.running_devices() {
         let history = &world.oracle.history;
         let mut due =

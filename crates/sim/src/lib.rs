@@ -20,6 +20,7 @@ mod machine;
 mod metadata;
 mod oracle;
 mod plan;
+mod relapse;
 mod schism;
 mod story;
 mod theme;

@@ -8,6 +8,7 @@
 //! 6. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
 //! 7. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
 //! 8. **[Disaster](crate::disaster)**, in some runs. The cluster is backed up, destroyed and restored.
+//! 9. **[Relapse](crate::relapse)**, in some others. A till sells the same units twice, which must raise an alarm.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -20,6 +21,7 @@ use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::disaster::disaster;
 use crate::oracle::{Bucket, Copies, Holders};
+use crate::relapse::relapse;
 use crate::schism;
 use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
@@ -96,6 +98,8 @@ fn tell(world: &mut World) -> Verdict {
     audit(world, true)?;
     if world.plan.has_disaster {
         disaster(world)?;
+    } else if world.dice.percent(25) {
+        relapse(world)?;
     }
     world.servers().into_iter().for_each(|server| world.note_counters(server));
     Ok(())

@@ -18,6 +18,8 @@ pub enum Rule {
     HeldRightsSell,
     #[error("no unit is sold twice")]
     NoOversell,
+    #[error("just the rights that were used twice have an alarm")]
+    Alarm,
     #[error("a sale has one outcome, and it is final")]
     OneOutcome,
     #[error("every unit is free, held or sold")]

@@ -153,7 +153,16 @@ pub(super) fn audit(
             .require(is_out, || format!("the units of the confirmed sale {} were taken back", sale.dot))?;
     }
     let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
+    for sale in kept.iter().filter(|sale| !sale.is_refunded(is_kept)) {
+        let has_row = |key: &str| scopes.values().any(|rows| rows.contains_key(key));
+        Rule::NoOversell
+            .require(sale.spends.iter().all(|spend| has_row(&spend.grant.right_key())), || {
+                format!("a right is retired although its sale {} stands", sale.dot)
+            })?;
+    }
     for (key, row) in everywhere(RIGHT_PREFIX) {
+        Rule::NoOversell
+            .require(!row.versions.is_empty(), || format!("{key} is retired, and was used twice"))?;
         let right: Right = decode(key, Some(row))?;
         let sold = sold_on(&right.grant, kept.iter().copied());
         let refunded = sold_on(&right.grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
@@ -198,6 +207,8 @@ fn audit_right(
     let due = &(&right.units - &usage.handed_back) - refunded;
     let rule = if due.is_subset(out) { Rule::NoLeak } else { Rule::NoOversell };
     rule.require(*out == due, || format!("of {key}, {due:?} are held or sold, but {out:?} are out"))?;
+
+    Rule::NoLeak.require(!out.is_empty(), || format!("all of {key} is back, and it was never retired"))?;
 
     let left = &right.units - &usage.used();
     let may_keep = right.for_later && !right.recalled && !holders.shift_is_over;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::Bytes;
-use seamline_core::rights::{Refusal, Right, StockChange, Supply, Want};
+use seamline_core::rights::{Refusal, Right, Spend, StockChange, Supply, Want};
 use seamline_device::{BasketId, Committed, Error, Expect, Forecast, Need, Pending, Spends};
 
 use super::edits::carry_out;
@@ -154,6 +154,36 @@ impl App<'_> {
         }
         let expect = Expect::Units(self.dice.within(0..=10));
         let outcome = self.run.replica.prepare(&[Forecast { scope: need.scope, item: need.item, expect }]);
+        self.tolerate(outcome).map(drop)
+    }
+
+    pub fn hold_one(&mut self, index: usize) -> Verdict {
+        let stock = &self.oracle.sales.stock[index];
+        let need = Need::count(stock.scope, &stock.item, 1);
+        let outcome = self.run.replica.hold(self.now, need, Duration::from_secs(4));
+        let basket = self.tolerate(outcome)?;
+        self.run.baskets.extend(basket.map(|basket| (basket, None)));
+        Ok(())
+    }
+
+    /// Sells all that the device holds, behind the oracle's back.
+    pub fn sell_all_unrecorded(&mut self) -> Verdict<Vec<Spend>> {
+        let (replica, now) = (&mut self.run.replica, self.now);
+        let held = replica.holdings().into_iter();
+        let needs: Vec<_> = held.map(|held| Need::count(held.scope, &held.item, held.units.len())).collect();
+        if needs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let basket = replica.reserve(now, &needs, Duration::ZERO);
+        let outcome = basket.and_then(|basket| replica.confirm(now, basket, |_, spends| Ok(spends.concat())));
+        Ok(self.tolerate(outcome)?.map(|committed| committed.value).unwrap_or_default())
+    }
+
+    pub fn refund_unrecorded(&mut self, spends: &[Spend]) -> Verdict {
+        let outcome = self.run.replica.commit(self.now, |transaction| {
+            spends.iter().for_each(|spend| transaction.refund(spend));
+            Ok(())
+        });
         self.tolerate(outcome).map(drop)
     }
 

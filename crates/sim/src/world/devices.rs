@@ -82,6 +82,18 @@ impl World {
         (0..self.handhelds.len()).filter(|&device| self.handhelds[device].run.is_some()).collect()
     }
 
+    /// Backs a device's database up, and returns its witness, which no real backup should have.
+    pub fn back_up_with_witness(&mut self, device: usize) -> Option<Witness> {
+        self.handhelds[device].memory.back_up();
+        self.handhelds[device].witness
+    }
+
+    pub fn restore_with_witness(&mut self, device: usize, witness: Option<Witness>) {
+        self.cut_device_power(device, Duration::ZERO);
+        self.handhelds[device].memory.restore();
+        self.handhelds[device].witness = witness;
+    }
+
     /// Has a running app do something now.
     pub fn with_app<T>(&mut self, device: usize, act: impl FnOnce(&mut App<'_>) -> Verdict<T>) -> Verdict<T> {
         let _span = tracing::info_span!("device", id = device).entered();
