@@ -105,14 +105,17 @@ impl History {
 
     /// Whether `act` may have made `change` without the record saying so.
     pub fn may_have_made(&self, act: &Act, change: Change) -> bool {
-        // The event that tells of a settlement is lost if the process dies just then.
+        // The event that tells of a settlement is lost if the process dies just then. If the settlement itself
+        // is then rolled back, the sale is settled again.
+        let epoch = |act: &Act| self.devices[&act.device].runs[act.run as usize].epoch;
+        let is_the_first = |other: &Act| other.is_promised() && epoch(other) == epoch(act);
         let settled_unseen = || {
             matches!(change, Change::Sold | Change::Declined)
                 && act.made(Change::Pending)
                 && self.devices[&act.device].was_cut_short(act.run)
                 && !self
                     .acts_on(act.sale)
-                    .any(|other| matches!(other.deed, Deed::Settle) && other.is_promised())
+                    .any(|other| matches!(other.deed, Deed::Settle) && is_the_first(other))
         };
         (act.is_unknown() && act.deed.could_make(change)) || settled_unseen()
     }

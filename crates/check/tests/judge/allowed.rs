@@ -1,5 +1,6 @@
 //! What the promises allow, however wrong it may look.
 
+use seamline_check::Rule;
 use seamline_check::record::Clock;
 use serde_json::{Value, json};
 
@@ -58,6 +59,34 @@ fn a_settled_event_may_be_lost_in_a_kill() {
     let mut story = clean();
     story.remove("settled");
     story.assert_passes();
+}
+
+#[test]
+fn a_settlement_that_was_shown_and_never_told_may_be_rolled_back_and_made_again() {
+    let judged_after = |kind: fn(i64) -> Value| {
+        let (mut story, sale) = (clean(), "leeds/d1/south/late");
+        let order = |state| json!({"sale": sale, "state": state, "gate_site": "leeds", "gate_day": "d1"});
+        let pend = with(request(sale, &shirts(8, 1)), "pending", true);
+        story.before("quiet").ask("late", DOOMED_TILL, pend, json!({"outcome": "pending", "group": "w6:1"}));
+        let audit = json!({"op": "audit", "day": "d1", "stall": "south"});
+        story.before("quiet").ask(
+            "seen",
+            DOOMED_TILL,
+            audit,
+            json!({"sales": [parts(sale, &[shirts(8, 1)])]}),
+        );
+        let fault = json!({"target": {"device": DOOMED_TILL}, "kind": kind(story.time_us("seen?"))});
+        story.before("quiet").remark("struck", json!({"fault": fault}));
+        story.before("quiet").remark("mended", json!({"healed": fault}));
+        story.before("quiet").event("back", DOOMED_TILL, ready("h5 restored"));
+        let declined = json!({"event": "settled", "sale": sale, "outcome": "declined", "group": "w7:1"});
+        story.before("quiet").event("declined", DOOMED_TILL, declined);
+        let sales = story.at("final audit", "/ok/sales").as_array_mut().expect("a list");
+        sales.push(json!({"sale": sale, "order": order("declined")}));
+        story.judge().violations.iter().any(|violation| violation.rule == Rule::PendingIsNotValid)
+    };
+    assert!(!judged_after(|as_of_us| json!({"rollback": {"as_of_us": as_of_us}})));
+    assert!(judged_after(|_| json!("kill")));
 }
 
 #[test]
