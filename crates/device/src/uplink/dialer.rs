@@ -58,7 +58,8 @@ struct Host {
     address: String,
     failures: u32,
     retry_at: Moment,
-    failed_since_welcome: bool,
+    /// Whether an attempt on it has failed since the device was last served.
+    is_unreachable: bool,
 }
 
 #[derive(Debug)]
@@ -89,13 +90,7 @@ impl Dialer {
     pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
         let host = |server| {
             let address = topology.servers.get(&server)?.address.clone();
-            Some(Host {
-                server,
-                address,
-                failures: 0,
-                retry_at: Moment::default(),
-                failed_since_welcome: false,
-            })
+            Some(Host { server, address, failures: 0, retry_at: Moment::default(), is_unreachable: false })
         };
         self.hosts = topology.hosts(identity.home).into_iter().filter_map(host).collect();
         self.hosts.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
@@ -156,6 +151,14 @@ impl Dialer {
     pub fn attempt_failed(&mut self, now: Moment, connection: ConnectionId) -> Option<ServerId> {
         let server = self.take_attempt(connection)?;
         self.back_off(now, server);
+        // Only if no host can even be reached is there no point in waiting out a failover. One that was late, or
+        // has said "not now", is often back within a moment.
+        for host in self.hosts.iter_mut().filter(|host| host.server == server) {
+            host.is_unreachable = true;
+        }
+        if self.hosts.iter().all(|host| host.is_unreachable) {
+            self.offline_at = self.offline_at.min(now);
+        }
         Some(server)
     }
 
@@ -164,7 +167,7 @@ impl Dialer {
         if let Some(served) = served {
             self.offline_at = now + FAILOVER_TIME;
             for host in &mut self.hosts {
-                host.failed_since_welcome = false;
+                host.is_unreachable = false;
                 host.failures = if served >= HEALTHY_TIME { 0 } else { host.failures };
             }
         }
@@ -184,12 +187,8 @@ impl Dialer {
             let ceiling = BACKOFF_MAX.min(BACKOFF_MIN * (1 << host.failures.min(10)));
             host.retry_at = now + self.random.random_range(ceiling / 2..=ceiling);
             host.failures = host.failures.saturating_add(1);
-            host.failed_since_welcome = true;
         }
         self.hedge_at = now;
-        if self.hosts.iter().all(|host| host.failed_since_welcome) {
-            self.offline_at = self.offline_at.min(now);
-        }
     }
 
     fn take_attempt(&mut self, connection: ConnectionId) -> Option<ServerId> {

@@ -142,3 +142,24 @@ fn a_detached_read_follows_a_failover_and_fails_offline() {
     bench.poll();
     assert_eq!(bench.replica.take_reply(request), Some(Err(Error::Offline)));
 }
+
+#[test]
+fn a_read_outlasts_a_hiccup_of_the_only_host_that_is_up() {
+    let mut bench = Bench::online();
+    let read = Read { scope: root(), keys: vec!["k".into()], prefixes: Vec::new(), after: None };
+    let request = bench.replica.request_read(bench.now, read.clone()).unwrap();
+    bench.wait_ms(1000);
+    for other_host in 1..=2 {
+        bench.replica.disconnected(bench.now, bench.dialled[other_host].0, "refused");
+        bench.poll();
+    }
+    assert_eq!(bench.replica.take_reply(request), None);
+    bench.wait_ms(100);
+    bench.accept();
+    bench.receive(ToDevice::Goodbye(Goodbye::CatchingUp));
+    assert_eq!(bench.replica.take_reply(request), None);
+    bench.wait_ms(200);
+    bench.sent.clear();
+    bench.connect();
+    assert!(bench.sent.contains(&ToServer::Read(request, read)));
+}
