@@ -115,7 +115,9 @@ impl Host {
         let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
         let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         if let Some(first) = failures.first() {
-            self.stage.say(format_args!("{} final reads failed, such as: {first:#}", failures.len()));
+            let what = format!("{} final reads failed, such as: {first:#}", failures.len());
+            self.stage.say(&what);
+            self.stage.recorder.restless(what);
         }
     }
 }
