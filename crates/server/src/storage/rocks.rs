@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, Options, ReadOptions, WriteBatch,
+    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel, Options, ReadOptions, WriteBatch,
     WriteOptions,
 };
 
@@ -19,6 +19,7 @@ const BLOCK_BYTES: usize = 8 << 10;
 /// One flushes and two compact. Several servers may share a machine.
 const BACKGROUND_THREADS: i32 = 3;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
+const MANIFEST_BYTES_MIN: usize = 16 << 10;
 const INFO_LOG_BYTES_MAX: usize = 4 << 20;
 
 pub(super) struct Rocks(Arc<DB>);
@@ -36,7 +37,9 @@ self_cell::self_cell! {
 
 impl Rocks {
     pub fn open(path: &Path) -> Result<Self> {
-        Ok(Self(Arc::new(DB::open(&options(), path).map_err(failed)?)))
+        // Otherwise the blocks of deleted files stay until the cache is full, however little data is live.
+        let options = options().get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
+        Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?)))
     }
 
     pub fn write(&self, layer: &Layer) -> Result<()> {
@@ -90,6 +93,9 @@ fn options() -> Options {
     options.set_compression_type(DBCompressionType::Lz4);
     // A large file written all at once would hold up the lane log's syncs behind it.
     options.set_bytes_per_sync(1 << 20);
+    // Every flush adds to these two files. RocksDB raises the manifest's limit as the live files need.
+    options.set_max_manifest_file_size(MANIFEST_BYTES_MIN);
+    options.set_log_level(LogLevel::Warn);
     options.set_max_log_file_size(INFO_LOG_BYTES_MAX);
     options.set_keep_log_file_num(2);
     options
