@@ -152,7 +152,7 @@ impl Server {
         let seams_at = self.seams.poll(is_serving, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
-            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes, now));
             let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
             self.sessions.on_sealed(position);
         }
@@ -246,6 +246,7 @@ impl Server {
     /// Moves to the next cut, if a batch has become safe.
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
         let Some(step) = self.lanes.take_step(&self.state, now)? else { return Ok(false) };
+        self.sessions.note_groups(&step.groups, now);
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
@@ -259,7 +260,9 @@ impl Server {
     }
 
     fn seal_at(&self) -> Option<Moment> {
-        self.lanes.seal_at(self.sessions.has_groups() || self.seams.has_groups(), &self.output.awaited)
+        let seal_at = |has_groups| self.lanes.seal_at(has_groups, &self.output.awaited);
+        let for_uploads = self.sessions.groups_at().and_then(|at| Some(seal_at(true)?.max(at)));
+        seal_at(self.seams.has_groups()).into_iter().chain(for_uploads).min()
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {

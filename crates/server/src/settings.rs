@@ -33,6 +33,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// A batch names no more new causes than this, so that a healed backlog doesn't hold up fresh groups.
     pub causes_bytes: usize,
+    /// Backlogs wait while their scope is taking in more than this. Its gates must be able to keep up with it.
+    pub backlog_groups_per_s: u32,
     /// The least time between two cuts to one device, unless the second brings a right.
     #[serde(rename = "cut_interval_ms", deserialize_with = "milliseconds")]
     pub cut_interval: Duration,
@@ -73,6 +75,7 @@ impl Tuning {
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
+            ("backlog_groups_per_s", self.backlog_groups_per_s.into(), 1 << 24),
             ("page_bytes", self.page_bytes as u64, 1 << 20),
             ("tombstones", self.tombstones, 1 << 32),
             ("segment_bytes", self.segment_bytes, 1 << 30),
@@ -94,6 +97,7 @@ impl Default for Tuning {
             seal_interval: Duration::from_millis(10),
             batch_bytes: 256 << 10,
             causes_bytes: 1 << 20,
+            backlog_groups_per_s: 16_000,
             cut_interval: Duration::from_millis(25),
             page_bytes: 256 << 10,
             recent_bytes: 16 << 20,

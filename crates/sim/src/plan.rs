@@ -206,6 +206,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     tuning.checkpoint_interval = dice.millis(100..=15_000);
     // Derived and not drawn, so that every seed goes on naming the same run.
     tuning.scrub_pause = tuning.checkpoint_interval;
+    tuning.backlog_groups_per_s = (tuning.copy_bytes_per_s / 100) as u32;
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning
 }

@@ -5,6 +5,7 @@
 //! forward. Until then that device waits alone: nothing of it is in any lane, so nothing can queue behind it.
 
 mod admission;
+mod backlogs;
 mod contacts;
 mod uploads;
 
@@ -96,7 +97,7 @@ impl Sessions {
         Self {
             sessions: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            uploads: Uploads::new(Clerk::new(lane)),
+            uploads: Uploads::new(Clerk::new(lane), tuning),
             allowances: Allowances::default(),
             departures: Departures::default(),
             cuts: Cuts::new(tuning.clone()),
@@ -294,17 +295,22 @@ impl Sessions {
         self.reads.on_message(from, message, now);
     }
 
-    pub fn has_groups(&self) -> bool {
-        self.uploads.has_groups()
+    pub fn groups_at(&self) -> Option<Moment> {
+        self.uploads.groups_at()
     }
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
-    pub fn take_groups(&mut self, bytes_max: usize) -> Vec<Group> {
-        self.uploads.take(bytes_max)
+    pub fn take_groups(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
+        self.uploads.take(bytes_max, now)
     }
 
     pub fn on_sealed(&mut self, position: Position) {
         self.uploads.on_sealed(position);
+    }
+
+    /// Counts the groups that are about to be applied against their homes' pace.
+    pub fn note_groups(&mut self, groups: &[Group], now: Moment) {
+        groups.iter().for_each(|group| self.uploads.backlogs.note_group(group.home, now));
     }
 
     pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {

@@ -8,22 +8,20 @@ use std::collections::{BTreeMap, VecDeque};
 use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
 use seamline_core::rights::Right;
-use seamline_core::{Dot, Edit, Group, Identity, Op, Position, WriterId, check_edits, codec};
+use seamline_core::{Dot, Edit, Group, Identity, Moment, Op, Position, WriterId, check_edits, codec};
 
 use super::Trouble;
-use crate::SessionId;
+use super::backlogs::{Backlogs, GROUPS_PER_TURN};
 use crate::access::{Clerk, Custody, Terms};
 use crate::event::Context;
-
-/// How many groups a device with a backlog gets into a batch at each turn.
-const GROUPS_PER_TURN: usize = 8;
+use crate::{SessionId, Tuning};
 
 pub(super) struct Uploads {
     pub clerk: Clerk,
     queues: BTreeMap<SessionId, Queue>,
     /// Sessions with groups to seal: those that had none until just now, and the rest.
     fresh: VecDeque<SessionId>,
-    backlogged: VecDeque<SessionId>,
+    pub backlogs: Backlogs,
     /// What was taken for the batch being sealed, and then for each sealed batch that is not yet applied.
     taken: Vec<Owed>,
     sealed: VecDeque<(Position, Vec<Owed>)>,
@@ -50,9 +48,9 @@ struct Owed {
 }
 
 impl Uploads {
-    pub fn new(clerk: Clerk) -> Self {
-        let (queues, fresh, backlogged, taken, sealed) = Default::default();
-        Self { clerk, queues, fresh, backlogged, taken, sealed }
+    pub fn new(clerk: Clerk, tuning: &Tuning) -> Self {
+        let (queues, fresh, taken, sealed) = Default::default();
+        Self { clerk, queues, fresh, backlogs: Backlogs::new(tuning), taken, sealed }
     }
 
     pub fn open(&mut self, session: SessionId, writers: &[WriterId], custody: Option<Custody>) {
@@ -109,8 +107,11 @@ impl Uploads {
             groups.push((Group { dot, home, edits }, bytes));
         }
         if queue.groups.is_empty() && !groups.is_empty() {
-            let is_fresh = queue.window_groups <= GROUPS_PER_TURN;
-            if is_fresh { &mut self.fresh } else { &mut self.backlogged }.push_back(session);
+            if queue.window_groups <= GROUPS_PER_TURN {
+                self.fresh.push_back(session);
+            } else {
+                self.backlogs.push(home, session, context.now);
+            }
         }
         queue.groups.extend(groups);
         Ok(())
@@ -120,18 +121,21 @@ impl Uploads {
         self.queues.get(&session).map_or(0, |queue| queue.window_groups)
     }
 
-    pub fn has_groups(&self) -> bool {
-        !self.fresh.is_empty() || !self.backlogged.is_empty() || !self.clerk.accepted.is_empty()
+    /// From when there are groups for a batch.
+    pub fn groups_at(&self) -> Option<Moment> {
+        let has_fresh = !self.fresh.is_empty() || !self.clerk.accepted.is_empty();
+        has_fresh.then(Moment::default).or_else(|| self.backlogs.due_at())
     }
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
-    pub fn take(&mut self, bytes_max: usize) -> Vec<Group> {
+    pub fn take(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
+        self.backlogs.begin_batch();
         let (mut groups, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max
-            && let Some(session) = self.fresh.pop_front().or_else(|| self.backlogged.pop_front())
+            && let Some((session, groups_max)) = self.next_turn(now)
         {
             let Some(queue) = self.queues.get_mut(&session) else { continue };
-            let turn: Vec<_> = queue.groups.drain(..queue.groups.len().min(GROUPS_PER_TURN)).collect();
+            let turn: Vec<_> = queue.groups.drain(..queue.groups.len().min(groups_max)).collect();
             let (last, _) = turn.last().expect("a session waits for its turn only with groups");
             let turn_bytes = turn.iter().map(|(_, bytes)| bytes).sum();
             self.taken.push(Owed { session, dot: last.dot, groups: turn.len(), bytes: turn_bytes });
@@ -140,8 +144,8 @@ impl Uploads {
                 let dot = if queue.custody.is_some() { self.clerk.next_dot() } else { group.dot };
                 groups.push(Group { dot, ..group });
             }
-            if !queue.groups.is_empty() {
-                self.backlogged.push_back(session);
+            if let Some((next, _)) = queue.groups.front() {
+                self.backlogs.push(next.home, session, now);
             }
         }
         while bytes < bytes_max
@@ -151,6 +155,13 @@ impl Uploads {
             groups.push(group);
         }
         groups
+    }
+
+    fn next_turn(&mut self, now: Moment) -> Option<(SessionId, usize)> {
+        self.fresh
+            .pop_front()
+            .map(|session| (session, GROUPS_PER_TURN))
+            .or_else(|| self.backlogs.next_turn(now))
     }
 
     pub fn on_sealed(&mut self, position: Position) {
