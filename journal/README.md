@@ -28,6 +28,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 **Real machines**
 
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
+- [Retiring rights, and why dead lanes stay](retiring-rights.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
