@@ -17,6 +17,9 @@ use crate::event::Context;
 /// A peer that has not gossiped for this long is taken to be away.
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
 const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The least time between starting two pulls from near peers, and two from far ones. One late batch holds up every
+/// lane, and each peer would answer with all the same batches.
+const PULL_SPACING: Duration = Duration::from_millis(40);
 
 /// A reply to a pull is this many pages, since the source may be a long round trip away.
 const PULL_PAGES: usize = 4;
@@ -45,6 +48,8 @@ pub(super) struct Peers {
     known: BTreeMap<ServerId, Peer>,
     /// How slow the neighbours were at the last tick. See [`super::pace`].
     pub slowdown: Slowdown,
+    /// When a far peer may next be asked, and when a near one.
+    may_pull_at: [Moment; 2],
 }
 
 #[derive(Default)]
@@ -85,21 +90,26 @@ impl Peers {
         }
     }
 
-    /// Asks a peer for all that it has beyond `held`, unless it or a long catch-up is already being waited for.
+    /// Asks a peer for all that it has beyond `held`, unless an answer that may do is being waited for.
     pub fn pull(&mut self, from: ServerId, held: &Frontier, context: &mut Context) {
-        self.pull_on(from, 0, held, context);
+        let kind = usize::from(context.topology.are_near(context.me, from));
+        if self.may_pull_at[kind] <= context.now && self.pull_on(from, 0, held, context) {
+            self.may_pull_at[kind] = context.now + PULL_SPACING;
+        }
     }
 
-    fn pull_on(&mut self, from: ServerId, streak: u16, held: &Frontier, context: &mut Context) {
+    /// Asks nothing, and says so, while that peer or a long catch-up is being waited for.
+    fn pull_on(&mut self, from: ServerId, streak: u16, held: &Frontier, context: &mut Context) -> bool {
         let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
         if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.streak > 0)) {
-            return;
+            return false;
         }
         let peer = self.known.entry(from).or_default();
         peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
         peer.pull = PullId { number: peer.pull.number + 1, streak };
         context.output.counters.pulls += 1;
         context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()).into());
+        true
     }
 
     /// Ends a pull. The first peer to answer that it has more, usually the nearest, supplies the rest alone.
