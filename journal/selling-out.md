@@ -8,15 +8,17 @@
 1. *Count a unit granted to a waiting customer as sold.* Built, and [taken back](changes-taken-back.md): the unit can come back unsold.
 2. *Hold refunds back* until the open loans have closed. Reasoned about. The seam would say "sold out" while it knew of a refunded unit.
 3. *Answer from the recent past:* "it was sold out a second ago". Reasoned about. True once, but perhaps not while this customer waited.
-4. *Find out afterwards.* When nothing is out but loans to waiting customers, the seam puts those on [trial](../crates/core/src/rights/sellout.rs). If all close with nothing handed back, the item
-   was sold out until the next refund. A customer waits at its own server's desk until a cut says that of a moment after it asked. It costs the seam no message.
+4. *Put the open loans on trial.* Built. When nothing is out but loans to waiting customers, and all of those close with nothing handed back, the item was sold out until the next refund.
+   That cured `peak.toml`. But with 18,000 devices some 40 refunded units are always in flight, and one of them always came back, from a basket whose other line was refused. The best-seller was held by others for 45 s.
+5. *Follow the [last units](../crates/core/src/rights/last_units.rs) by age.* A unit that is handed back keeps its age. A customer waits at its own server's desk until a cut shows that every
+   unit which was on sale when it asked has a sale. It costs the seam no message.
 
-**Choice: 4,** with two changes that keep the end short:
+**Choice: 5.** "Sold out" then means what it says of every unit that the customer could have had. Only a refund made since can bring one back, as it always could. Two more changes keep the end short:
 
 - A refund of a *closed* loan is taken by the lender at once. It used to go to the holder's home and back, which is two more decisions and two more trips over the backbone.
 - A till's share is reckoned from the most loans that the item ever had. A recall used to close them all, so the next few tills were lent the last units "for later", and were recalled again.
 
-**Measured.** `peak.toml` on 8 machines of 8 cores, before and after side by side, one run each.
+**Measured.** `peak.toml` on 8 machines of 8 cores, before and with option 4, side by side, one run each.
 
 | | before | after |
 | --- | ---: | ---: |
@@ -24,7 +26,7 @@
 | edits a second | 12,468 | 16,539 |
 | refused as held by others | 96,636 | 3,711 |
 
-**What it costs.** Such a refusal takes one or two trips to the seam, instead of none. If a holder goes silent between its grant and its sale, desks give up after a second and say "held by others".
+**What it costs.** Such a refusal takes as long as the slowest of those sales, instead of no time. If a holder goes silent between its grant and its sale, desks give up after a second and say "held by others".
 Seats are left out, since a rush's losers must hear within 100 ms.
 
 **A floor under the figure.** A refusal is counted as false if some unit was unsold throughout the next 5 s, and just after a sell-out some refund is always on its way to a new owner.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClaimId, Deal, Grant, Sellout, Slice, Totals};
+use super::{ClaimId, Deal, Grant, LastUnits, Slice, Totals};
 use crate::{DeviceId, HolderId, Identity, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
@@ -39,8 +39,8 @@ pub struct Item {
     pub recalled: Lent,
     /// Whether a recall is under way, so that units may soon be free.
     pub recalling: bool,
-    /// When it was last sold out. Kept only for counted stock, at its own seam.
-    pub sellout: Sellout,
+    /// Present while counted stock is all but sold out.
+    pub last_units: Option<LastUnits>,
     /// For an item of the root, what has been dealt out to sites.
     pub deal: Deal,
     /// Present if this is a site's slice of an item of the root.

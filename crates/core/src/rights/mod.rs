@@ -18,15 +18,15 @@
 //! A site's [`Slice`] of one of the root's items counts here as an item of that site.
 
 mod claim;
+mod last_units;
 mod ledger;
 mod right;
-mod sellout;
 mod slice;
 mod stock;
 
 pub use claim::{Claim, ClaimId, Refusal, Want};
+pub use last_units::LastUnits;
 pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, Terms};
 pub use right::{Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
-pub use sellout::{Sellout, Trial};
 pub use slice::{Call, Deal, NOTICE_PREFIX, Notice, Reply, Slice, Totals};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

@@ -10,6 +10,7 @@
 //! when it changes its half, and takes as free whatever is new in the other's half. A notice that is late, repeated
 //! or overtaken can only make a seam think that it has less than it does. Everything else here is policy.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -114,14 +115,14 @@ impl Deal {
     }
 
     /// A site's slice, which may be empty.
-    pub fn slice(&self, site: Scope) -> Slice {
+    pub fn slice(&self, site: Scope) -> Cow<'_, Slice> {
         match self {
-            Self::Listed(slices) => slices.get(&site).cloned(),
+            Self::Listed(slices) => slices.get(&site).map(Cow::Borrowed),
             Self::Even { sites, first_unit, units_each } => {
                 sites.iter().position(|&other| other == site).map(|place| {
                     let first = first_unit + place as u64 * units_each;
                     let call = Call::to_lend(1, *units_each);
-                    Slice { dealt: (first..first + units_each).into(), call, ..Slice::default() }
+                    Cow::Owned(Slice { dealt: (first..first + units_each).into(), call, ..Slice::default() })
                 })
             }
         }
@@ -132,7 +133,8 @@ impl Deal {
     pub fn slice_mut(&mut self, site: Scope) -> &mut Slice {
         if let Self::Even { sites, .. } = self {
             let sites = sites.clone();
-            *self = Self::Listed(sites.into_iter().map(|site| (site, self.slice(site))).collect());
+            *self =
+                Self::Listed(sites.into_iter().map(|site| (site, self.slice(site).into_owned())).collect());
         }
         let Self::Listed(slices) = self else { unreachable!("it has just been listed") };
         slices.entry(site).or_default()

@@ -74,8 +74,6 @@ struct RecallWait {
     /// Oldest first.
     claims: VecDeque<Asked>,
     units: u64,
-    /// Whether the last decision changed the item. Only as it closed can it have found the item sold out.
-    has_news: bool,
 }
 
 /// A request that is being decided.
@@ -171,9 +169,6 @@ impl Leader {
         for item in draft.recalled_items() {
             requests.wait_for(item, now).ends_at = now + RECALL_WAIT;
         }
-        for (item, wait) in &mut requests.recalls {
-            wait.has_news = draft.changes_item(item);
-        }
         requests.add_shelves(&mut draft);
 
         let decision = draft.finish();
@@ -226,7 +221,8 @@ impl Requests {
                 let awaited = self.recalls.get(&claim.item).map_or(0, |wait| wait.units);
                 let outcome = draft.claim(claimant, &claim, awaited);
                 let item = draft.item(&claim.item);
-                let was_sold_out = item.is_some_and(|item| item.sellout.is_since(sequence));
+                let last_units = item.and_then(|item| item.last_units.as_ref());
+                let was_sold_out = last_units.is_some_and(|units| units.are_sold_through(sequence));
                 // The recall may be an earlier leader's, and its end is now this one's business.
                 if item.is_some_and(|item| item.recalling) {
                     self.wait_for(&claim.item, now);
@@ -293,8 +289,7 @@ impl Requests {
     }
 
     fn wait_for(&mut self, item: &str, now: Moment) -> &mut RecallWait {
-        let begin =
-            || RecallWait { ends_at: now + RECALL_WAIT, claims: VecDeque::new(), units: 0, has_news: false };
+        let begin = || RecallWait { ends_at: now + RECALL_WAIT, claims: VecDeque::new(), units: 0 };
         self.recalls.entry(item.to_owned()).or_insert_with(begin)
     }
 
@@ -321,10 +316,6 @@ impl Requests {
 
 impl RecallWait {
     fn due_at(&self) -> Moment {
-        match self.claims.front() {
-            Some(_) if self.has_news => Moment::default(),
-            Some(oldest) => self.ends_at.min(oldest.until),
-            None => self.ends_at,
-        }
+        self.claims.front().map_or(self.ends_at, |oldest| self.ends_at.min(oldest.until))
     }
 }

@@ -286,7 +286,7 @@ fn customers_hear_sold_out_once_the_last_sale_goes_through_although_a_refund_is_
     let sold_out = Some(Answer::Refused(Refusal::SoldOut));
     assert_eq!((fleet.granted(), (2..14).filter(|&each| fleet.told(each) == sold_out).count()), (3, 11));
 
-    // This one asks after the refund, so for it the item was never sold out.
+    // This one asks after the refund, which has no sale yet.
     fleet.claim(Want::Count(1), false);
     fleet.run(2000);
     assert_eq!(fleet.told(14), Some(Answer::Refused(Refusal::HeldByOthers)));

@@ -6,7 +6,7 @@
 //! to a site or gave back to the root stands too, since the other seam may have lent it.
 
 use seamline_core::Units;
-use seamline_core::rights::{Item, Lent, Loan, Sellout};
+use seamline_core::rights::{Item, Lent, Loan};
 
 use super::Draft;
 use super::book::decode_own;
@@ -18,7 +18,7 @@ impl Draft<'_> {
     pub(super) fn audit(&self, name: &str, item: &mut Item) {
         let open = self.read_all::<Loan>(&Loan::open_prefix(name));
         let closed = self.read_all::<Loan>(&Loan::closed_prefix(name));
-        (item.open_loans, item.sellout) = (0, Sellout::default());
+        (item.open_loans, item.last_units) = (0, None);
         for total in [&mut item.open, &mut item.idle, &mut item.recalled] {
             *total = Lent::default();
         }

@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 
 use super::recalls::Recall;
 use super::seating::{Seating, Seatings};
-use super::verdict::note_sellout;
 
 /// A decision is closed once it has grown to this. The request that takes it there may be larger.
 const DECISION_BYTES_MAX: usize = 1 << 20;
@@ -127,7 +126,7 @@ impl Draft<'_> {
         self.changed_items.clone().iter().for_each(|name| self.give_back(name));
         for name in std::mem::take(&mut self.changed_items) {
             let mut item = self.items.remove(&name).expect("changed items are kept");
-            note_sellout(&mut item, self.sequence());
+            self.review_last_units(&name, &mut item);
             self.write(Item::key(&name), &item);
         }
         if self.edits.is_empty() {
@@ -269,11 +268,6 @@ impl Draft<'_> {
         self.bytes += key.len();
         self.edits.insert((scope, key), op);
     }
-}
-
-/// The sequence number of the decision that made a grant.
-pub(super) fn decision_of(grant: &Grant) -> u64 {
-    grant.number >> u16::BITS
 }
 
 /// The value of a row that only a seam writes. It has several only if the seam was forced, and then the forced

@@ -85,10 +85,11 @@ impl Draft<'_> {
         let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
-        let sites = self.cut.sites().len();
+        let (sites, sequence) = (self.cut.sites().len(), self.sequence());
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
+        item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
         if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
             self.recall(&claim.item, Recall::default());

@@ -129,7 +129,7 @@ impl Draft<'_> {
     }
 
     fn notify_site(&mut self, name: &str, site: Scope) {
-        let slice = self.item_mut(name).deal.slice(site);
+        let slice = self.item_mut(name).deal.slice(site).into_owned();
         self.notify(site, Slice::name(self.scope(), name), slice);
     }
 }

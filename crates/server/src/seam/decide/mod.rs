@@ -9,6 +9,7 @@ mod claims;
 mod dealing;
 mod decrees;
 mod frozen;
+mod last_units;
 mod policy;
 mod recalls;
 mod refunds;

@@ -8,7 +8,7 @@ use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, REFUND_PREFIX, Return};
 use seamline_core::{Op, codec};
 
 use super::Draft;
-use super::book::{decision_of, decode_own};
+use super::book::decode_own;
 use super::claims::{count_in, count_out};
 use super::dealing::Outlook;
 use super::stock::is_item_name;
@@ -65,7 +65,6 @@ impl Draft<'_> {
         let item = self.item_mut(name);
         if was_open {
             count_out(item, &loan);
-            item.sellout.on_settled(decision_of(&loan.grant), freed.is_empty());
         }
         loan.out = &loan.out - &freed;
         let shelf = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
@@ -73,6 +72,8 @@ impl Draft<'_> {
         let is_open = was_open && !notice.closes && !loan.out.is_empty();
         if is_open {
             count_in(item, &loan);
+        } else if let Some(last_units) = item.last_units.as_mut().filter(|_| was_open) {
+            last_units.remove(&loan.out);
         }
         item.recalling &= Outlook::of(item).is_owed();
 

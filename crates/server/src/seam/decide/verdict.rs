@@ -26,7 +26,7 @@ pub enum Verdict {
     Grant(Units),
     /// It could be met if idle rights came back unsold, or slices from their sites.
     Wait,
-    /// What is left is being sold now. It will soon be known whether the item was sold out.
+    /// What is left is being sold now. It will soon be known whether those sales go through.
     Unsettled,
     /// It cannot be met.
     Refuse(Refusal),
@@ -91,24 +91,13 @@ impl Shelf {
         if !claim.for_later && is_unspoken_for && could_be_met_with(Self::recallable(item), recallable) {
             Verdict::Wait
         } else if could_be_met_with(Outlook::of(item).held(), &[&item.open]) {
-            let is_worth_waiting = item.sellout.trial.is_some() && !claim.for_later;
+            let is_worth_waiting = item.last_units.is_some() && !claim.for_later;
             if is_worth_waiting { Verdict::Unsettled } else { Verdict::Refuse(Refusal::HeldByOthers) }
         } else if matches!(wanted, Wanted::These(_)) {
             Verdict::Refuse(Refusal::SeatTaken)
         } else {
             Verdict::Refuse(Refusal::SoldOut)
         }
-    }
-}
-
-/// Looks at an item as a decision leaves it, for whether it may be sold out.
-///
-/// Seats are left out. They sell in rushes, where a prompt "held by others" is worth more than a slow "sold out".
-pub(super) fn note_sellout(item: &mut Item, sequence: u64) {
-    if !item.seated && item.slice.is_none() {
-        let for_now = item.open.count - item.idle.count - item.recalled.count;
-        let is_all_promised = item.free.is_empty() && Outlook::of(item).held() == for_now;
-        item.sellout.on_decided(sequence, is_all_promised.then_some(item.open_loans));
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::rights::{Claim, Item, Refusal, Want};
+use seamline_core::rights::{Claim, Item, LastUnits, Refusal, Want};
 use seamline_core::{Moment, codec};
 
 use crate::seam::decide::{Rows, Seatings, Shelf, Verdict, decided_value};
@@ -19,7 +19,7 @@ const HINT_AGE_MAX: Duration = Duration::from_millis(600);
 /// For this long after a return, one claim at a time is let through, whatever the cut says.
 const RETURN_LAG: Duration = Duration::from_millis(500);
 
-/// Customers stop waiting to hear whether an item is sold out when its seam has not been able to tell for this long.
+/// Customers stop waiting to hear whether an item is sold out when one unit has kept them this long.
 const SETTLE_WAIT: Duration = Duration::from_millis(1000);
 
 /// A scope that this server hosts, as of its latest cut.
@@ -50,7 +50,7 @@ pub struct Counter {
     forwarded_seats: BTreeSet<String>,
     /// Each with the latest of the seam's decisions that the desk knew of when it came.
     pub parked: VecDeque<(Ticket, u64)>,
-    /// The last sell-out that customers had to wait beyond, and when the first of them did.
+    /// The age of the oldest unit whose sale customers are waiting for, and when they began to.
     unsettled: Option<(Option<u64>, Moment)>,
     pub used_at: Moment,
     pub returned_at: Option<Moment>,
@@ -104,9 +104,9 @@ impl Counter {
         match Shelf::judge(item, awaited, seating.as_deref(), claim) {
             Verdict::Grant(_) | Verdict::Wait => self.within(supply, claim),
             Verdict::Unsettled => {
-                let as_of = item.sellout.as_of;
-                self.unsettled.take_if(|(earlier, _)| *earlier < as_of);
-                let (_, began_at) = *self.unsettled.get_or_insert((as_of, now));
+                let oldest = item.last_units.as_ref().and_then(LastUnits::oldest);
+                self.unsettled.take_if(|(earlier, _)| *earlier < oldest);
+                let (_, began_at) = *self.unsettled.get_or_insert((oldest, now));
                 if now - began_at < SETTLE_WAIT {
                     self.within(supply, claim)
                 } else {
@@ -125,10 +125,13 @@ impl Counter {
         hinted.max(hosted.map(|cut| cut.mark)).unwrap_or(u64::MAX)
     }
 
-    /// Whether the item is known to have been sold out after a decision.
-    pub fn was_sold_out_since(&mut self, name: &str, sequence: u64, hosted: Option<Hosted<'_>>) -> bool {
-        self.hint.as_ref().is_some_and(|hint| hint.shelf.item.sellout.is_since(sequence))
-            || hosted.and_then(|cut| self.read(name, cut)).is_some_and(|item| item.sellout.is_since(sequence))
+    /// Whether all that was on sale after a decision is known to have been sold.
+    pub fn is_sold_through(&mut self, name: &str, sequence: u64, hosted: Option<Hosted<'_>>) -> bool {
+        let is_sold =
+            |item: &Item| item.last_units.as_ref().is_some_and(|units| units.are_sold_through(sequence));
+        let cut = hosted.filter(|cut| cut.mark >= sequence);
+        self.hint.as_ref().is_some_and(|hint| hint.sequence >= sequence && is_sold(&hint.shelf.item))
+            || cut.and_then(|cut| self.read(name, cut)).is_some_and(is_sold)
     }
 
     /// The item as it is in the cut.

@@ -254,7 +254,7 @@ impl<Client> Desk<Client> {
                 continue;
             };
             let Request::Claim(claimant, claim) = &pending.request else { continue };
-            let triage = if counter.was_sold_out_since(&item, sequence, hosted) {
+            let triage = if counter.is_sold_through(&item, sequence, hosted) {
                 Triage::Refuse(Refusal::SoldOut)
             } else {
                 counter.triage(now, claim, hosted, &mut self.seatings)
