@@ -19,7 +19,8 @@ use crate::FOUNDING_VERSION;
 use crate::disk::{Result, Volume};
 use crate::state::State;
 
-/// The row of each scope that holds its seam's charter. It is absent during the first epoch.
+/// The row of each scope that holds its seam's charter. It is absent during the first epoch. No charter replaces that of
+/// another writer, so two that were forced at once are both there to be seen.
 pub(crate) const CHARTER_KEY: &str = "$seam";
 
 /// More decisions than a seam makes in ten years.
@@ -61,10 +62,25 @@ impl Charter {
         decided_value(&row).map(|value| codec::decode(value).map_err(Volume::State.damaged())).transpose()
     }
 
-    /// How many decisions have turned up that were unknown when the seam was forced. Each is an alarm.
+    /// The edit that puts it in its row.
+    pub(super) fn write(&self) -> Op {
+        Op::Write { replaces: Vec::new(), value: codec::encode(self).into() }
+    }
+
+    /// How many decisions have turned up that were unknown when the seam was forced, or are those of a rival that was
+    /// forced at the same time. Each is an alarm.
     pub(crate) fn overruled_decisions(&self, state: &State, scope: Scope) -> Result<u64> {
-        let late = |last: &Dot| Ok(state.mark(scope, last.writer)?.saturating_sub(last.sequence));
-        self.overruled.iter().map(late).sum()
+        let late = |last: Dot| Ok(state.mark(scope, last.writer)?.saturating_sub(last.sequence));
+        let is_rival = |dot: &Dot| {
+            dot.writer != self.writer && self.overruled.iter().all(|last| last.writer != dot.writer)
+        };
+        let charters =
+            if self.overruled.is_empty() { Vec::new() } else { state.row(scope, CHARTER_KEY)?.dots() };
+        let rivals = charters
+            .into_iter()
+            .filter(is_rival)
+            .map(|dot| Dot { sequence: dot.sequence.saturating_sub(1), ..dot });
+        self.overruled.iter().copied().chain(rivals).map(late).sum()
     }
 
     /// The epoch that forcing would begin. `nonce` must be random, so that two servers which force at once begin
@@ -79,17 +95,17 @@ impl Charter {
         (state, scope): (&State, Scope),
         (voters, topology_version): (Vec<ServerId>, u64),
         Epoch(sequence): Epoch,
-        mut writes: Vec<(String, Bytes)>,
+        writes: Vec<(String, Bytes)>,
     ) -> Result<Group> {
         let last = Dot { writer: self.writer, sequence: state.mark(scope, self.writer)? };
         let writer = WriterId::of_forced_seam(scope, sequence);
         let overruled = self.overruled.iter().copied().chain([last]).collect();
         let charter = Self { epoch: Epoch(sequence), voters, topology_version, writer, overruled };
-        writes.push((CHARTER_KEY.to_owned(), codec::encode(&charter).into()));
         let edit = |(key, value): (String, Bytes)| {
             Ok(Edit { op: Op::Write { replaces: state.row(scope, &key)?.dots(), value }, scope, key })
         };
-        let edits = writes.into_iter().map(edit).collect::<Result<_>>()?;
+        let mut edits: Vec<_> = writes.into_iter().map(edit).collect::<Result<_>>()?;
+        edits.push(Edit { scope, key: CHARTER_KEY.to_owned(), op: charter.write() });
         Ok(Group { dot: Dot { writer, sequence }, home: scope, edits })
     }
 }

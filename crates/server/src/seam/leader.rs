@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::rights::{NOTICE_PREFIX, RETURN_PREFIX, Refusal};
-use seamline_core::{Group, Moment, Scope, ServerId, codec};
+use seamline_core::rights::{ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal};
+use seamline_core::{Group, Moment, Row, Scope, ServerId, codec};
 
 use super::charter::{CHARTER_KEY, Charter};
-use super::decide::{Book, Decree, Draft, Outcome, Rows, Shelf};
+use super::decide::{Book, Draft, Outcome, Rows, Shelf};
 use super::message::{Answer, Answers, Epoch, Request, Ticket};
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
@@ -50,6 +50,8 @@ struct Requests {
     others: Queue,
     /// The keys of returns and notices that are in the cut and have not been acted on.
     returns: BTreeSet<String>,
+    /// The items that an overruled decision has changed behind this epoch's back.
+    contested: BTreeSet<String>,
     is_anyone_waiting: bool,
     /// By item.
     recalls: BTreeMap<String, RecallWait>,
@@ -92,7 +94,10 @@ impl Leader {
         let reign = (charter.epoch, term);
         let returns = [RETURN_PREFIX, NOTICE_PREFIX].iter().flat_map(|prefix| cut.scan(prefix));
         let returns = returns.map(|(key, _)| key).collect();
-        let requests = Requests { reign, settled: sequence, returns, ..Requests::default() };
+        let items = if charter.overruled.is_empty() { Vec::new() } else { cut.scan(ITEM_PREFIX) };
+        let contested =
+            items.iter().filter_map(|(key, row)| contested_item(key, row)).map(Into::into).collect();
+        let requests = Requests { reign, settled: sequence, returns, contested, ..Requests::default() };
         let book = Book::new(scope, sequence).kept_by(charter.writer);
         Self { book, requests, decided_at: None, has_handed_over: false }
     }
@@ -121,6 +126,11 @@ impl Leader {
     /// Notes that a return or a notice has come into the cut.
     pub fn take_return(&mut self, key: &str) {
         self.requests.returns.insert(key.to_owned());
+    }
+
+    /// Notes an item that needs an audit. That cannot wait for a claim, since desks refuse those by its row.
+    pub fn take_contested(&mut self, item: &str) {
+        self.requests.contested.insert(item.to_owned());
     }
 
     /// Says that the cut includes this leader's decisions up to `mark`.
@@ -154,6 +164,9 @@ impl Leader {
         let requests = &mut self.requests;
         let sequence = self.book.sequence();
         let mut draft = self.book.draft(cut);
+        if let Some(item) = requests.contested.pop_first() {
+            draft.item(&item);
+        }
         // Returns come first, then those who have waited for them, then newcomers.
         for _ in 0..REQUESTS_PER_DECISION_MAX / 2 {
             let Some(key) = requests.returns.pop_first() else { break };
@@ -185,9 +198,8 @@ impl Leader {
             return None;
         }
         let charter = Charter { epoch: Epoch(self.book.sequence() + 1), ..next };
-        let writes = vec![(CHARTER_KEY.to_owned(), Some(codec::encode(&charter).into()))];
         let mut draft = self.book.draft(cut);
-        draft.decree(Decree { guards: Vec::new(), writes });
+        draft.edit(draft.scope(), CHARTER_KEY.to_owned(), charter.write());
         draft.finish()
     }
 
@@ -199,9 +211,15 @@ impl Leader {
     }
 }
 
+/// The name of the item under this key, if two epochs have each left a version of it.
+pub(super) fn contested_item<'a>(key: &'a str, row: &Row) -> Option<&'a str> {
+    (row.versions.len() > 1).then(|| key.strip_prefix(ITEM_PREFIX)).flatten()
+}
+
 impl Requests {
     fn has_work(&self) -> bool {
-        !(self.others.requests.is_empty() && self.stock.requests.is_empty() && self.returns.is_empty())
+        let has_requests = !self.others.requests.is_empty() || !self.stock.requests.is_empty();
+        has_requests || !self.returns.is_empty() || !self.contested.is_empty()
     }
 
     fn next(&mut self, draft: &Draft<'_>) -> Option<(Sender, Request)> {

@@ -38,6 +38,7 @@ pub use status::{SeamCondition, SeamStatus};
 
 use self::decide::{Claimant, Decree, check_claim};
 use self::desk::{Desk, Hosted};
+use self::leader::contested_item;
 use self::message::{Answer, Body, Request};
 use self::raft::{Memory, Recollection, StartId, TICK};
 pub(crate) use self::storage::with_rows;
@@ -229,6 +230,13 @@ impl Seams {
     }
 
     pub fn on_cut(&mut self, applied: &Applied, now: Moment) {
+        for (scope, keyed) in &applied.rows {
+            if let Some(item) = contested_item(&keyed.0, &keyed.1)
+                && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
+            {
+                leader.take_contested(item);
+            }
+        }
         let is_for_seam = |key: &str| key.starts_with(RETURN_PREFIX) || key.starts_with(NOTICE_PREFIX);
         for (scope, keyed) in applied.rows.iter().filter(|(_, keyed)| is_for_seam(&keyed.0)) {
             let (key, row) = &**keyed;

@@ -1,45 +1,133 @@
 //! Putting an item's books straight after its seam was forced.
 //!
-//! Decisions of the overruled voters may turn up at any time, and each leaves its own version of the items that it
-//! touched. Their loans stand, since the holders may have sold them. So before such an item is used, its totals are
-//! worked out again from the loans, and whatever is out on any of them stops being free. What they dealt
+//! Decisions of the overruled voters may turn up at any time, and each leaves its own version of the items and loans
+//! that it touched. Their loans stand, since the holders may have sold them. So before such an item is used, its totals
+//! are worked out again from the loans, and whatever is out on any of them stops being free. What they dealt
 //! to a site or gave back to the root stands too, since the other seam may have lent it.
+//!
+//! A unit that is out twice is noted, so that its return from one place does not free it while it is in the other.
 
-use seamline_core::Units;
-use seamline_core::rights::{Item, Lent, Loan};
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::rights::{Grant, Item, Lent, Loan, Terms};
+use seamline_core::{Op, Units, codec};
 
 use super::Draft;
-use super::book::decode_own;
 use super::claims::count_in;
 use super::dealing::{Outlook, take_back};
 use super::slices::take_dealt;
 
+/// A loan, and whether it is open.
+type Entry = (Loan, bool);
+
+/// The row that lists an item's units which are out in two places.
+fn twice_key(name: &str) -> String {
+    format!("$twice/{name}")
+}
+
+fn loan_key(name: &str, (Loan { grant, .. }, is_open): &Entry) -> String {
+    if *is_open { Loan::open_key(name, grant.holder, grant.claim) } else { Loan::closed_key(grant) }
+}
+
 impl Draft<'_> {
-    pub(super) fn audit(&self, name: &str, item: &mut Item) {
-        let open = self.read_all::<Loan>(&Loan::open_prefix(name));
-        let closed = self.read_all::<Loan>(&Loan::closed_prefix(name));
+    pub(super) fn audit(&mut self, name: &str, item: &mut Item) {
+        for other in self.overruled_values::<Item>(&Item::key(name)) {
+            other.slice.iter().for_each(|slice| take_dealt(item, slice));
+            other.deal.sites().into_iter().for_each(|site| take_back(item, site, &other.deal.slice(site)));
+        }
+        let loans = self.reconcile_loans(name, item.slice.is_some());
         (item.open_loans, item.last_units) = (0, None);
         for total in [&mut item.open, &mut item.idle, &mut item.recalled] {
             *total = Lent::default();
         }
-        open.iter().for_each(|loan| count_in(item, loan));
-        for version in self.cut.row(&Item::key(name)).versions {
-            let other: Item = decode_own(&version.value);
-            other.slice.iter().for_each(|slice| take_dealt(item, slice));
-            other.deal.sites().into_iter().for_each(|site| take_back(item, site, &other.deal.slice(site)));
-        }
+        loans.iter().filter(|(_, is_open)| *is_open).for_each(|(loan, _)| count_in(item, loan));
         item.recalling &= Outlook::of(item).is_owed();
 
         let slices = item.deal.sites().into_iter().map(|site| item.deal.slice(site).units());
         let given_back = item.slice.iter().map(|slice| slice.given_back.clone());
         let (mut out, mut twice) = (Units::default(), Units::default());
-        for units in open.into_iter().chain(closed).map(|loan| loan.out).chain(slices).chain(given_back) {
+        for units in loans.into_iter().map(|(loan, _)| loan.out).chain(slices).chain(given_back) {
             twice = &twice | &(&out & &units);
             out = &out | &units;
         }
-        (item.free, item.frozen) = (&item.free - &out, &item.frozen - &out);
-        if !twice.is_empty() {
+        // Nothing is withdrawn from a slice, so there whatever is not out is free, whichever epoch freed it.
+        let unlent = item.slice.as_ref().map_or(&item.free, |slice| &slice.dealt);
+        (item.free, item.frozen) = (unlent - &out, &item.frozen - &out);
+        self.note_twice(name, &twice);
+    }
+
+    /// Must follow the freeing of units. Takes back any that are still out somewhere else.
+    pub(super) fn audit_if_out_twice(&mut self, name: &str, freed: &Units) {
+        let twice = self.was_forced().then(|| self.read::<Units>(&twice_key(name))).flatten();
+        if twice.is_some_and(|twice| !(&twice & freed).is_empty()) {
+            let mut item = self.item_mut(name).clone();
+            self.audit(name, &mut item);
+            self.put_item(name, item);
+        }
+    }
+
+    fn note_twice(&mut self, name: &str, twice: &Units) {
+        let noted = self.read::<Units>(&twice_key(name)).unwrap_or_default();
+        if !twice.is_subset(&noted) {
             tracing::error!(scope = %self.scope(), item = name, ?twice, "alarm: a forced seam granted units twice");
         }
+        if *twice != noted {
+            let value = (!twice.is_empty()).then(|| codec::encode(twice).into());
+            self.put(self.scope(), twice_key(name), value);
+        }
+    }
+
+    /// Leaves each grant with one loan, which has every return that either epoch acted on. Returns the loans.
+    fn reconcile_loans(&mut self, name: &str, is_slice: bool) -> Vec<Entry> {
+        let (mut merged, mut keys) = (BTreeMap::<Grant, Entry>::new(), BTreeSet::new());
+        for (prefix, is_open) in [(Loan::open_prefix(name), true), (Loan::closed_prefix(name), false)] {
+            let overruled =
+                self.cut.scan(&prefix).into_iter().flat_map(|(key, _)| self.overruled_values(&key));
+            for loan in self.read_all::<Loan>(&prefix).into_iter().chain(overruled) {
+                let entry = (loan, is_open);
+                keys.insert(loan_key(name, &entry));
+                merged.entry(entry.0.grant.clone()).and_modify(|known| merge(known, &entry)).or_insert(entry);
+            }
+        }
+        let mut loans = BTreeMap::new();
+        for mut entry in merged.into_values().rev() {
+            if is_slice {
+                self.take_holders_word(&mut entry);
+            }
+            // Both epochs may have answered one claim. Only the later answer can stay open under its key.
+            entry.1 &= !loans.contains_key(&loan_key(name, &entry));
+            if !entry.0.out.is_empty() {
+                loans.insert(loan_key(name, &entry), entry);
+            } else if !self.restoration().came_after(&entry.0.grant) {
+                self.edit(entry.0.home, entry.0.grant.right_key(), Op::Retire);
+            }
+        }
+        for key in keys.iter().chain(loans.keys()) {
+            let value = loans.get(key).map(|(loan, _)| codec::encode(loan).into());
+            if self.value(key) != value || self.cut.row(key).versions.len() > 1 {
+                self.put(self.scope(), key.clone(), value);
+            }
+        }
+        loans.into_values().collect()
+    }
+
+    /// A return that emptied a loan in one epoch leaves no version to say so. But a slice's rights are in its scope.
+    fn take_holders_word(&self, (loan, is_open): &mut Entry) {
+        let key = loan.grant.right_key();
+        if self.value(&key).is_none() {
+            // It is retired.
+            loan.out = Units::default();
+        } else if let Some(usage) = self.cut.row(&key).usage {
+            loan.out = &loan.out - &usage.handed_back;
+            *is_open &= !loan.granted.is_subset(&usage.used());
+        }
+    }
+}
+
+fn merge((loan, is_open): &mut Entry, (other, is_open_too): &Entry) {
+    loan.out = &loan.out & &other.out;
+    *is_open &= is_open_too;
+    if other.terms == Terms::Recalled {
+        loan.terms = Terms::Recalled;
     }
 }

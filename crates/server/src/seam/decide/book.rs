@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use seamline_core::rights::{Grant, Item};
-use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, WriterId, codec};
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Version, WriterId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -52,8 +52,8 @@ pub struct Book {
     was_forced: bool,
     /// The sequence number of the last decision.
     sequence: u64,
-    /// For each key that they wrote, the last decision to do so, and its value unless it was a removal.
-    overlay: BTreeMap<String, (u64, Option<Bytes>)>,
+    /// For each key that they wrote, the last decision to do so, and what it did.
+    overlay: BTreeMap<String, (u64, Op)>,
     /// The keys that each wrote, oldest first.
     written: VecDeque<(u64, Vec<String>)>,
     seatings: Seatings,
@@ -136,7 +136,7 @@ impl Draft<'_> {
         book.sequence += 1;
         let mut keys = Vec::new();
         for ((_, key), op) in edits.iter().filter(|((scope, _), _)| *scope == book.scope) {
-            book.overlay.insert(key.clone(), (book.sequence, written_value(op)));
+            book.overlay.insert(key.clone(), (book.sequence, op.clone()));
             keys.push(key.clone());
         }
         book.written.push_back((book.sequence, keys));
@@ -152,8 +152,9 @@ impl Draft<'_> {
         if !self.items.contains_key(name) {
             let key = Item::key(name);
             let mut item = self.read(&key).or_else(|| self.open_slice(name))?;
-            if !self.overruled_versions(&key).is_empty() {
+            if !self.overruled_values::<Item>(&key).is_empty() {
                 self.audit(name, &mut item);
+                self.put_item(name, item.clone());
             }
             self.items.insert(name.to_owned(), item);
         }
@@ -181,7 +182,16 @@ impl Draft<'_> {
         self.items.insert(name.to_owned(), item);
     }
 
-    pub(super) fn scope(&self) -> Scope {
+    pub(super) fn remove_item(&mut self, name: &str) {
+        self.changed_items.remove(name);
+        self.put(self.scope(), Item::key(name), None);
+    }
+
+    pub(super) fn was_forced(&self) -> bool {
+        self.book.was_forced
+    }
+
+    pub(crate) fn scope(&self) -> Scope {
         self.book.scope
     }
 
@@ -206,13 +216,13 @@ impl Draft<'_> {
     }
 
     pub(super) fn value(&self, key: &str) -> Option<Bytes> {
-        if let Some(op) = self.edits.get(&(self.book.scope, key.to_owned())) {
-            return written_value(op);
-        }
-        match self.book.overlay.get(key) {
-            Some((_, value)) => value.clone(),
-            None => decided_value(&self.cut.row(key)).cloned(),
-        }
+        self.pending(key).map_or_else(|| decided_value(&self.cut.row(key)).cloned(), written_value)
+    }
+
+    /// This seam's last edit of a row, if the cut lacks it.
+    fn pending(&self, key: &str) -> Option<&Op> {
+        let drafted = self.edits.get(&(self.book.scope, key.to_owned()));
+        drafted.or_else(|| self.book.overlay.get(key).map(|(_, op)| op))
     }
 
     pub(super) fn read<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
@@ -224,7 +234,7 @@ impl Draft<'_> {
         let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, decided_value(&row).cloned()));
         let mut values: BTreeMap<String, Option<Bytes>> = in_cut.collect();
         let decided =
-            self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, value))| (key, value.clone()));
+            self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, op))| (key, written_value(op)));
         values.extend(decided.take_while(|(key, _)| key.starts_with(prefix)).map(owned_key));
         let drafted = self.edits.range((self.book.scope, prefix.to_owned())..);
         let drafted =
@@ -238,15 +248,29 @@ impl Draft<'_> {
     }
 
     /// The versions of one of the seam's own rows that it wrote before it was forced, or its old voters since.
-    fn overruled_versions(&self, key: &str) -> Vec<Dot> {
-        let dots = if self.book.was_forced { self.cut.row(key).dots() } else { Vec::new() };
-        dots.into_iter().filter(|dot| dot.writer != self.book.writer).collect()
+    fn overruled_versions(&self, key: &str) -> impl Iterator<Item = Version> {
+        let versions = if self.book.was_forced { self.cut.row(key).versions } else { Vec::new() };
+        versions.into_iter().filter(|version| version.dot.writer != self.book.writer)
+    }
+
+    /// The values of those that no decision has replaced yet.
+    pub(super) fn overruled_values<T: DeserializeOwned>(&self, key: &str) -> Vec<T> {
+        let is_replaced = |version: &Version| {
+            matches!(self.pending(key), Some(Op::Write { replaces, .. } | Op::Remove { replaces })
+                if replaces.contains(&version.dot))
+        };
+        let standing = self.overruled_versions(key).filter(|version| !is_replaced(version));
+        standing.map(|version| decode_own(&version.value)).collect()
     }
 
     /// Writes or removes a row that only this seam writes.
     pub(super) fn put(&mut self, scope: Scope, key: String, value: Option<Bytes>) {
         self.bytes += value.as_ref().map_or(0, Bytes::len);
-        let replaces = if scope == self.book.scope { self.overruled_versions(&key) } else { Vec::new() };
+        let replaces = if scope == self.book.scope {
+            self.overruled_versions(&key).map(|version| version.dot).collect()
+        } else {
+            Vec::new()
+        };
         let op = match value {
             Some(value) => Op::Write { replaces, value },
             None => Op::Remove { replaces },
@@ -264,7 +288,7 @@ impl Draft<'_> {
         self.edit(scope, key, Op::Revise(value));
     }
 
-    pub(super) fn edit(&mut self, scope: Scope, key: String, op: Op) {
+    pub(crate) fn edit(&mut self, scope: Scope, key: String, op: Op) {
         self.bytes += key.len();
         self.edits.insert((scope, key), op);
     }
@@ -282,7 +306,7 @@ fn owned_key<T>((key, value): (&String, T)) -> (String, T) {
 
 fn written_value(op: &Op) -> Option<Bytes> {
     match op {
-        Op::Write { value, .. } => Some(value.clone()),
+        Op::Write { value, .. } | Op::Revise(value) => Some(value.clone()),
         _ => None,
     }
 }

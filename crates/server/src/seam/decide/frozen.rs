@@ -71,7 +71,7 @@ impl Draft<'_> {
     }
 
     fn end_slice(&mut self, name: &str, owner: Scope) {
-        self.put(self.scope(), Item::key(name), None);
+        self.remove_item(name);
         for loan in self.read_all::<Loan>(&Loan::closed_prefix(name)) {
             let key = Loan::closed_key(&loan.grant);
             self.put(self.scope(), key.clone(), None);

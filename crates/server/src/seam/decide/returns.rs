@@ -56,6 +56,8 @@ impl Draft<'_> {
         let Grant { item, holder, claim, .. } = &notice.grant;
         let name = &if is_lender { notice.grant.name_at_lender() } else { item.clone() };
         let (open_key, closed_key) = (Loan::open_key(name, *holder, *claim), Loan::closed_key(&notice.grant));
+        // Reading the item first lets an audit put its loans straight.
+        self.item(name);
         let Some((mut loan, was_open)) = self.loan(&notice.grant) else { return };
         let freed = &notice.units & &loan.out;
         if freed.is_empty() && !(was_open && notice.closes) {
@@ -83,5 +85,6 @@ impl Draft<'_> {
         } else if !is_from_before_a_restore {
             self.edit(loan.home, loan.grant.right_key(), Op::Retire);
         }
+        self.audit_if_out_twice(name, &freed);
     }
 }

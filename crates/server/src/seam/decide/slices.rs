@@ -47,7 +47,7 @@ impl Draft<'_> {
         let Some(slice) = item.slice.as_mut().filter(|slice| slice.is_gathered()) else { return };
         let free = std::mem::take(&mut item.free);
         slice.given_back = &slice.given_back | &free;
-        item.stock -= free.len();
+        item.stock = slice.units().len();
         if !free.is_empty() || !slice.has_reply() || slice.reply.totals != totals {
             self.reply(name, totals);
         }
