@@ -104,11 +104,11 @@ impl Plan {
         plan
     }
 
-    /// The same timing, tuning and apps, in the cluster of [`Self::calm`], with nothing to sell.
+    /// The same timing, tuning and apps, in the cluster of [`Self::calm`], whose root has all the stock.
     pub fn in_two_regions(mut self) -> Self {
         let Self { topology, homes, .. } = Self::calm(self.homes.len() + 2);
-        self.actions.retain(|action| !Action::LIMITED.contains(action));
-        Self { topology, homes, stock: Vec::new(), changes: Vec::new(), ..self }
+        self.stock.iter_mut().for_each(|stock| stock.scope = topology.root);
+        Self { topology, homes, ..self }
     }
 
     /// Six servers in two regions, each region with one site, and devices that do nothing by themselves.

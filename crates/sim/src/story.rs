@@ -101,6 +101,7 @@ fn tell(world: &mut World) -> Verdict {
     } else if world.dice.percent(25) {
         relapse(world)?;
     }
+    world.coverage.add("sale: twice, by a forced seam", world.oracle.sales.disputes() as u64);
     world.servers().into_iter().for_each(|server| world.note_counters(server));
     Ok(())
 }
@@ -269,7 +270,7 @@ fn sell_off(world: &mut World) -> Verdict {
         let (account, devices) = (stock.account(&scopes)?, world.running_devices());
         world.coverage.add("stock: slice topped up", account.topped_up_slices);
         world.coverage.add("stock: slice gathered", account.gathered_slices);
-        let free: u64 = account.free.iter().map(Units::len).sum();
+        let free: u64 = account.free.values().map(Units::len).sum();
         let none_left = if account.is_held { Refusal::HeldByOthers } else { Refusal::SoldOut };
         for (count, due) in [(free, Ok(())), (1, Err(none_left))] {
             let Some(device) = world.dice.pick(&devices).filter(|_| count > 0) else { continue };
@@ -319,6 +320,7 @@ pub(crate) fn copies(world: &mut World) -> Verdict<Copies> {
 
 fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
     let copies = copies(world)?;
+    world.note_alarms();
     let survivors =
         || world.handhelds.iter().filter_map(|handheld| Some((handheld.run.as_ref()?, &handheld.memory)));
     let saved: Vec<_> = survivors().flat_map(|(_, memory)| memory.saved.clone()).collect();

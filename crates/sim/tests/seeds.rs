@@ -70,7 +70,11 @@ fn devices_that_change_host_in_the_middle_of_catching_up_show_no_stale_row() {
 
 #[test]
 fn a_forced_voter_that_was_removed_meanwhile_hands_its_seam_over() {
-    assert_theme(Theme::Ousting, 8, &["change: a seam's only voter was removed"]);
+    assert_theme(
+        Theme::Ousting,
+        40,
+        &["change: a seam's only voter was removed", "sale: twice, by a forced seam"],
+    );
 }
 
 #[test]

@@ -14,6 +14,7 @@ use seamline_core::rights::{
 use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
 use serde::de::DeserializeOwned;
 
+use super::forcing::Forcings;
 use super::sales::Sale;
 use super::{Rows, Sales, with_prefix};
 use crate::dice::Dice;
@@ -36,7 +37,9 @@ pub(crate) struct Stock {
 pub(crate) struct Account {
     stock: u64,
     /// What each of them can grant.
-    pub free: Vec<Units>,
+    pub free: BTreeMap<Scope, Units>,
+    /// All that each site ever gave back.
+    pub given_back: BTreeMap<Scope, Units>,
     /// Whether any has an open loan.
     pub is_held: bool,
     pub topped_up_slices: u64,
@@ -99,21 +102,17 @@ impl Stock {
             let Loan { grant, out, .. } = decode(key, Some(row))?;
             is_held |= grant.item == self.item && !out.is_empty();
         }
-        let mut free = vec![item.free];
+        let (mut free, mut given_back) = (BTreeMap::from([(self.scope, item.free)]), BTreeMap::new());
         let (mut topped_up_slices, mut gathered_slices) = (0, 0);
         for site in item.deal.sites() {
             let (slice, key) = (item.deal.slice(site), Item::key(&Slice::name(self.scope, &self.item)));
             topped_up_slices += u64::from(slice.call.sequence > 1 && !slice.is_gathered());
             gathered_slices += u64::from(slice.is_gathered());
-            match scopes[&site].get(&key) {
-                None => free.push(slice.units()),
-                row => {
-                    let part: Item = decode(&key, row)?;
-                    free.push(part.free);
-                }
-            }
+            let part = scopes[&site].get(&key).map(|row| decode::<Item>(&key, Some(row))).transpose()?;
+            free.insert(site, part.map_or_else(|| slice.units(), |part| part.free));
+            given_back.insert(site, slice.given_back.clone());
         }
-        Ok(Account { stock: item.stock, free, is_held, topped_up_slices, gathered_slices })
+        Ok(Account { stock: item.stock, free, given_back, is_held, topped_up_slices, gathered_slices })
     }
 
     pub fn on_change_asked(&mut self, units: i64) {
@@ -141,8 +140,11 @@ pub(super) fn audit(
         .map(|(key, row)| decode::<Loan>(key, Some(row)));
     let mut out: BTreeMap<_, _> =
         loans.map(|loan| loan.map(|loan| (loan.grant, loan.out))).collect::<Verdict<_>>()?;
+    let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
+    let refunded_on =
+        |grant: &Grant| sold_on(grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
     for stock in &sales.stock {
-        audit_item(stock, &stock.account(scopes)?, &out)?;
+        audit_item(stock, &stock.account(scopes)?, &out, &sales.forcings, &refunded_on)?;
     }
     for sale in sales.made.iter().filter(|sale| sales.is_confirmed(sale) && !sale.is_refunded(is_kept)) {
         let is_out = sale
@@ -152,7 +154,6 @@ pub(super) fn audit(
         Rule::OneOutcome
             .require(is_out, || format!("the units of the confirmed sale {} were taken back", sale.dot))?;
     }
-    let kept: Vec<_> = sales.made.iter().filter(|sale| is_kept(sale.dot)).collect();
     for sale in kept.iter().filter(|sale| !sale.is_refunded(is_kept)) {
         let has_row = |key: &str| scopes.values().any(|rows| rows.contains_key(key));
         Rule::NoOversell
@@ -165,24 +166,50 @@ pub(super) fn audit(
             .require(!row.versions.is_empty(), || format!("{key} is retired, and was used twice"))?;
         let right: Right = decode(key, Some(row))?;
         let sold = sold_on(&right.grant, kept.iter().copied());
-        let refunded = sold_on(&right.grant, kept.iter().copied().filter(|sale| sale.is_refunded(is_kept)));
-        audit_right(&right, row, (&sold, &refunded), &out.remove(&right.grant).unwrap_or_default(), holders)?;
+        let (mut refunded, out) = (refunded_on(&right.grant), out.remove(&right.grant).unwrap_or_default());
+        if sales.forcings.is_overruled(&right.grant) {
+            sales.forcings.require_alarm(right.grant.lender, || format!("{key} is overruled"))?;
+        }
+        if sales.forcings.is_of_alarmed_slice(&right.grant) {
+            refunded = &refunded - &out;
+        }
+        audit_right(&right, row, (&sold, &refunded), &out, holders)?;
     }
     Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
 }
 
-/// Each unit is free at exactly one seam, or out on exactly one loan.
-fn audit_item(stock: &Stock, item: &Account, out: &BTreeMap<Grant, Units>) -> Verdict {
+/// Each unit is free at exactly one seam, or out on exactly one loan, as far as no [`Forcings`] excuse it.
+fn audit_item(
+    stock: &Stock,
+    item: &Account,
+    out: &BTreeMap<Grant, Units>,
+    forcings: &Forcings,
+    refunded_on: &dyn Fn(&Grant) -> Units,
+) -> Verdict {
     let name = &stock.item;
+    let (mut places, mut excused) = (Vec::from_iter(item.free.values().cloned()), Units::default());
+    for (grant, units) in out.iter().filter(|(grant, _)| grant.item == *name) {
+        let free = item.free.get(&grant.lender).map(|free| free & units).unwrap_or_default();
+        Rule::NoOversell
+            .require(free.is_empty(), || format!("{free:?} of {grant:?} are out, and free there too"))?;
+        let mut doubtful = Units::default();
+        if forcings.is_overruled(grant) {
+            doubtful.clone_from(units);
+        } else if forcings.is_of_alarmed_slice(grant) {
+            doubtful = units & &(&item.given_back[&grant.lender] | &refunded_on(grant));
+        }
+        places.push(units - &doubtful);
+        excused = &excused | &doubtful;
+    }
     let mut found = Units::default();
-    let lent = out.iter().filter(|(grant, _)| grant.item == *name).map(|(_, units)| units);
-    for units in item.free.iter().chain(lent) {
+    for units in &places {
         let twice = &found & units;
         Rule::NoOversell
             .require(twice.is_empty(), || format!("units {twice:?} of {name} are in two places"))?;
         found = &found | units;
     }
-    Rule::NoLeak.require(found.len() == item.stock, || {
+    // The root may have withdrawn a unit that it took to be its own.
+    Rule::NoLeak.require((found.len()..=(&found | &excused).len()).contains(&item.stock), || {
         format!("{name} has a stock of {}, but {} units are free or out", item.stock, found.len())
     })?;
     Rule::NoLeak.require(stock.possible.contains(&(item.stock as i64)), || {

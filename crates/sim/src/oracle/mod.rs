@@ -4,6 +4,7 @@
 //! or marks, and works out causality for itself.
 
 mod books;
+mod forcing;
 mod history;
 mod past;
 mod sales;

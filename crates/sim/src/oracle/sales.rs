@@ -4,12 +4,14 @@
 //! crash is neither until the end shows which, so each rule is checked at once where it can be, and again then.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
 use seamline_core::rights::{Spend, Want};
 use seamline_core::{Dot, Scope, Units};
 use seamline_device::{Need, PendingRow, PendingState, Spends};
 
 use super::books::{SEATS_PER_ROW, Stock, seat_label};
+use super::forcing::{Dispute, Forcings};
 use super::{History, Past, Rows};
 use crate::violation::{Rule, Verdict};
 
@@ -21,6 +23,9 @@ pub(crate) struct Sales {
     /// In the order in which they were committed.
     pub made: Vec<Sale>,
     pub stock: Vec<Stock>,
+    pub forcings: Forcings,
+    /// Double sales that will have to be excused, even if they are refunded by then.
+    disputes: Vec<Dispute>,
     pendings: BTreeMap<String, Pending>,
     /// The groups that a device has reported as saved. For a sale, that is its confirmation.
     saved: BTreeSet<Dot>,
@@ -62,9 +67,17 @@ impl Sales {
     ) -> Verdict<bool> {
         needs.iter().zip(&spends).try_for_each(|(need, spends)| check_met(need, spends))?;
         let sale = Sale { dot, spends: spends.concat(), refunds: Vec::new() };
+        for (index, spend) in sale.spends.iter().enumerate() {
+            let (undisputed, disputes) =
+                overlap(&sale.spends[..index], slice::from_ref(spend), &self.forcings);
+            Rule::NoOversell.require(undisputed.is_none(), || format!("{dot} sells {undisputed:?} twice"))?;
+            self.disputes.extend(disputes);
+        }
         let mut is_resale = false;
         for earlier in self.made.iter().filter(|earlier| self.saved.contains(&earlier.dot)) {
-            if let Some(units) = earlier.overlap(&sale) {
+            let (undisputed, disputes) = overlap(&earlier.spends, &sale.spends, &self.forcings);
+            self.disputes.extend(disputes.into_iter().filter(|_| earlier.refunds.is_empty()));
+            if let Some(units) = undisputed {
                 // Any one of the refunds may have freed the unit, so only what they have in common is certain.
                 let refunds = earlier.refunds.iter().map(|&refund| history.past_of(refund).clone());
                 let certain = refunds.reduce(|one, other| one.meet(&other));
@@ -94,13 +107,19 @@ impl Sales {
     pub(super) fn audit(&self, scopes: &BTreeMap<Scope, Rows>, is_kept: &dyn Fn(Dot) -> bool) -> Verdict {
         let is_real = |dot| self.saved.contains(&dot) || is_kept(dot);
         let real: Vec<_> = self.made.iter().filter(|sale| is_real(sale.dot)).collect();
+        let mut disputes = self.disputes.clone();
         for (index, sale) in real.iter().enumerate().filter(|(_, sale)| !sale.is_refunded(is_kept)) {
-            if let Some((later, units)) =
-                real[index + 1..].iter().find_map(|later| Some((later.dot, sale.overlap(later)?)))
-            {
-                return Err(Rule::NoOversell.broken(format!("{} and {later} both sold {units}", sale.dot)));
+            for later in &real[index + 1..] {
+                let (undisputed, more) = overlap(&sale.spends, &later.spends, &self.forcings);
+                if let Some(units) = undisputed {
+                    return Err(
+                        Rule::NoOversell.broken(format!("{} and {} both sold {units}", sale.dot, later.dot))
+                    );
+                }
+                disputes.extend(more);
             }
         }
+        disputes.iter().try_for_each(|dispute| self.require_excuse(dispute, scopes))?;
         for (key, pending) in &self.pendings {
             let mut again = pending.settlements.iter().filter(|settlement| is_real(settlement.dot)).skip(1);
             let is_once = again.all(|settlement| settlement.by_restored && !settlement.is_sold);
@@ -119,6 +138,20 @@ impl Sales {
         Ok(())
     }
 
+    /// How many double sales a forcing has had to excuse.
+    pub fn disputes(&self) -> usize {
+        self.disputes.len()
+    }
+
+    fn require_excuse(&self, dispute: &Dispute, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
+        let Dispute { site, item, units, is_of_given_back } = dispute;
+        let twice = || format!("units {units:?} of {item} were sold twice");
+        let stock = self.stock.iter().find(|stock| stock.item == *item).expect("only stock is sold");
+        let given_back = stock.account(scopes)?.given_back.remove(site).unwrap_or_default();
+        Rule::NoOversell.require(!is_of_given_back || units.is_subset(&given_back), twice)?;
+        self.forcings.require_alarm(*site, twice)
+    }
+
     pub(super) fn is_confirmed(&self, sale: &Sale) -> bool {
         self.saved.contains(&sale.dot)
     }
@@ -128,15 +161,21 @@ impl Sale {
     pub(super) fn is_refunded(&self, is_kept: &dyn Fn(Dot) -> bool) -> bool {
         self.refunds.iter().any(|&refund| is_kept(refund))
     }
+}
 
-    /// Some units that both sales have, in words.
-    fn overlap(&self, other: &Self) -> Option<String> {
-        let pairs = self.spends.iter().flat_map(|ours| other.spends.iter().map(move |theirs| (ours, theirs)));
-        pairs.filter(|(ours, theirs)| ours.grant.item == theirs.grant.item).find_map(|(ours, theirs)| {
-            let shared = &ours.units & &theirs.units;
-            (!shared.is_empty()).then(|| format!("units {shared:?} of {}", ours.grant.item))
-        })
+/// Some units that both lists have and no forcing can excuse, in words; and those that one may.
+fn overlap(ours: &[Spend], theirs: &[Spend], forcings: &Forcings) -> (Option<String>, Vec<Dispute>) {
+    let pairs = ours.iter().flat_map(|ours| theirs.iter().map(move |theirs| (ours, theirs)));
+    let (mut undisputed, mut disputes) = (None, Vec::new());
+    for (ours, theirs) in pairs.filter(|(ours, theirs)| ours.grant.item == theirs.grant.item) {
+        let shared = &ours.units & &theirs.units;
+        match forcings.dispute([&ours.grant, &theirs.grant], &shared) {
+            _ if shared.is_empty() => {}
+            Some(dispute) => disputes.push(dispute),
+            None => undisputed = Some(format!("units {shared:?} of {}", ours.grant.item)),
+        }
     }
+    (undisputed, disputes)
 }
 
 /// The customer must get what they asked for.
@@ -150,7 +189,7 @@ fn check_met(need: &Need, spends: &[Spend]) -> Verdict {
         }),
     };
     let is_met = is_as_wanted
-        && units.len() == need.want.count()
+        && spends.iter().map(|spend| spend.units.len()).sum::<u64>() == need.want.count()
         && spends.iter().all(|spend| spend.grant.item == need.item);
     Rule::OneOutcome.require(is_met, || format!("{need:?} was met with units {units:?}"))
 }

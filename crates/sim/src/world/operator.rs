@@ -7,8 +7,8 @@ use seamline_server::{Order, Overview};
 
 use super::{AccessChange, Happening, Host, Node, World};
 use crate::machine::Machine;
-use crate::oracle::Stock;
 use crate::plan::scope;
+use crate::theme::Theme;
 
 const SERVERS_MAX: usize = 8;
 const NEW_SITES: [&str; 2] = ["east", "isle"];
@@ -25,8 +25,8 @@ pub(crate) enum Change {
     ReplaceSoon,
     /// A server is destroyed, and never comes back.
     LoseServer,
-    /// Forces a seam whose voters may only be cut off. That may sell units twice, so it spares seams with stock,
-    /// and sites that may be dealt some. It may also undo the root's latest changes, so it spares the root if scopes are being added.
+    /// Forces a seam whose voters may only be cut off. That may lose changes to stock, so it spares seams with items of
+    /// their own. It may also undo the root's latest changes, so it spares the root if scopes are being added.
     ForceRashly,
     Access(AccessChange),
 }
@@ -102,9 +102,8 @@ impl World {
     fn force_rashly(&mut self, scope: Scope, overview: &Overview) {
         let root = self.plan.topology.root;
         let is_spared = |scope: &Scope| {
-            let may_lend = |stock: &Stock| stock.scope == *scope || (stock.scope == root && !stock.is_seated);
             (*scope == root && self.plan.changes.contains(&Change::AddScope))
-                || self.plan.stock.iter().any(may_lend)
+                || self.plan.stock.iter().any(|stock| stock.scope == *scope)
         };
         let charters = overview.charters.iter().filter(|(scope, _)| !is_spared(scope));
         let orders: Vec<_> =
@@ -216,9 +215,7 @@ impl World {
 
     /// Returns the server's overview, if it is running. New devices get the latest topology that was seen so.
     pub fn give_order(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
-        let now = self.hosts[&id].machine.clock.read(self.now);
-        let answer = self.host(id).server.as_mut()?.order(order, now);
-        let (_, overview) = answer.expect("an order only reads the state, which no fault harms");
+        let overview = self.order_now(id, order)?;
         self.wake(Node::Server(id), self.now);
         let topology = &overview.placement.topology;
         if topology.version > self.plan.topology.version {
@@ -234,6 +231,31 @@ impl World {
             }
         }
         Some(overview)
+    }
+
+    /// Tells the oracle of a server's charters, before any device can be shown what was decided under them.
+    pub(super) fn note_forcings(&mut self, id: ServerId) {
+        if self.plan.changes.contains(&Change::ForceRashly) || self.plan.theme == Theme::Ousting {
+            let charters =
+                self.order_now(id, &Order::Show).into_iter().flat_map(|overview| overview.charters);
+            charters.for_each(|(scope, charter)| self.oracle.sales.forcings.on_charter(scope, charter));
+        }
+    }
+
+    /// Tells the oracle which scopes' hosts all raise the alarm about overruled decisions.
+    pub fn note_alarms(&mut self) {
+        let topology = &self.plan.topology;
+        let is_alarmed = |server: &ServerId| {
+            self.hosts[server].status(self.now).is_some_and(|status| status.counters.overruled_decisions > 0)
+        };
+        let alarmed = topology.scopes.keys().filter(|&&scope| topology.hosts(scope).iter().all(is_alarmed));
+        self.oracle.sales.forcings.alarmed = alarmed.copied().collect();
+    }
+
+    fn order_now(&mut self, id: ServerId, order: &Order) -> Option<Overview> {
+        let now = self.hosts[&id].machine.clock.read(self.now);
+        let answer = self.host(id).server.as_mut()?.order(order, now);
+        Some(answer.expect("an order only reads the state, which no fault harms").1)
     }
 
     /// Adds how the seams ended up to the coverage.

@@ -228,6 +228,9 @@ impl World {
         let wake_at = host.machine.clock.reaches(wake_at, self.now);
         self.wake(Node::Server(id), wake_at);
 
+        if actions.iter().any(|action| matches!(action, Action::Device(_, ToDevice::Cut(_)))) {
+            self.note_forcings(id);
+        }
         let mut receipt_for = None;
         for action in actions {
             if let Action::Device(session, ToDevice::Receipt(dot)) = action {

@@ -1,0 +1,81 @@
+//! What forcing a site's seam may cost, when its old voters were only cut off and went on deciding.
+//!
+//! Their decisions are *overruled*. A unit of the site's slice may then be sold twice in two ways, and in no other:
+//!
+//! - One of the sales is on an overruled grant.
+//! - The old voters gave the unit back, and the root lent it or dealt it on, while the forced seam lent it too.
+//!
+//! Either must raise the alarm on every host of the site. A refund that only the old voters acted on may also be lost
+//! on the forced seam, which leaves its units unsold for good.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::rights::Grant;
+use seamline_core::{Scope, Units};
+use seamline_server::Charter;
+
+use crate::violation::{Rule, Verdict};
+
+/// More decisions than a seam makes in a run, and far fewer than forcing leaps over.
+const DECISIONS_MAX: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Forcings {
+    /// The latest charter of each seam that was ever forced.
+    charters: BTreeMap<Scope, Charter>,
+    /// The scopes whose hosts all show the alarm. Known only for a cluster at rest.
+    pub alarmed: BTreeSet<Scope>,
+}
+
+/// Units that were sold twice, and that only a forcing of `site` can excuse.
+#[derive(Clone)]
+pub(super) struct Dispute {
+    pub site: Scope,
+    pub item: String,
+    pub units: Units,
+    /// Whether neither grant is overruled, so that the site must have given the units back.
+    pub is_of_given_back: bool,
+}
+
+impl Forcings {
+    pub fn on_charter(&mut self, scope: Scope, charter: Charter) {
+        let is_later = self.charters.get(&scope).is_none_or(|known| known.epoch < charter.epoch);
+        if is_later && !charter.overruled.is_empty() {
+            self.charters.insert(scope, charter);
+        }
+    }
+
+    /// Whether a grant is neither of the latest forced epoch, nor one that was known when that began.
+    pub(super) fn is_overruled(&self, grant: &Grant) -> bool {
+        let sequence = grant.number >> u16::BITS;
+        let leads_up_to = |last: u64| (last.saturating_sub(DECISIONS_MAX)..=last).contains(&sequence);
+        self.charters.get(&grant.lender).is_some_and(|charter| {
+            sequence + DECISIONS_MAX < charter.epoch.0
+                && !charter.overruled.iter().any(|last| leads_up_to(last.sequence))
+        })
+    }
+
+    /// What may excuse two grants for having these units in common, if anything can.
+    pub(super) fn dispute(&self, grants: [&Grant; 2], units: &Units) -> Option<Dispute> {
+        let is_apart = grants[0].lender != grants[1].lender;
+        let is_of_forced_slice = |grant: &&Grant| {
+            is_apart && grant.lender != grant.scope && self.charters.contains_key(&grant.lender)
+        };
+        let overruled = grants.into_iter().find(|grant| self.is_overruled(grant));
+        let Grant { lender: site, item, .. } =
+            overruled.or_else(|| grants.into_iter().find(is_of_forced_slice))?.clone();
+        Some(Dispute { site, item, units: units.clone(), is_of_given_back: overruled.is_none() })
+    }
+
+    /// Whether a grant is from the slice of a site whose overruled decisions have turned up.
+    pub(super) fn is_of_alarmed_slice(&self, grant: &Grant) -> bool {
+        grant.lender != grant.scope
+            && self.charters.contains_key(&grant.lender)
+            && self.alarmed.contains(&grant.lender)
+    }
+
+    pub(super) fn require_alarm(&self, site: Scope, cause: impl FnOnce() -> String) -> Verdict {
+        let evidence = || format!("{}, and a host of {site} raises no alarm", cause());
+        Rule::NoOversell.require(self.alarmed.contains(&site), evidence)
+    }
+}
