@@ -6,6 +6,7 @@
 use std::fmt;
 use std::ops::ControlFlow;
 
+use seamline_core::Scope;
 use seamline_core::codec::Malformed;
 
 /// A reason to drop the server. Its memory may no longer match its disk, so it must be started afresh.
@@ -18,6 +19,10 @@ pub enum DiskError {
     Damaged(Volume, String),
     #[error("the {0} has format version {1}, which this release cannot read: run the release that wrote it")]
     UnknownVersion(Volume, u32),
+    #[error(
+        "the seam's row {0}:{1:?} makes no sense, although its checksum holds: keep the data, and report it"
+    )]
+    Unsound(Scope, String),
 }
 
 /// The result of anything that touches the disk.

@@ -252,7 +252,7 @@ impl Requests {
                     }
                     Outcome::Waiting if now < until && self.waiting_claims() < WAITING_CLAIMS_MAX => {
                         let wait = self.wait_for(&claim.item, now);
-                        wait.units += claim.want.count();
+                        wait.units = wait.units.saturating_add(claim.want.count());
                         return wait
                             .claims
                             .push_back(Asked { request: Request::Claim(claimant, claim), ..asked });

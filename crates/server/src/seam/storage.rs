@@ -124,6 +124,10 @@ impl Rows for CutRows<'_> {
         rows
     }
 
+    fn reject(&self, key: &str) {
+        self.failure.get_or_init(|| DiskError::Unsound(self.scope, key.to_owned()));
+    }
+
     fn row_in(&self, scope: Scope, key: &str) -> Row {
         if self.state.hosts(scope) { self.or_note(self.state.row(scope, key)) } else { Row::default() }
     }

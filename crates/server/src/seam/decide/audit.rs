@@ -12,10 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use seamline_core::rights::{Grant, Item, Lent, Loan, Terms};
 use seamline_core::{Op, Units, codec};
 
-use super::Draft;
 use super::claims::count_in;
 use super::dealing::{Outlook, take_back};
 use super::slices::take_dealt;
+use super::{Booked, Draft};
 
 /// A loan, and whether it is open.
 type Entry = (Loan, bool);
@@ -41,6 +41,10 @@ impl Draft<'_> {
             *total = Lent::default();
         }
         loans.iter().filter(|(_, is_open)| *is_open).for_each(|(loan, _)| count_in(item, loan));
+        if !item.is_sound() {
+            *item = Item::default();
+            return self.cut.reject(&Item::key(name));
+        }
         item.recalling &= Outlook::of(item).is_owed();
 
         let slices = item.deal.sites().into_iter().map(|site| item.deal.slice(site).units());

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use seamline_core::rights::{Grant, Item};
 use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Version, WriterId, codec};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+use super::Booked;
 use super::recalls::Recall;
 use super::seating::{Seating, Seatings};
 
@@ -23,6 +23,10 @@ pub trait Rows {
     fn row(&self, key: &str) -> Row;
     /// The rows under a prefix.
     fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
+    /// Says that one of the seam's own rows makes no sense. Nothing that was made of these rows may then be used.
+    fn reject(&self, key: &str) {
+        panic!("the seam's row {key:?} makes no sense");
+    }
     /// A row of another scope in the same cut; an empty one if that scope is not here.
     fn row_in(&self, _scope: Scope, _key: &str) -> Row {
         Row::default()
@@ -168,7 +172,10 @@ impl Draft<'_> {
 
     /// An item that is known to exist, to be changed.
     pub(super) fn item_mut(&mut self, name: &str) -> &mut Item {
-        self.item(name).expect("items are never removed");
+        if self.item(name).is_none() {
+            self.cut.reject(&Item::key(name));
+            self.put_item(name, Item::default());
+        }
         if !self.changed_items.contains(name) {
             self.changed_items.insert(name.to_owned());
             self.bytes += name.len() + codec::encoded_len(&self.items[name]);
@@ -204,7 +211,7 @@ impl Draft<'_> {
     pub(super) fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
         self.item(name)?;
         let mut seatings = std::mem::take(&mut self.book.seatings);
-        let seating = seatings.get(name, &self.items[name], |key| self.value(key));
+        let seating = seatings.get(name, &self.items[name], |key| self.read(key));
         self.book.seatings = seatings;
         seating
     }
@@ -225,12 +232,12 @@ impl Draft<'_> {
         drafted.or_else(|| self.book.overlay.get(key).map(|(_, op)| op))
     }
 
-    pub(super) fn read<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
-        self.value(key).map(|value| decode_own(&value))
+    pub(super) fn read<T: Booked>(&self, key: &str) -> Option<T> {
+        T::decode_in(self.cut, key, &self.value(key)?)
     }
 
     /// Every value under a prefix. Slow where many rows have come and gone.
-    pub(super) fn read_all<T: DeserializeOwned>(&self, prefix: &str) -> Vec<T> {
+    pub(super) fn read_all<T: Booked>(&self, prefix: &str) -> Vec<T> {
         let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, decided_value(&row).cloned()));
         let mut values: BTreeMap<String, Option<Bytes>> = in_cut.collect();
         let decided =
@@ -240,7 +247,7 @@ impl Draft<'_> {
         let drafted =
             drafted.take_while(|((scope, key), _)| *scope == self.book.scope && key.starts_with(prefix));
         values.extend(drafted.map(|((_, key), op)| (key.clone(), written_value(op))));
-        values.values().flatten().map(decode_own).collect()
+        values.iter().filter_map(|(key, value)| T::decode_in(self.cut, key, value.as_ref()?)).collect()
     }
 
     pub(super) fn write(&mut self, key: String, value: &impl Serialize) {
@@ -254,13 +261,13 @@ impl Draft<'_> {
     }
 
     /// The values of those that no decision has replaced yet.
-    pub(super) fn overruled_values<T: DeserializeOwned>(&self, key: &str) -> Vec<T> {
+    pub(super) fn overruled_values<T: Booked>(&self, key: &str) -> Vec<T> {
         let is_replaced = |version: &Version| {
             matches!(self.pending(key), Some(Op::Write { replaces, .. } | Op::Remove { replaces })
                 if replaces.contains(&version.dot))
         };
         let standing = self.overruled_versions(key).filter(|version| !is_replaced(version));
-        standing.map(|version| decode_own(&version.value)).collect()
+        standing.filter_map(|version| T::decode_in(self.cut, key, &version.value)).collect()
     }
 
     /// Writes or removes a row that only this seam writes.
@@ -309,9 +316,4 @@ fn written_value(op: &Op) -> Option<Bytes> {
         Op::Write { value, .. } | Op::Revise(value) => Some(value.clone()),
         _ => None,
     }
-}
-
-/// Taking an unreadable row for an absent one could sell its units again, so the server stops instead.
-pub(super) fn decode_own<T: DeserializeOwned>(value: &Bytes) -> T {
-    codec::decode(value).expect("a seam can read the rows that it wrote")
 }

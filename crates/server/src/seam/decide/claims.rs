@@ -128,18 +128,19 @@ pub(super) fn count_in(item: &mut Item, loan: &Loan) {
     item.open_loans += 1;
     let seats = if item.seated { loan.out.clone() } else { Units::default() };
     for lent in totals(item, loan.terms) {
-        lent.count += loan.out.len();
+        lent.count = lent.count.saturating_add(loan.out.len());
         lent.seats = &lent.seats | &seats;
     }
 }
 
-/// Takes an open loan out of its item's totals.
-pub(super) fn count_out(item: &mut Item, loan: &Loan) {
-    item.open_loans -= 1;
+/// Takes an open loan out of its item's totals. None if it was not in them.
+pub(super) fn count_out(item: &mut Item, loan: &Loan) -> Option<()> {
+    item.open_loans = item.open_loans.checked_sub(1)?;
     for lent in totals(item, loan.terms) {
-        lent.count -= loan.out.len();
+        lent.count = lent.count.checked_sub(loan.out.len())?;
         lent.seats = &lent.seats - &loan.out;
     }
+    Some(())
 }
 
 fn totals(item: &mut Item, terms: Terms) -> impl Iterator<Item = &mut Lent> {

@@ -18,6 +18,7 @@ mod seating;
 #[cfg(test)]
 mod slice_tests;
 mod slices;
+mod soundness;
 mod stock;
 #[cfg(test)]
 mod tests;
@@ -28,4 +29,5 @@ pub use book::{Book, Draft, Rows};
 pub use claims::{Claimant, Outcome};
 pub use decrees::{Decree, Guard};
 pub(crate) use seating::Seatings;
+pub(crate) use soundness::Booked;
 pub(crate) use verdict::{Shelf, Verdict, check_claim};

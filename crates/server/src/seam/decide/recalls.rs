@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use seamline_core::Units;
-use seamline_core::rights::{Lent, Loan, Terms};
+use seamline_core::rights::{Item, Lent, Loan, Terms};
 
 use super::Draft;
 use super::claims::{count_in, count_out};
@@ -34,7 +34,7 @@ impl Draft<'_> {
             item.recalling = true;
             let loans = item.open_loans as usize;
             if !self.recalls.contains_key(name) {
-                self.bytes += loans * RECALL_BYTES;
+                self.bytes += loans.min(u32::MAX as usize) * RECALL_BYTES;
             }
             let recall = self.recalls.entry(name.to_owned()).or_default();
             *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(units) };
@@ -64,7 +64,9 @@ impl Draft<'_> {
                 }
                 units = units.saturating_sub(loan.out.len());
                 let item = self.item_mut(&name);
-                count_out(item, &loan);
+                if count_out(item, &loan).is_none() {
+                    return self.cut.reject(&Item::key(&name));
+                }
                 loan.terms = Terms::Recalled;
                 count_in(item, &loan);
                 item.recalling = true;

@@ -4,14 +4,13 @@
 //! again, so acting on a return twice, or on two that overlap, frees each unit once. One that matches no
 //! loan is just removed. That rests on the loan alone, so when its last unit is back, the right is retired too.
 
-use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, REFUND_PREFIX, Return};
+use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return};
 use seamline_core::{Op, codec};
 
-use super::Draft;
-use super::book::decode_own;
 use super::claims::{count_in, count_out};
 use super::dealing::Outlook;
 use super::stock::is_item_name;
+use super::{Booked, Draft};
 
 impl Draft<'_> {
     /// Acts on every version of a return's or a notice's row that is in the cut, and removes just those.
@@ -22,7 +21,9 @@ impl Draft<'_> {
         }
         for version in &row.versions {
             if key.starts_with(NOTICE_PREFIX) {
-                self.take_notice(decode_own(&version.value));
+                Notice::decode_in(self.cut, key, &version.value)
+                    .into_iter()
+                    .for_each(|it| self.take_notice(it));
             } else if let Ok(notice) = codec::decode::<Return>(&version.value)
                 && is_item_name(&notice.grant.item)
             {
@@ -65,8 +66,8 @@ impl Draft<'_> {
         }
 
         let item = self.item_mut(name);
-        if was_open {
-            count_out(item, &loan);
+        if was_open && count_out(item, &loan).is_none() {
+            return self.cut.reject(&open_key);
         }
         loan.out = &loan.out - &freed;
         let shelf = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use seamline_core::Units;
 use seamline_core::rights::{Item, SeatMap};
-use seamline_core::{Bytes, Units};
-
-use super::book::decode_own;
 
 /// The cache is emptied when it holds this many seats.
 const CACHED_SEATS_MAX: usize = 500_000;
@@ -35,14 +33,14 @@ impl Seatings {
         &mut self,
         name: &str,
         item: &Item,
-        read: impl FnOnce(&str) -> Option<Bytes>,
+        read: impl FnOnce(&str) -> Option<SeatMap>,
     ) -> Option<Arc<Seating>> {
         if !item.seated {
             return None;
         }
         let is_current = |seating: &&Arc<Seating>| seating.labels.len() as u64 == item.next_unit;
         if self.by_item.get(name).filter(is_current).is_none() {
-            let seating = Seating::new(decode_own(&read(&SeatMap::key(name))?));
+            let seating = Seating::new(read(&SeatMap::key(name))?);
             if self.seats >= CACHED_SEATS_MAX {
                 *self = Self::default();
             }
@@ -69,9 +67,12 @@ impl Seating {
         labels.iter().map(|label| by_label.get(label).copied()).collect()
     }
 
-    /// The label and the row of each unit.
+    /// The label and the row of each unit. It stops short at seats that only an overruled epoch added.
     pub(super) fn seats(&self, units: &Units) -> Vec<(String, u32)> {
-        units.iter().map(|unit| (self.labels[unit as usize].clone(), self.row(unit) as u32)).collect()
+        units
+            .iter()
+            .map_while(|unit| Some((self.labels.get(unit as usize)?.clone(), self.row(unit) as u32)))
+            .collect()
     }
 
     /// The first `count` of `among` that are side by side in one row.

@@ -6,10 +6,10 @@
 use seamline_core::rights::{Claim, Item, Notice, Reply, Slice, Totals};
 use seamline_core::{Scope, codec};
 
-use super::book::{decided_value, decode_own};
+use super::book::decided_value;
 use super::dealing::take_back;
 use super::recalls::Recall;
-use super::{Draft, policy};
+use super::{Booked, Draft, policy};
 
 /// Takes in a copy of the site's slice, and frees what that shows to have been dealt since.
 pub(super) fn take_dealt(item: &mut Item, copy: &Slice) {
@@ -24,7 +24,9 @@ impl Draft<'_> {
     /// The books of a slice that has no row yet, from the root's row in the cut.
     pub(super) fn open_slice(&self, name: &str) -> Option<Item> {
         let (owner, item) = Slice::parse_name(name)?;
-        let whole: Option<Item> = decided_value(&self.cut.row_in(owner, &Item::key(item))).map(decode_own);
+        let key = Item::key(item);
+        let whole = decided_value(&self.cut.row_in(owner, &key))
+            .and_then(|value| Item::decode_in(self.cut, &key, value));
         let mut item = Item::default();
         take_dealt(&mut item, &whole.unwrap_or_default().deal.slice(self.scope()));
         Some(item)
@@ -81,7 +83,7 @@ impl Draft<'_> {
 
     fn reply(&mut self, name: &str, totals: Totals) {
         let sequence = self.sequence();
-        let (owner, item) = Slice::parse_name(name).expect("only a slice has a reply");
+        let Some((owner, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
         let slice = self.item_mut(name).slice.get_or_insert_default();
         slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals };
         let slice = Slice::clone(slice);

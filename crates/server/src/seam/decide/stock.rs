@@ -203,13 +203,13 @@ impl Staged {
                 return Err(Problem::TooManySeats);
             }
         }
-        Ok(labels.len() as u64 - self.item.next_unit)
+        Ok(more.0.iter().flatten().count() as u64)
     }
 
     fn withdraw(&mut self, want: &Want) -> Result<(), Problem> {
         let units = self.choose(want, &self.item.free)?.ok_or(Problem::NotFree)?;
         self.item.free = &self.item.free - &units;
-        self.item.stock -= units.len();
+        self.item.stock = self.item.stock.checked_sub(units.len()).ok_or(Problem::NotFree)?;
         self.is_changed = true;
         Ok(())
     }

@@ -5,10 +5,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::rights::{Claim, Item, LastUnits, Refusal, Want};
-use seamline_core::{Moment, codec};
+use seamline_core::Moment;
+use seamline_core::rights::{Claim, Item, LastUnits, Refusal, SeatMap, Want};
 
-use crate::seam::decide::{Rows, Seatings, Shelf, Verdict, decided_value};
+use crate::seam::decide::{Booked, Rows, Seatings, Shelf, Verdict, decided_value};
 use crate::seam::message::Ticket;
 
 /// A hint this old is checked, by letting one claim through.
@@ -92,8 +92,9 @@ impl Counter {
 
         let supply = item.free.len() + Shelf::recallable(item);
         let needs_seating = item.seated && !matches!(claim.want, Want::Count(_));
-        let seating = (hosted.filter(|_| needs_seating))
-            .and_then(|cut| seatings.get(&claim.item, item, |key| cut.rows.row(key).value().cloned()));
+        let seating = (hosted.filter(|_| needs_seating)).and_then(|cut| {
+            seatings.get(&claim.item, item, |key| SeatMap::decode(decided_value(&cut.rows.row(key))?))
+        });
         if needs_seating && seating.is_none() {
             return if supply > awaited {
                 self.within(supply, claim)
@@ -137,8 +138,7 @@ impl Counter {
     /// The item as it is in the cut.
     pub fn read(&mut self, name: &str, cut: Hosted<'_>) -> Option<&Item> {
         if self.stored.as_ref().is_none_or(|(mark, _)| *mark != cut.mark) {
-            let item =
-                decided_value(&cut.rows.row(&Item::key(name))).and_then(|value| codec::decode(value).ok());
+            let item = decided_value(&cut.rows.row(&Item::key(name))).and_then(Item::decode);
             self.stored = Some((cut.mark, item));
         }
         self.stored.as_ref().and_then(|(_, item)| item.as_ref())
