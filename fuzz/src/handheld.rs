@@ -23,7 +23,14 @@ pub struct Handheld {
 impl Handheld {
     pub fn open(storage: Memory<Rows>, witness: Option<Witness>, now: Moment) -> Result<Self, Error> {
         let (identity, topology) = (identity(), topology(1));
-        let setup = Setup { identity, topology, witness, seed: 1, unix_time: Duration::ZERO, tidy_step_rows: Setup::TIDY_STEP_ROWS };
+        let setup = Setup {
+            identity,
+            topology,
+            witness,
+            seed: 1,
+            unix_time: Duration::ZERO,
+            tidy_step_rows: Setup::TIDY_STEP_ROWS,
+        };
         let mut replica = Replica::open(now, storage, setup)?;
         replica.watch(Shape::new(home(), ""), Duration::ZERO)?;
         replica.commit(now, |transaction| {

@@ -8,7 +8,6 @@ mod cluster;
 mod handheld;
 mod input;
 mod memory;
-mod stop;
 mod targets;
 
 use std::alloc::System;

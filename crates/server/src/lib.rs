@@ -15,6 +15,7 @@
 
 mod access;
 mod backup;
+mod calls;
 mod cuts;
 pub mod disk;
 mod event;
@@ -46,6 +47,7 @@ pub use access::{
     Rulings,
 };
 pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
+pub use calls::{DiskReport, OperatorAnswer, OperatorCall};
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use inquiry::{Finding, Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 pub use message::PeerMessage;

@@ -11,7 +11,6 @@ use crate::cluster::{Cluster, VISIT_STEPS, after_visit};
 use crate::handheld::Handheld;
 use crate::input::{join, pairs, split, tagged};
 use crate::memory::{Log, Memory, Rows, Volumes};
-use crate::stop::may_stop;
 
 pub const LOGS: Target = Target { name: "logs", seeds: log_seeds, run: logs };
 pub const STATE: Target = Target { name: "state", seeds: state_seeds, run: state };
@@ -64,7 +63,7 @@ fn logs(input: &[u8]) {
         _ => return,
     };
     let disk = Volumes { lanes: Memory::new(lanes), seams: Memory::new(seams), state: Memory::default() };
-    may_stop(|| Cluster::restart(disk, input));
+    Cluster::restart(disk, input).ok();
 }
 
 fn state_seeds() -> Vec<Vec<u8>> {
@@ -75,7 +74,7 @@ fn state(input: &[u8]) {
     let (lanes, seams, mut rows) = SOUND.clone();
     rows.extend(pairs(input));
     let disk = Volumes { lanes: Memory::new(lanes), seams: Memory::new(seams), state: Memory::new(rows) };
-    may_stop(|| Cluster::restart(disk, input)?.serve_handheld(VISIT_STEPS / 2));
+    Cluster::restart(disk, input).and_then(|mut cluster| cluster.serve_handheld(VISIT_STEPS / 2)).ok();
 }
 
 /// The witness goes under the empty key, which no record has.

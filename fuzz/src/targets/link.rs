@@ -11,6 +11,7 @@ use seamline_link::{
     Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, PROTOCOL, Proxy,
     ServerIdentity, Token, enrol,
 };
+use serde::ser::{Serialize, SerializeTuple, Serializer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
@@ -31,12 +32,24 @@ const CERTIFICATE: u8 = 3;
 const HANDSHAKE: u8 = 4;
 const APPLICATION: u8 = 5;
 const FRAMES: u8 = 6;
+const ANSWER: u8 = 7;
 
 /// The name in the first server's certificate.
 const SERVER_NAME: &str = "1.server.seamline.invalid";
 
 /// How [`Credentials`] are encoded: the root, the chain and the key.
 type Certificates = (Vec<u8>, Vec<Vec<u8>>, Vec<u8>);
+
+/// Encoded as just its bytes.
+struct Raw(Vec<u8>);
+
+impl Serialize for Raw {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+}
 
 struct Port {
     runtime: Runtime,
@@ -50,10 +63,14 @@ struct Port {
 
 static PORT: LazyLock<Port> = LazyLock::new(|| Port::open().expect("loopback works"));
 static DEVICE: LazyLock<Enrolled> = LazyLock::new(|| {
-    let key = DeviceKey::generate();
-    let both = async { tokio::join!(enrol(&PORT.token, &key, None), PORT.serve(APPLICATION)) };
-    PORT.runtime.block_on(both).0.expect("the token is good")
+    with_enrolment(async |token| enrol(&token, &DeviceKey::generate(), None).await)
+        .expect("the token is good")
 });
+
+/// Does work that enrols one device, with the token that it is given.
+pub fn with_enrolment<T>(work: impl AsyncFnOnce(Token) -> T) -> T {
+    PORT.runtime.block_on(async { tokio::join!(work(PORT.token.clone()), PORT.serve(APPLICATION)) }).0
+}
 
 impl Port {
     #[allow(deprecated, reason = "it is the provider that seamline-link uses")]
@@ -91,6 +108,17 @@ impl Port {
         loop {
             receiver.receive().await.ok()?;
         }
+    }
+
+    /// Answers an enrolment with a frame that holds these bytes.
+    async fn answer(&self, bytes: &[u8]) -> Option<()> {
+        let (stream, _) = self.listener.accept().await.ok()?;
+        stream.set_zero_linger().ok()?;
+        let (_, link) = self.acceptor.accept(stream).await.ok()?;
+        let (mut sender, mut receiver) = link.split::<Raw, (Token, Vec<u8>)>(FRAME_BYTES_MAX);
+        receiver.receive().await.ok()?;
+        sender.send(&Raw(bytes.to_vec())).await.ok()?;
+        receiver.receive().await.ok().map(drop)
     }
 
     async fn call(&self, kind: u8, bytes: &[u8]) {
@@ -133,6 +161,7 @@ fn seeds() -> Vec<Vec<u8>> {
         tagged(CERTIFICATE, &certificates(&DEVICE.credentials).1[0]),
         tagged(HANDSHAKE, [22, 3, 1, 0, 4, 1, 0, 0, 0]),
         tagged(APPLICATION, frame(encode(&(&PORT.token, public)))),
+        tagged(ANSWER, encode(&Ok::<_, ()>((certificates(&DEVICE.credentials).1, &DEVICE.topology)))),
         tagged(FRAMES, [ToServer::Heartbeat, ToServer::Applied(1)].map(|it| frame(encode(&it))).concat()),
     ]
 }
@@ -152,6 +181,14 @@ fn run(input: &[u8]) {
         }
         [ENROLLED, bytes @ ..] => {
             if let Ok(Enrolled { credentials, .. }) = decode(bytes) {
+                credentials.identity();
+                Dialer::new(&credentials, None).ok();
+            }
+        }
+        [ANSWER, bytes @ ..] => {
+            let key = DeviceKey::generate();
+            let both = async { tokio::join!(enrol(&PORT.token, &key, None), PORT.answer(bytes)) };
+            if let Ok(Enrolled { credentials, .. }) = PORT.runtime.block_on(both).0 {
                 credentials.identity();
                 Dialer::new(&credentials, None).ok();
             }

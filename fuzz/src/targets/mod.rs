@@ -1,5 +1,7 @@
 //! The targets. An error is a right answer to bad bytes; a panic, a hang or a huge allocation is not.
 
+mod books;
+mod device_files;
 mod disks;
 mod link;
 mod messages;
@@ -13,15 +15,18 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub static TARGETS: [Target; 10] = [
+pub static TARGETS: [Target; 13] = [
     messages::TO_SERVER,
     messages::TO_DEVICE,
     messages::PEERS,
     operator::OPERATOR,
     operator::BACKUP,
+    operator::BACKUP_FILE,
     link::LINK,
     disks::LOGS,
     disks::STATE,
+    books::BOOKS,
     disks::DEVICE_STORE,
+    device_files::DEVICE_FILES,
     tickets::TICKETS,
 ];

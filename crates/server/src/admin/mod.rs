@@ -29,6 +29,7 @@ use tokio::time::timeout;
 
 use self::login::Door;
 pub use self::login::{Logins, Secrets};
+use crate::DiskReport;
 use crate::shell::{Inbox, Input};
 use crate::{Status, Traffic};
 
@@ -59,19 +60,6 @@ pub struct Report {
     pub disk: DiskReport,
     /// What it has sent to its peers since it started.
     pub traffic: Traffic,
-}
-
-/// A server's disk errors since its process began. After each, the server starts afresh, and so do its counters.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct DiskReport {
-    /// What keeps the server from running now, if anything.
-    pub trouble: Option<String>,
-    /// How many errors there have been.
-    pub failures: u64,
-    /// The last of them.
-    pub last_failure: Option<String>,
-    /// Whether a damaged state is being kept until the server has rebuilt it.
-    pub has_state_set_aside: bool,
 }
 
 type Failure = (StatusCode, String);

@@ -1,24 +1,18 @@
-//! A backup's file: a line that names the format, and then one checksummed zstd stream of pieces.
-//!
-//! It is written under another name and renamed when whole. Nothing that is read from it is used until the stream's
-//! checksum has held, and each scope has added up to the digest that its host had.
+//! A backup's file, which holds a [`super::stream`]. It is written under another name and renamed when whole.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::{ServerId, Topology, codec};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::contents::{Content, damaged};
-use super::{Backup, BackupError, Label, Piece};
+use super::stream::FORMAT;
+use super::{Backup, BackupError, Label};
 use crate::disk::{self, Store};
 use crate::storage::{self, Database, Syncer};
 
-const FORMAT: &[u8] = b"seamline backup, format 1\n";
 const OWNER_ONLY: u32 = 0o600;
 
 pub(super) struct Writer {
@@ -26,8 +20,6 @@ pub(super) struct Writer {
     draft: PathBuf,
     path: PathBuf,
 }
-
-struct Reader(zstd::Decoder<'static, BufReader<File>>);
 
 impl Writer {
     pub fn create(path: &Path, label: &Label) -> io::Result<Self> {
@@ -55,48 +47,10 @@ impl Writer {
     }
 }
 
-impl Reader {
-    pub fn open(path: &Path) -> Result<(Self, Label), BackupError> {
-        let (mut file, mut format) = (File::open(path)?, Vec::new());
-        (&mut file).take(FORMAT.len() as u64).read_to_end(&mut format)?;
-        if format != FORMAT {
-            return Err(BackupError::UnknownFormat);
-        }
-        let mut reader = Self(zstd::Decoder::new(file)?);
-        reader.read().map(|label| (reader, label))
-    }
-
-    /// The next piece. Before it returns the last, it verifies the checksum.
-    pub fn next(&mut self) -> Result<Piece, BackupError> {
-        let piece: Piece = self.read()?;
-        if matches!(piece.0, Content::End) && self.0.read(&mut [0]).map_err(damaged)? > 0 {
-            return Err(damaged("it goes on after its end"));
-        }
-        Ok(piece)
-    }
-
-    fn read<T: DeserializeOwned>(&mut self) -> Result<T, BackupError> {
-        let (mut length, mut bytes) = ([0; 8], Vec::new());
-        self.0.read_exact(&mut length).map_err(damaged)?;
-        // A piece came in one frame. Without a limit, a small damaged file could decompress to fill the memory.
-        let length = u64::from_le_bytes(length);
-        if length > FRAME_BYTES_MAX as u64 {
-            return Err(damaged(format!("it claims to have a piece of {length} bytes")));
-        }
-        (&mut self.0).take(length).read_to_end(&mut bytes).map_err(damaged)?;
-        codec::decode(&bytes).map_err(damaged)
-    }
-}
-
 impl Backup {
     /// Loads a backup into a scratch directory, which must be empty, and is the caller's to delete.
     pub fn load(path: &Path, scratch: &Path) -> Result<Self, BackupError> {
-        // Merging takes its input on trust, so the checksum is verified first.
-        let (mut reader, _) = Reader::open(path)?;
-        while !matches!(reader.next()?.0, Content::End) {}
-
-        let (mut reader, label) = Reader::open(path)?;
-        Self::assemble(label, std::iter::repeat_with(|| reader.next()), open_store(scratch)?.0)
+        Self::read(|| File::open(path), open_store(scratch)?.0)
     }
 
     /// Like [`Self::restore_onto`], and makes each server's data directory.
@@ -122,7 +76,8 @@ mod tests {
     use seamline_core::Incarnation;
 
     use super::*;
-    use crate::backup::genesis;
+    use crate::backup::contents::Content;
+    use crate::backup::{Piece, genesis};
 
     /// Loads a file with a label of no scopes, and then whatever `write` adds.
     fn reason_for_refusing(write: impl FnOnce(&mut Writer) -> io::Result<()>) -> String {

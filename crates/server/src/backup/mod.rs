@@ -5,13 +5,14 @@
 //! the groups between each snapshot and its own cut. Merged into the snapshots, they put every scope at that one cut.
 //!
 //! This file is a server's part in that. `course` is the operator's, `contents` the result, and `restore` the way back.
-//! `take` and `file` do the I/O for those.
+//! `stream` reads it from bytes, and `take` and `file` do the I/O.
 
 mod contents;
 mod course;
 #[cfg(feature = "shell")]
 mod file;
 mod restore;
+mod stream;
 #[cfg(feature = "shell")]
 mod take;
 

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::file::Writer;
 use super::{BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
 use crate::Overview;
-use crate::net::{OperatorAnswer, OperatorCall};
+use crate::{OperatorAnswer, OperatorCall};
 
 /// Less than a server waits on an idle connection, so that one slow host is named before the others hang up.
 const PATIENCE: Duration = Duration::from_secs(20);

@@ -18,8 +18,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::devices::Reply;
-pub use self::operators::{OperatorAnswer, OperatorCall};
 pub(crate) use self::peers::PeerLinks;
+use crate::OperatorCall;
 use crate::SessionId;
 use crate::shell::Inbox;
 

@@ -11,9 +11,10 @@ use seamline_link::EnrolRefusal;
 
 use super::inbox::{Input, Inputs};
 use super::recovery::{self, Recovery};
+use super::{OperatorAnswer, OperatorCall};
 use crate::admin::Report;
 use crate::disk::{Result, Volume};
-use crate::net::{OperatorAnswer, OperatorCall, PeerLinks, Reply};
+use crate::net::{PeerLinks, Reply};
 use crate::{Action, Condition, EnrolError, Event, Server, SessionId};
 
 /// A turn or a log's sync that takes longer than this shows in tap-to-gate times, so it is logged.

@@ -17,9 +17,10 @@ use seamline_core::ServerId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::{OperatorAnswer, OperatorCall};
 use crate::admin::Report;
 use crate::disk::DiskError;
-use crate::net::{OperatorAnswer, OperatorCall, Reply};
+use crate::net::Reply;
 use crate::{Event, PeerMessage, SessionId};
 
 /// What a message costs besides its bytes, so that tiny ones are bounded too.

@@ -28,13 +28,13 @@ use self::driver::{Clock, Driver, SLOW_TURN};
 use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
 use self::recovery::{Recovery, Run};
-pub use crate::admin::{Admin, DiskReport, Logins, Report, Secrets};
+pub use crate::admin::{Admin, Logins, Report, Secrets};
 pub use crate::backup::take_backup;
 use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
-pub use crate::net::{OperatorAnswer, OperatorCall};
 pub use crate::storage::DirectoryError;
 use crate::storage::{DataDirectory, Syncer};
+pub use crate::{DiskReport, OperatorAnswer, OperatorCall};
 use crate::{Event, Settings, Tuning, admin};
 
 /// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.

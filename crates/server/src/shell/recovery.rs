@@ -16,11 +16,13 @@ use std::time::Duration;
 use seamline_core::Moment;
 use seamline_core::protocol::{Goodbye, ToDevice};
 
+use super::DiskReport;
 use super::driver::Clock;
 use super::inbox::{Input, Inputs};
-use crate::admin::{DiskReport, Report};
+use super::{OperatorAnswer, OperatorCall};
+use crate::admin::Report;
 use crate::disk::{DiskError, Result, Volume};
-use crate::net::{OperatorAnswer, OperatorCall, Reply};
+use crate::net::Reply;
 use crate::storage::{DataDirectory, Syncer};
 use crate::{Server, Settings, Status, Traffic};
 

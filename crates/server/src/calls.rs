@@ -1,0 +1,54 @@
+//! What passes over an operator's connection, or an observer's.
+
+use seamline_core::Scope;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BackupAnswer, BackupRequest, DeviceAnswer, DeviceCall, Finding, Inquiry, Order, Overview, Status, Verdict,
+};
+
+/// What an operator says to a server.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum OperatorCall {
+    /// See [`crate::Server::order`].
+    Order(Order),
+    /// See [`crate::Server::back_up`].
+    Backup(BackupRequest),
+    /// See [`crate::Server::devices`].
+    Devices(Scope, DeviceCall),
+    /// See [`crate::Server::inquire`].
+    Inquiry(Inquiry),
+    /// How are the server and its disk? This alone is answered while the disk is failing.
+    Health,
+}
+
+impl OperatorCall {
+    /// Whether an observer may make it.
+    pub fn only_looks(&self) -> bool {
+        matches!(self, Self::Inquiry(_) | Self::Health | Self::Devices(_, DeviceCall::Quarantine))
+    }
+}
+
+/// The answer to the [`OperatorCall`] of the same name.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is documented with its call")]
+pub enum OperatorAnswer {
+    Order(Verdict, Overview),
+    Backup(BackupAnswer),
+    Devices(DeviceAnswer),
+    Inquiry(Finding),
+    Health(Box<Status>, DiskReport),
+}
+
+/// A server's disk errors since its process began. After each, the server starts afresh, and so do its counters.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// What keeps the server from running now, if anything.
+    pub trouble: Option<String>,
+    /// How many errors there have been.
+    pub failures: u64,
+    /// The last of them.
+    pub last_failure: Option<String>,
+    /// Whether a damaged state is being kept until the server has rebuilt it.
+    pub has_state_set_aside: bool,
+}
