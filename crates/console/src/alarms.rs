@@ -138,7 +138,7 @@ fn counted_alarms(status: &Status) -> impl Iterator<Item = Alarm> + use<> {
     let (differed, overruled) = (status.counters.digests_differed, status.counters.overruled_decisions);
     let alarm = |kind, detail| Alarm { kind, subject: format!("server {}", status.id), detail };
     let diverged = format!(
-        "A scope differed from another host's, {}. This is a bug: keep the logs.",
+        "A scope differed from another host's, {}. A device has forged a group, or it is a bug: keep the logs.",
         counted(differed, "time")
     );
     let overruling = format!(

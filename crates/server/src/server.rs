@@ -250,7 +250,7 @@ impl Server {
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
-        self.keeping.on_cut(&applied, self.atlas.topology().root)?;
+        self.keeping.on_cut(&applied, self.atlas.topology().root, &self.lanes, now)?;
         self.seams.on_cut(&applied, now);
         self.sessions.on_cut(&applied, context!(self, now))?;
         if placement::has_news(&applied) {
@@ -275,6 +275,9 @@ impl Server {
         }
         self.sessions.tick(context!(self, now))?;
         self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;
+        if let Some(edit) = self.keeping.mend(&self.lanes, context!(self, now))? {
+            self.sessions.clerk().note = Some(edit);
+        }
         self.govern(now)
     }
 

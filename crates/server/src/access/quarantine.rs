@@ -57,6 +57,8 @@ pub(crate) struct Clerk {
     last: Dot,
     /// Groups that an operator has accepted. It is refilled only when empty.
     pub accepted: VecDeque<Group>,
+    /// An edit of the server's own, which gets its dot as it goes into the lane.
+    pub note: Option<Edit>,
 }
 
 impl Custody {
@@ -82,7 +84,11 @@ impl Custody {
 
 impl Clerk {
     pub fn new(lane: LaneId) -> Self {
-        Self { last: Dot { writer: WriterId::of_lane(lane), sequence: 0 }, accepted: VecDeque::new() }
+        Self {
+            last: Dot { writer: WriterId::of_lane(lane), sequence: 0 },
+            accepted: VecDeque::new(),
+            note: None,
+        }
     }
 
     /// The dot for a group that goes into the lane now.

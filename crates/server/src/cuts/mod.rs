@@ -166,6 +166,7 @@ impl Cuts {
             let feed = feeds.get_mut(&session).expect("watchers have feeds");
             reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
         };
+        applied.mended.iter().for_each(|&scope| watches.forget(scope, stamp, &mut notify));
         for row in &applied.rows {
             watches.record(row, stamp, self.tuning.recent_bytes, &mut notify);
         }

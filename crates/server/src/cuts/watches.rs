@@ -76,6 +76,14 @@ impl Watches {
         &self.0[&shape.scope].by_prefix[&shape.prefix]
     }
 
+    /// Forgets a scope's changes up to a cut, so that every watcher needs a pass. Calls `notify` for each.
+    pub fn forget(&mut self, scope: Scope, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
+        for watch in self.0.get_mut(&scope).into_iter().flat_map(|watches| watches.by_prefix.values_mut()) {
+            (watch.changes, watch.bytes, watch.complete_since) = (VecDeque::new(), 0, stamp);
+            watch.watchers.keys().for_each(|&(session, _)| notify(session, Duration::ZERO));
+        }
+    }
+
     /// Files a changed row under every shape that covers it. Calls `notify` for each of their watchers, with
     /// how long after its last cut the row should be sent.
     pub fn record(

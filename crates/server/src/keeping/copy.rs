@@ -118,7 +118,13 @@ impl Copier {
     }
 
     /// Asks for the next page when it is time. Returns when to be called again.
-    pub fn poll(&mut self, wanted: &[Scope], lanes: &Lanes, context: &mut Context) -> Option<Moment> {
+    pub fn poll(
+        &mut self,
+        wanted: &[Scope],
+        preferred: impl Fn(Scope) -> Option<ServerId>,
+        lanes: &Lanes,
+        context: &mut Context,
+    ) -> Option<Moment> {
         let (now, state) = (context.now, context.state);
         let needs_copy = |scope: &Scope| matches!(state.stage(*scope), None | Some(Stage::Copying { .. }));
         let mut scopes = wanted.iter().copied().filter(needs_copy);
@@ -143,7 +149,7 @@ impl Copier {
         let copy = self.copy.as_mut()?;
         if copy.ask_at <= now {
             (copy.asked_at, copy.ask_at) = (now, now + RETRY_INTERVAL);
-            if let Some((host, ask)) = copy.next_ask(lanes, context) {
+            if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), lanes, context) {
                 context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask }.into());
             }
         }
@@ -162,12 +168,17 @@ impl Copier {
 }
 
 impl Copy {
-    fn next_ask(&mut self, lanes: &Lanes, context: &Context) -> Option<(ServerId, Ask)> {
+    fn next_ask(
+        &mut self,
+        preferred: Option<ServerId>,
+        lanes: &Lanes,
+        context: &Context,
+    ) -> Option<(ServerId, Ask)> {
         if let Some(Stage::Copying { source, at, through, .. }) = context.state.stage(self.scope) {
             return Some((*source, Ask::Next { at: *at, after: through.clone() }));
         }
         let mut hosts = lanes.hosts_of(self.scope, context.now);
-        hosts.sort_by_key(|&host| !context.topology.are_near(context.me, host));
+        hosts.sort_by_key(|&host| (preferred != Some(host), !context.topology.are_near(context.me, host)));
         // Each host is asked twice: the first time, it may have had to seal for the position.
         let host = *hosts.get(self.attempts / 2 % hosts.len().max(1))?;
         self.attempts += 1;

@@ -14,6 +14,7 @@
 
 mod copy;
 mod floor;
+mod mend;
 mod scrub;
 mod source;
 
@@ -22,9 +23,10 @@ use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
 pub(crate) use floor::{Checkpoint, FLOOR_KEY, Floor};
-use seamline_core::{Moment, Scope, ServerId};
+use seamline_core::{Edit, Moment, Scope, ServerId};
 
 use self::copy::{Ask, Copier};
+use self::mend::Mender;
 use self::scrub::Scrub;
 use self::source::Source;
 use crate::disk::{Result, Volume};
@@ -51,6 +53,7 @@ pub(crate) struct Keeping {
     missing: Vec<Scope>,
     copier: Copier,
     source: Source,
+    mender: Mender,
     scrub: Scrub,
     tuning: Tuning,
 }
@@ -76,6 +79,7 @@ impl Keeping {
             missing: Vec::new(),
             copier: Copier::new(tuning.copy_bytes_per_s),
             source: Source::default(),
+            mender: Mender::default(),
             scrub: Scrub::Resting { until: now + tuning.scrub_pause },
             tuning,
         })
@@ -105,7 +109,8 @@ impl Keeping {
         let mut progress = Progress::default();
         let topology = atlas.topology();
         let has_skipped = lanes.take_skipped();
-        let is_unwanted = |scope: &Scope| has_skipped || !wanted.contains(scope);
+        let outvoted = self.mender.take_outvoted(wanted);
+        let is_unwanted = |scope: &Scope| has_skipped || !wanted.contains(scope) || outvoted == Some(*scope);
         for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
             tracing::info!(%scope, "dropping a scope");
             progress.has_dropped |= state.hosts(scope);
@@ -119,7 +124,9 @@ impl Keeping {
         }
         self.missing = wanted.iter().copied().filter(|&scope| !state.hosts(scope)).collect();
         for scope in self.missing.clone() {
-            if state.stage(scope).is_none() && self.is_all_in_log(scope, atlas, &lanes.base()) {
+            // An outvoted host's own log would only give it the same rows again.
+            let may_replay = state.stage(scope).is_none() && self.mender.source_of(scope).is_none();
+            if may_replay && self.is_all_in_log(scope, atlas, &lanes.base()) {
                 state.start_scope(scope, Stage::Replaying(lanes.base()))?;
             }
             if !progress.has_more {
@@ -164,7 +171,7 @@ impl Keeping {
                 context.output.awaited.extend(frontier.beyond(context.state.frontier()));
             }
         }
-        self.copier.poll(&self.missing, lanes, context)
+        self.copier.poll(&self.missing, |scope| self.mender.source_of(scope), lanes, context)
     }
 
     pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) -> Result<()> {
@@ -186,7 +193,8 @@ impl Keeping {
         }
     }
 
-    pub fn on_cut(&mut self, applied: &Applied, root: Scope) -> Result<()> {
+    pub fn on_cut(&mut self, applied: &Applied, root: Scope, lanes: &Lanes, now: Moment) -> Result<()> {
+        self.mender.on_cut(applied, lanes, now);
         self.floor.on_cut(applied, root)
     }
 
@@ -218,6 +226,14 @@ impl Keeping {
             lanes.prune(&self.floor.frontier.meet(&self.checkpoint.frontier))?;
         }
         Ok(())
+    }
+
+    /// The edit that begins a [`mend`], if a scope here needs one.
+    pub fn mend(&mut self, lanes: &Lanes, context: &Context) -> Result<Option<Edit>> {
+        if context.output.counters.digests_differed == 0 {
+            return Ok(None);
+        }
+        self.mender.tick(lanes, &self.checkpoints(lanes, context), context)
     }
 
     /// The decree that raises the floor, if it is time for one. Only the root seam's leader need ask.

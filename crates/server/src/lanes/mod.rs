@@ -39,7 +39,7 @@ use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
 use crate::records::Unchecked;
-use crate::state::State;
+use crate::state::{Digest, State};
 use crate::{Condition, Edition, PeerStatus, Tuning};
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
@@ -360,6 +360,12 @@ impl Lanes {
     pub fn hosts_of(&self, scope: Scope, now: Moment) -> Vec<ServerId> {
         let hosts = |report: &Report| report.digests.iter().any(|(hosted, _)| *hosted == scope);
         self.peers.reports(now).filter(|(_, report)| hosts(report)).map(|(peer, _)| peer).collect()
+    }
+
+    /// The digest of a scope in a peer's latest report.
+    pub fn digest_at(&self, peer: ServerId, scope: Scope) -> Option<Digest> {
+        let report = self.peers.report_of(peer)?;
+        report.digests.iter().find(|(hosted, _)| *hosted == scope).map(|&(_, digest)| digest)
     }
 
     /// The checkpoints of the peers that are present and above the floor.

@@ -161,6 +161,10 @@ impl Peers {
             .map(|(&id, peer)| (id, &peer.report))
     }
 
+    pub fn report_of(&self, peer: ServerId) -> Option<&Report> {
+        self.known.get(&peer).map(|peer| &peer.report)
+    }
+
     pub fn forget_goals(&mut self) {
         self.known.values_mut().for_each(|peer| peer.goal = None);
     }
@@ -191,7 +195,7 @@ fn compare_digests(peer: ServerId, report: &Report, context: &mut Context) {
         let Some(ours) = ours(scope).filter(|ours| ours.marks == theirs.marks) else { continue };
         context.output.counters.digests_compared += 1;
         if ours.rows != theirs.rows {
-            tracing::error!(%scope, %peer, "alarm: two hosts have merged the same groups into different rows");
+            tracing::error!(%scope, %peer, "alarm: two hosts have merged the same dots into different rows");
             context.output.counters.digests_differed += 1;
         }
     }

@@ -123,7 +123,8 @@ impl Uploads {
 
     /// From when there are groups for a batch.
     pub fn groups_at(&self) -> Option<Moment> {
-        let has_fresh = !self.fresh.is_empty() || !self.clerk.accepted.is_empty();
+        let has_fresh =
+            !self.fresh.is_empty() || !self.clerk.accepted.is_empty() || self.clerk.note.is_some();
         has_fresh.then(Moment::default).or_else(|| self.backlogs.due_at())
     }
 
@@ -153,6 +154,9 @@ impl Uploads {
         {
             bytes += codec::encoded_len(&group);
             groups.push(group);
+        }
+        if let Some(edit) = self.clerk.note.take() {
+            groups.push(Group { dot: self.clerk.next_dot(), home: edit.scope, edits: vec![edit] });
         }
         groups
     }

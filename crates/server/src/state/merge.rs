@@ -12,7 +12,7 @@ use seamline_core::protocol::KeyedRow;
 use seamline_core::{Dot, Edit, Group, Row, Scope, WriterId, codec};
 
 use super::layout::{self, Changes};
-use super::{Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, uses};
+use super::{MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, uses};
 use crate::disk::Result;
 
 const CACHED_MARKS_MAX: usize = 1 << 18;
@@ -24,6 +24,8 @@ pub(crate) struct Applied {
     pub rows: Vec<(Scope, KeyedRow)>,
     /// The marks that advanced in their writers' homes.
     pub marks: Vec<Dot>,
+    /// The scopes whose devices must be sent their shapes afresh.
+    pub mended: Vec<Scope>,
     pub groups: u64,
     pub double_spends: u64,
 }
@@ -59,6 +61,10 @@ impl State {
         let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
         for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
             self.change_rows(rows, &mut changes)?;
+            if rows.binary_search_by_key(&MENDED_KEY, |(_, keyed)| &keyed.0).is_ok() {
+                self.kept_mut(rows[0].0).graveyard.horizon = self.history.stamp;
+                applied.mended.push(rows[0].0);
+            }
         }
         self.change_marks(marks, &mut changes);
         Ok((applied, changes))
