@@ -16,6 +16,7 @@
 mod coverage;
 mod dice;
 mod disaster;
+mod forgery;
 mod machine;
 mod metadata;
 mod oracle;

@@ -22,11 +22,11 @@ use crate::dice::Dice;
 use crate::disaster::disaster;
 use crate::oracle::{Bucket, Copies, Holders};
 use crate::relapse::relapse;
-use crate::schism;
 use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
-use crate::world::World;
+use crate::world::{HOSTS_DIFFERED, World};
+use crate::{forgery, schism};
 
 /// Long enough for the most patient device to give up on a silent server, twice over.
 pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
@@ -77,7 +77,11 @@ fn tell(world: &mut World) -> Verdict {
         schism::oust(world)?;
     }
     world.begin_turmoil();
-    world.run_for(world.plan.turmoil_time)?;
+    if world.plan.theme == Theme::Forgery {
+        forgery::turmoil(world)?;
+    } else {
+        world.run_for(world.plan.turmoil_time)?;
+    }
     world.has_faults = false;
     if !world.plan.changes.is_empty() {
         finish_changes(world)?;
@@ -87,6 +91,9 @@ fn tell(world: &mut World) -> Verdict {
         standoff(world)?;
     }
     heal(world)?;
+    if world.plan.theme == Theme::Forgery {
+        forgery::require_mending(world)?;
+    }
     audit(world, false)?;
     if world.plan.famine.is_some() {
         famine(world)?;
@@ -103,7 +110,9 @@ fn tell(world: &mut World) -> Verdict {
     }
     world.coverage.add("sale: twice, by a forced seam", world.oracle.sales.disputes() as u64);
     world.servers().into_iter().for_each(|server| world.note_counters(server));
-    Ok(())
+    // Hosts mend a difference by themselves, which must not hide one that no forger made.
+    let is_excused = world.plan.theme == Theme::Forgery || world.coverage.times(HOSTS_DIFFERED) == 0;
+    Rule::Convergence.require(is_excused, || "hosts merged the same groups into different rows".into())
 }
 
 pub(crate) fn found(world: &mut World) -> Verdict {

@@ -4,6 +4,8 @@
 
 use std::num::NonZeroUsize;
 
+use seamline_server::Tuning;
+
 use crate::dice::Dice;
 use crate::plan::Plan;
 use crate::workload::Action;
@@ -22,10 +24,12 @@ pub enum Theme {
     Chase,
     /// A seam is forced on one side of a partition, while the other side removes its new voter.
     Ousting,
+    /// A dishonest device uploads different groups under one name. The hosts must come to agree by themselves.
+    Forgery,
 }
 
 impl Theme {
-    const ALL: [Self; 4] = [Self::General, Self::Access, Self::Chase, Self::Ousting];
+    const ALL: [Self; 5] = [Self::General, Self::Access, Self::Chase, Self::Ousting, Self::Forgery];
 
     /// The first of its seeds.
     pub fn first_seed(self) -> u64 {
@@ -43,6 +47,12 @@ impl Theme {
             Self::Access => add_access_changes(&mut plan),
             Self::Chase => add_chase(&mut plan, dice),
             Self::Ousting => plan = plan.in_two_regions(),
+            Self::Forgery => {
+                // A host that is copying a scope afresh cannot serve it if all the others fail just then.
+                plan.has_standoff = false;
+                // Nor may the floor leave one behind in the second round.
+                plan.tuning.log_bytes_max = Tuning::default().log_bytes_max;
+            }
         }
         plan
     }

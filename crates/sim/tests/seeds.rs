@@ -78,6 +78,11 @@ fn a_forced_voter_that_was_removed_meanwhile_hands_its_seam_over() {
 }
 
 #[test]
+fn hosts_and_devices_agree_again_after_one_name_is_given_to_two_groups() {
+    assert_theme(Theme::Forgery, 40, &["server: differed from another host"]);
+}
+
+#[test]
 fn the_seeds_that_once_failed_are_clean() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     assert_clean(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());

@@ -165,6 +165,18 @@ impl App<'_> {
         })
     }
 
+    /// The same for rows outside the buckets, wherever the view holds them.
+    pub fn check_prefix_is_of(&self, prefix: &str, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
+        let (view, name) = (self.run.replica.view(), &self.run.replica.identity().name);
+        scopes.iter().filter(|(scope, _)| view.holds(**scope, prefix)).try_for_each(|(&scope, rows)| {
+            let is_same = view.scan(scope, prefix).is_ok_and(|entries| {
+                with_prefix(rows, prefix).eq(entries.iter().map(|entry| (&entry.key, &entry.row)))
+            });
+            Rule::Convergence
+                .require(is_same, || format!("{name} and the servers differ in {scope}:{prefix}"))
+        })
+    }
+
     pub fn watch(&mut self, shape: Shape) -> Verdict {
         // Some shapes ask for their changes promptly, and some at leisure.
         let interval = Duration::from_millis(if shape.prefix.len().is_multiple_of(2) { 0 } else { 200 });

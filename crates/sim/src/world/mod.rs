@@ -8,6 +8,7 @@ mod agenda;
 mod backups;
 mod devices;
 mod faults;
+mod forger;
 mod inspector;
 mod links;
 mod operator;
@@ -30,7 +31,7 @@ use seamline_server::{Label, PeerMessage, Piece};
 use self::agenda::Agenda;
 pub(crate) use self::devices::Handheld;
 use self::links::Links;
-pub(crate) use self::servers::Host;
+pub(crate) use self::servers::{HOSTS_DIFFERED, Host};
 use self::wires::{End, Packet, Wire, WireId};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
@@ -105,7 +106,7 @@ pub(crate) struct World {
     /// The server that has lost data and is not yet whole again. While there is one, no other loses any.
     casualty: Option<ServerId>,
     /// Whether [`Fault::Ambush`] waits for the next receipt.
-    is_ambush_set: bool,
+    pub is_ambush_set: bool,
     agenda: Agenda<Happening>,
     /// Of every happening's time, and every byte sent.
     trace: DefaultHasher,

@@ -11,6 +11,7 @@ use seamline_server::{
     Action, Condition, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
 };
 
+use super::forger::is_forgers;
 use super::wires::{End, Packet, WireId};
 use super::{Happening, Node, World};
 use crate::dice::Dice;
@@ -19,6 +20,9 @@ use crate::violation::{Rule, Verdict};
 
 /// A server that asks for this many turns in a row, with nothing coming in, is spinning.
 const IDLE_TURNS_MAX: u32 = 20_000;
+
+/// The entry of the coverage that counts the alarms about hosts with different rows.
+pub(crate) const HOSTS_DIFFERED: &str = "server: differed from another host";
 
 /// A server's machine, whether or not the server is running.
 pub(crate) struct Host {
@@ -193,6 +197,7 @@ impl World {
         self.coverage.add("access: claims screened out", status.counters.screened_claims);
         self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
+        self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
     }
@@ -233,7 +238,9 @@ impl World {
         }
         let mut receipt_for = None;
         for action in actions {
-            if let Action::Device(session, ToDevice::Receipt(dot)) = action {
+            if let Action::Device(session, ToDevice::Receipt(dot)) = action
+                && !is_forgers(session)
+            {
                 self.oracle.on_receipt(dot);
                 receipt_for = Some(self.wires[wire_of(session).0].device);
             }
@@ -260,6 +267,7 @@ impl World {
 
     pub(super) fn carry_out(&mut self, id: ServerId, action: Action) -> Verdict {
         match action {
+            Action::Device(session, _) | Action::Close(session) if is_forgers(session) => {}
             Action::Device(session, message) => {
                 self.note_message(id, &message)?;
                 self.send_packet(wire_of(session), End::Device, Packet::Frame(codec::encode(&message)));
