@@ -167,9 +167,9 @@ pub(super) fn audit(
         let right: Right = decode(key, Some(row))?;
         let sold = sold_on(&right.grant, kept.iter().copied());
         let (mut refunded, out) = (refunded_on(&right.grant), out.remove(&right.grant).unwrap_or_default());
-        if sales.forcings.is_overruled(&right.grant) {
-            sales.forcings.require_alarm(right.grant.lender, || format!("{key} is overruled"))?;
-        }
+        let is_silent = sales.forcings.is_overruled(&right.grant)
+            && !sales.forcings.alarmed.contains(&right.grant.lender);
+        Rule::NoOversell.require(!is_silent, || format!("{key} is overruled, and a host raises no alarm"))?;
         if sales.forcings.is_of_alarmed_slice(&right.grant) {
             refunded = &refunded - &out;
         }

@@ -14,8 +14,6 @@ use seamline_core::rights::Grant;
 use seamline_core::{Scope, Units};
 use seamline_server::Charter;
 
-use crate::violation::{Rule, Verdict};
-
 /// More decisions than a seam makes in a run, and far fewer than forcing leaps over.
 const DECISIONS_MAX: u64 = 1 << 20;
 
@@ -27,14 +25,15 @@ pub(crate) struct Forcings {
     pub alarmed: BTreeSet<Scope>,
 }
 
-/// Units that were sold twice, and that only a forcing of `site` can excuse.
+/// Units that were sold twice, and that only the forcing of a lender can excuse.
 #[derive(Clone)]
 pub(super) struct Dispute {
-    pub site: Scope,
     pub item: String,
     pub units: Units,
-    /// Whether neither grant is overruled, so that the site must have given the units back.
-    pub is_of_given_back: bool,
+    /// The lenders whose grant is overruled.
+    pub overruled: Vec<Scope>,
+    /// The forced sites among two different lenders. One excuses it only if it has given the units back.
+    pub forced: Vec<Scope>,
 }
 
 impl Forcings {
@@ -61,10 +60,16 @@ impl Forcings {
         let is_of_forced_slice = |grant: &&Grant| {
             is_apart && grant.lender != grant.scope && self.charters.contains_key(&grant.lender)
         };
-        let overruled = grants.into_iter().find(|grant| self.is_overruled(grant));
-        let Grant { lender: site, item, .. } =
-            overruled.or_else(|| grants.into_iter().find(is_of_forced_slice))?.clone();
-        Some(Dispute { site, item, units: units.clone(), is_of_given_back: overruled.is_none() })
+        let overruled: Vec<_> =
+            grants.iter().filter(|it| self.is_overruled(it)).map(|it| it.lender).collect();
+        let forced: Vec<_> = grants.into_iter().filter(is_of_forced_slice).map(|it| it.lender).collect();
+        let may_be_excused = !overruled.is_empty() || !forced.is_empty();
+        may_be_excused.then(|| Dispute {
+            item: grants[0].item.clone(),
+            units: units.clone(),
+            overruled,
+            forced,
+        })
     }
 
     /// Whether a grant is from the slice of a site whose overruled decisions have turned up.
@@ -72,10 +77,5 @@ impl Forcings {
         grant.lender != grant.scope
             && self.charters.contains_key(&grant.lender)
             && self.alarmed.contains(&grant.lender)
-    }
-
-    pub(super) fn require_alarm(&self, site: Scope, cause: impl FnOnce() -> String) -> Verdict {
-        let evidence = || format!("{}, and a host of {site} raises no alarm", cause());
-        Rule::NoOversell.require(self.alarmed.contains(&site), evidence)
     }
 }

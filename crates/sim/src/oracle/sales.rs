@@ -144,12 +144,14 @@ impl Sales {
     }
 
     fn require_excuse(&self, dispute: &Dispute, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
-        let Dispute { site, item, units, is_of_given_back } = dispute;
-        let twice = || format!("units {units:?} of {item} were sold twice");
+        let Dispute { item, units, overruled, forced } = dispute;
         let stock = self.stock.iter().find(|stock| stock.item == *item).expect("only stock is sold");
-        let given_back = stock.account(scopes)?.given_back.remove(site).unwrap_or_default();
-        Rule::NoOversell.require(!is_of_given_back || units.is_subset(&given_back), twice)?;
-        self.forcings.require_alarm(*site, twice)
+        let given_back = stock.account(scopes)?.given_back;
+        let gave_back = |site: &&Scope| given_back.get(site).is_some_and(|all| units.is_subset(all));
+        let mut causes = overruled.iter().chain(forced.iter().filter(gave_back));
+        Rule::NoOversell.require(causes.any(|site| self.forcings.alarmed.contains(site)), || {
+            format!("units {units:?} of {item} were sold twice, with no overruled decision or no alarm")
+        })
     }
 
     pub(super) fn is_confirmed(&self, sale: &Sale) -> bool {
