@@ -275,7 +275,8 @@ impl Server {
         }
         self.sessions.tick(context!(self, now))?;
         self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;
-        if let Some(edit) = self.keeping.mend(&self.lanes, context!(self, now))? {
+        let context = context!(self, now);
+        if let Some(edit) = self.keeping.mend(&self.lanes, context)? {
             self.sessions.clerk().note = Some(edit);
         }
         self.govern(now)
