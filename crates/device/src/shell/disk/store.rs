@@ -36,6 +36,8 @@ pub(in crate::shell) struct Store {
     journal: Journal,
     /// What the journal's current file comes to.
     recent: Changes,
+    /// When that file is due. The first is drawn, or a site's gates, which get the same rows, would file together.
+    recent_bytes_max: usize,
     /// Its other file, until the database is known to have that.
     filing: Option<Filing>,
 }
@@ -62,8 +64,9 @@ impl Store {
         }
         database.file(&recovered, journal.next)?;
         database.hold_snapshot(true)?;
-        let files = journal.files();
-        Ok((Self { path, database, journal, recent: Changes::new(), filing: None }, files))
+        let (files, recent_bytes_max) =
+            (journal.files(), rand::random_range(UNFILED_BYTES / 8..UNFILED_BYTES));
+        Ok((Self { path, database, journal, recent: Changes::new(), recent_bytes_max, filing: None }, files))
     }
 
     /// Starts a filing when one is due. It waits, or fails, only if the one before has fallen a whole turn behind.
@@ -76,7 +79,7 @@ impl Store {
         {
             tracing::warn!(%error, "could not file the journal, which still has everything");
         }
-        if self.journal.bytes >= UNFILED_BYTES && self.filing.is_none() {
+        if self.journal.bytes >= self.recent_bytes_max && self.filing.is_none() {
             self.start_filing()?;
         }
         Ok(())
@@ -90,6 +93,7 @@ impl Store {
         let thread = thread::Builder::new().name("filing".into()).spawn(file).ok();
         self.filing = Some(Filing { changes, next, thread });
         self.journal.change_files();
+        self.recent_bytes_max = UNFILED_BYTES;
         Ok(())
     }
 
