@@ -45,7 +45,7 @@ pub(crate) fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
 pub(crate) struct Reception {
     pub identity: Arc<ServerIdentity>,
     pub acceptor: Acceptor,
-    /// Handshakes get a thread to themselves, so that a flood of them cannot slow established connections.
+    /// Handshakes get threads to themselves, so that a flood of them cannot slow established connections.
     pub handshakes: Handle,
     pub inbox: Inbox,
 }

@@ -39,6 +39,8 @@ use crate::{Event, Settings, Tuning, admin};
 
 /// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.
 const NETWORK_THREADS: usize = 2;
+/// They are idle until a neighbour fails, and then all its devices call at once.
+const HANDSHAKE_THREADS: usize = 4;
 
 /// How to run a server.
 pub struct Options {
@@ -121,7 +123,8 @@ pub fn run(
     let first = recovery.start();
 
     let (inbox, inputs) = inbox::open();
-    let (handshakes, network) = (start_runtime("handshakes", 1)?, start_runtime("network", NETWORK_THREADS)?);
+    let (handshakes, network) =
+        (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("network", NETWORK_THREADS)?);
     let _within_network = network.enter();
     let reception = Reception {
         identity: identity.into(),
