@@ -54,10 +54,6 @@ pub(super) enum Next {
 }
 
 impl Follower {
-    pub fn is_in_a_pass(&self) -> bool {
-        self.pass.is_some()
-    }
-
     /// Picks up from what the device says it has, as far as this server can make sense of it.
     pub fn resume(watched: Watched, shown: Option<&Bookmark>, state: &State) -> Self {
         let Watched { id, shape, held, staged, .. } = watched;
@@ -77,6 +73,11 @@ impl Follower {
             None => (shown.filter(|_| held).and_then(age), None),
         };
         Self { id, shape, is_held: held, is_staged: staged.is_some(), since, pass }
+    }
+
+    /// The cut after which it needs the shape's changes, if it has rows.
+    pub fn since(&self) -> Option<Stamp> {
+        self.since.as_ref().map(|age| age.stamp)
     }
 
     pub fn needs_scan(&self, watch: &Watch) -> bool {

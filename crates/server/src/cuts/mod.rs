@@ -7,6 +7,7 @@
 mod feed;
 mod follower;
 mod reads;
+mod wake;
 mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,6 +23,7 @@ use seamline_core::{Moment, Scope, WriterId};
 
 use self::feed::Feed;
 use self::follower::{Age, Follower};
+use self::wake::Wake;
 use self::watches::Watches;
 use crate::disk::Result;
 use crate::event::Context;
@@ -38,6 +40,7 @@ const SCANS_PER_POLL: usize = 2;
 pub(crate) struct Cuts {
     feeds: BTreeMap<SessionId, Feed>,
     watches: Watches,
+    wake: Wake,
     /// Who wants each writer's mark. A device that has reconnected may briefly have two sessions.
     listeners: HashMap<WriterId, Vec<SessionId>>,
     schedule: BTreeSet<(Moment, SessionId)>,
@@ -52,6 +55,7 @@ impl Cuts {
         Self {
             feeds: BTreeMap::new(),
             watches: Watches::default(),
+            wake: Wake::default(),
             listeners: HashMap::default(),
             schedule: BTreeSet::new(),
             scans: VecDeque::new(),
@@ -120,7 +124,13 @@ impl Cuts {
             if shape.prefix.starts_with(RIGHT_PREFIX) { ECHO_INTERVAL } else { self.tuning.cut_interval };
         let interval = watched.interval.min(REFRESH_INTERVAL).max(least);
         self.watches.add(shape, (session, id), interval, context.state.stamp());
-        feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
+        let follower =
+            feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
+        if let Some(since) =
+            follower.since().filter(|&since| context.state.remembers_since(follower.shape.scope, since))
+        {
+            self.watches.reach_back(&follower.shape, since, &self.wake);
+        }
         self.serve_by(session, context.now);
         Ok(())
     }
@@ -154,7 +164,7 @@ impl Cuts {
 
     /// Whether any of a device's shapes is having a pass.
     pub fn is_catching_up(&self, session: SessionId) -> bool {
-        self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(Follower::is_in_a_pass))
+        self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(Follower::is_in_pass))
     }
 
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
@@ -170,6 +180,7 @@ impl Cuts {
         for row in &applied.rows {
             watches.record(row, stamp, self.tuning.recent_bytes, &mut notify);
         }
+        self.wake.push(stamp, applied.rows.clone(), self.tuning.recent_bytes);
         for dot in &applied.marks {
             for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
                 let feed = feeds.get_mut(&session).expect("listeners have feeds");

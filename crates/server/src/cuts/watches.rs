@@ -12,6 +12,7 @@ use seamline_core::protocol::{KeyedRow, ShapeId};
 use seamline_core::rights::{RIGHT_PREFIX, Right};
 use seamline_core::{Row, Scope, Shape, codec, key};
 
+use super::wake::Wake;
 use crate::SessionId;
 use crate::state::Stamp;
 
@@ -76,6 +77,26 @@ impl Watches {
         &self.0[&shape.scope].by_prefix[&shape.prefix]
     }
 
+    /// Makes a shape's changes reach back to a cut, if the wake still has those before the ones that it kept.
+    pub fn reach_back(&mut self, shape: &Shape, since: Stamp, wake: &Wake) {
+        let watch = self.0.get_mut(&shape.scope).and_then(|watches| watches.by_prefix.get_mut(&shape.prefix));
+        let Some((watch, changes)) =
+            watch.filter(|watch| !watch.reaches(since)).zip(wake.changes(shape, since))
+        else {
+            return;
+        };
+        // The cut at which it is complete may still be there in part.
+        while let Some(change) = watch.changes.pop_front_if(|change| change.stamp <= watch.complete_since) {
+            watch.bytes -= change.bytes;
+        }
+        for (stamp, row) in changes.filter(|(stamp, _)| *stamp <= watch.complete_since) {
+            let change = Change::new(stamp, row);
+            watch.bytes += change.bytes;
+            watch.changes.push_front(change);
+        }
+        watch.complete_since = since;
+    }
+
     /// Forgets a scope's changes up to a cut, so that every watcher needs a pass. Calls `notify` for each.
     pub fn forget(&mut self, scope: Scope, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
         for watch in self.0.get_mut(&scope).into_iter().flat_map(|watches| watches.by_prefix.values_mut()) {
@@ -104,10 +125,16 @@ impl Watches {
                     notify(session, if is_urgent { Duration::ZERO } else { interval });
                 }
             }
-            let row =
-                if is_used_up(key, &row.1) { Arc::new((key.clone(), Row::default())) } else { row.clone() };
-            watch.push(Change { stamp, bytes: codec::encoded_len(&row), row }, bytes_max);
+            watch.push(Change::new(stamp, row), bytes_max);
         }
+    }
+}
+
+impl Change {
+    fn new(stamp: Stamp, row: &KeyedRow) -> Self {
+        let row =
+            if is_used_up(&row.0, &row.1) { Arc::new((row.0.clone(), Row::default())) } else { row.clone() };
+        Self { stamp, bytes: codec::encoded_len(&row), row }
     }
 }
 
