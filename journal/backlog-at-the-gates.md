@@ -1,7 +1,5 @@
 # A returning backlog, and the gates behind it
 
-**This is a miss that still stands.**
-
 ## The problem
 
 When a site comes back with 324,000 sales, they are safe in 12 to 16 s and at the gates in 29 to 38 s, both inside the target. But a gate shows cuts in order, so a live sale made
@@ -26,8 +24,27 @@ The idea of the second was that gates would keep up with a slower stream, and th
 Fifty gates must store 16 million rows between them. In the paced run they used 7.8 cores, about 19 µs a row: 22% in SQLite, 19% reading and writing its pages, 8% syncing, and 11% comparing and copying keys.
 They wrote 500 to 800 MB/s, which is all that the disk takes, and some ten times the size of the rows. Rows arrive at 450 places in the list at once, and each piece dirties a page at each.
 
-## What we would try next
+## What we thought of next
 
 - Store a device's rows as sorted runs that are merged later, so that the cost of a row doesn't depend on where it lands.
 - Let live sales overtake. A cut must include a sale's causes, and today those are everything that its *server* had applied. If a backlog went into a lane of its own, that a server's cuts
   take in only as fast as its gates follow, a till that had never been away would not depend on it. Tills that were away still would, on their own part.
+
+## The third design, which we kept
+
+We did neither. With [rows filed in the background](one-sync-for-a-sale.md), a gate's cost fell from 19 µs a row to about 9, and pacing was worth a second try.
+This time the pace is the *scope's*: each host counts every group that it applies there, from any lane, and lets its backlogs in only while that is under 16,000 a second.
+So the hosts share the rate with no message, and one that is left alone with the last devices gets all of it.
+
+`offline.toml` cut to 60 s, one run each, with 8 to 16 cores busy with other work:
+
+| | disks | safe in | at the gates in | tap-to-gate p99 |
+| --- | --- | --- | --- | --- |
+| new gates, no pacing | in memory | about 20 s, by the progress lines | not comparable | 28 s |
+| paced by scope | in memory | 24.2 s | 24.2 s | 396 ms |
+| paced by scope | real | 24.0 s | 24.0 s | 466 ms |
+
+Cheaper gates alone changed nothing, which we had not expected. Unpaced, the three hosts' main threads were full at 28,000 sales a second, and the gates were idle: their cuts were late, not slow.
+
+**What it costs.** A backlog is safe a few seconds later than it could be. The rate is a setting, taken from the target (324,000 sales in 30 s, with slack), and does not adapt: slower gates need a lower one.
+Slowing down for a gate that falls behind would adapt, but then one bad handheld could keep a whole site's sales unsafe. Sales *for other sites* made by a draining till wait their turn in its outbox.

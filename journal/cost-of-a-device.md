@@ -41,7 +41,9 @@ We also tried sending gates a cut every 50 ms instead of 25. That run was swampe
 **We trusted one machine too much.** Those runs were on a Xeon. On an idle EPYC, `a20ae74` had a p99 of 6 to 12 s in [three runs](../docs/benchmarks.md#today), not 1 s.
 We don't know why, and have not tried the drawn limit there.
 
-## What is left
+## What was left
+
+Both are taken up in [one-sync-for-a-sale.md](one-sync-for-a-sale.md).
 
 A sale is two syncs, one of the database and one of the witness, and `peak.toml` makes about 45,000 writes a second on the one disk. If the witness file were a small redo log,
 it would be the only thing to sync, and the database could follow at leisure. We have not built that.

@@ -1,5 +1,7 @@
 # The device's database, and who waits for it
 
+*The sync has since moved out of SQLite: see [one-sync-for-a-sale.md](one-sync-for-a-sale.md).*
+
 **Problem.** A sale is confirmed only once it is on disk. But reads, cuts and heartbeats must not wait for that, and a loader that
 pipelines thousands of sales a second must not pay a sync for each.
 

@@ -21,7 +21,8 @@ const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
 pub struct Options {
     /// A directory of its own, made if it is missing.
     pub directory: PathBuf,
-    /// The file that tells a restart from a restore. **Put it where backups don't reach.** By default it is
+    /// The file that tells a restart from a restore. **Put it where backups don't reach,** on a real disk: after a power
+    /// cut it may have the only copy of the latest sales. By default it is
     /// in `directory`, which catches a restored database but not a restored directory.
     pub witness: Option<PathBuf>,
     /// Needed, with a network, the first time only. After that it is ignored.

@@ -1,0 +1,49 @@
+# One sync for a sale
+
+## The problem
+
+`peak.toml` had a p99 of half a second on one machine and of ten seconds on another, and we did not know why. Then the first machine had a bad minute, and showed both within five:
+at its best its disk took 47,000 writes a second, and at its worst about 20,000. We were asking for 45,000. Past that point every sync waits in one long queue, a server's included,
+and a sale needs several in a row.
+
+A trace of the block layer said where they came from. On a file system with no journal, a sync is three requests: the data, the inode, and a flush. A sale was two syncs, of SQLite's log and then of the
+witness. And every cut, however small, put two or three pages into that log, for the next sync to write.
+
+## Options
+
+1. **Sync the witness lazily.** Only reasoned about. A power cut and then a restore from the last seconds would sell a right twice. No.
+2. **Write both at once, and wait for both.** Only reasoned about. A crash could leave the witness ahead, which looks like a restore and strands a till's stock. It is still two syncs.
+3. **The witness file is the only log.** Only reasoned about. A backup would lack the latest saved edits, and so would a restored copy's outbox.
+4. **Write the batch to both, and sync only the witness.** Built. Batches are appended to a journal beside the database, unsynced. The witness goes to its own file in one checksummed frame with the
+   journal's unsynced end. The two cannot part, a backup has everything, and after a power cut the witness file fills in what the journal lost.
+
+With a journal of our own in front, SQLite is off the path of a sale altogether. A thread files 4 MB at a time, so a gate no longer stops for that.
+
+A 45 s copy of `peak.toml` with stock that does not run out, with 7 to 12 cores of other work; these are single runs, and [the alternating ones](../docs/benchmarks.md) are what counts:
+
+| | tills' cores | gates' cores | written | p99 |
+| --- | --- | --- | --- | --- |
+| before, with the disk well (the whole `peak.toml`, a quarter of its sales refused) | 7.7 | 6.1 | 271 MB/s | 459 ms |
+| before, with the disk slow | 9.2 | 3.7 | 195 MB/s | 10 s |
+| the journal, and the first fix below | 5.7 | 4.5 | 148 MB/s | 928 ms |
+| the same, with the disk slow and six other labs running | 7.0 | 1.5 | 73 MB/s | 44 s |
+| all of this entry, with the disk well | 5.5 | 4.5 | 143 MB/s | 190 ms |
+
+## Found on the way
+
+- **Two threads that nobody meant to have.** A device polled its standard streams if they were pipes, and the lab gave it a socket. So every line went through a blocking thread, each way.
+  We had profiled this for hours and blamed cold caches. It is most of why a rush "did not fit the machine". The lab now uses pipes too, since a socket wakes its writer whenever the other end reads.
+- **Servers synced more than the fleet did.** Each batch is a sync on three servers, and each sealed one every 4 ms. It is now every 10 ms, and at once when idle. That adds some 5 ms to the median.
+
+## What it costs
+
+- The witness file is now 64 kB and holds sales, so it cannot be a counter in a keystore. Lose it between a power cut and the next open, and the last sales are lost with it, unless they were uploaded.
+- A copy that is restored within seconds, in the same run, may be brought up to date by the witness file instead of being found out. It then is no longer a copy, and rightly keeps its rights.
+- The journal is 130 lines of our own storage code, where we had wanted none. A property test cuts the power at every step.
+- The database's format is version 2. Nothing was released with version 1, so there is no conversion.
+
+## What we got wrong
+
+We dropped the drawn limit on filing, thinking that a background thread had no need of it. A site's gates then all filed in the same second, and stalled the disk for everyone for several. The first filing is drawn again.
+
+Nothing here helps on a disk that is slow enough. At 5,000 actions a second the fleet needs 15,000 requests a second whatever we do.
