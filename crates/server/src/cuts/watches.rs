@@ -86,9 +86,8 @@ impl Watches {
             return;
         };
         // The cut at which it is complete may still be there in part.
-        while let Some(change) = watch.changes.pop_front_if(|change| change.stamp <= watch.complete_since) {
-            watch.bytes -= change.bytes;
-        }
+        let partial = watch.changes.partition_point(|change| change.stamp <= watch.complete_since);
+        watch.bytes -= watch.changes.drain(..partial).map(|change| change.bytes).sum::<usize>();
         for (stamp, row) in changes.filter(|(stamp, _)| *stamp <= watch.complete_since) {
             let change = Change::new(stamp, row);
             watch.bytes += change.bytes;
