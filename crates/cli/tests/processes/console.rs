@@ -190,13 +190,15 @@ async fn items_come_in_pages_and_dealt_stock_adds_up() {
     .await;
 }
 
+fn copy_with_witness(cluster: &Cluster, from: &str, to: &str) {
+    copy_directory(cluster, from, to);
+    let [from, to] = [from, to].map(|name| cluster.path(&format!("{name}.witness")));
+    std::fs::copy(from, to).unwrap();
+}
+
 /// A till whose database and witness are rolled back together cannot know what it has sold.
 async fn sell_one_seat_twice(cluster: &Cluster, seat: &str) -> Staff {
-    let copy = |from: &str, to: &str| {
-        copy_directory(cluster, from, to);
-        let [from, to] = [from, to].map(|name| cluster.path(&format!("{name}.witness")));
-        std::fs::copy(from, to).unwrap();
-    };
+    let copy = |from, to| copy_with_witness(cluster, from, to);
     let mut till = Staff::join(cluster, "cheat", north()).await;
     till.hold(seat).await;
     till.go_offline(cluster).await;
@@ -208,6 +210,25 @@ async fn sell_one_seat_twice(cluster: &Cluster, seat: &str) -> Staff {
         till = till.restart(cluster, || copy("earlier", "cheat")).await;
     }
     till
+}
+
+#[tokio::test]
+async fn selling_a_right_that_has_been_retired_raises_an_alarm() {
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join(&cluster, "cheat", north()).await;
+    till.hold("2A").await;
+    till = till.restart(&cluster, || copy_with_witness(&cluster, "cheat", "earlier")).await;
+    till.ask(json!({ "op": "hand_back" })).await;
+    let rights = json!({ "op": "fetch", "prefixes": ["$right/"], "digest": true });
+    eventually("the retirement", async || office.ask(rights.clone()).await["count"] == 0).await;
+
+    till.go_offline(&cluster).await;
+    till = till.restart(&cluster, || copy_with_witness(&cluster, "earlier", "cheat")).await;
+    till.sell("late", &[line("2A", 100)]).await;
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    let alarms = json!([{ "kind": "double_spend", "subject": "cheat" }]);
+    until_shown(&cluster, 2, "/api/attention", json!({ "alarm_count": 1, "alarms": alarms })).await;
 }
 
 #[tokio::test]
