@@ -67,12 +67,17 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn take_stage(&mut self, stage: &Stage) -> Result<(), Error> {
         if let Some(stack) = self.shapes.get(stage.shape) {
-            let is_first = !stack.is_staging();
+            let (is_first, scope) = (!stack.is_staging(), stack.shape.scope);
             let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
             shapes.stage(stage, &mut batch);
             self.write(&batch)?;
             self.shapes = shapes;
-            self.queries.rows_staged(stage, is_first);
+            // Like a session's first cut, the catch-up before it may repeat what the device had.
+            let (view, may_repeat) =
+                (View::new(&self.storage, &self.shapes, &self.overlay), !self.is_up_to_date());
+            self.queries.rows_staged(stage, is_first, |key, row| {
+                may_repeat && !self.overlay.touches(scope, key) && view.row(scope, key).as_ref() == Ok(row)
+            });
         }
         self.session.iter_mut().for_each(|session| session.applied += 1);
         Ok(())

@@ -95,7 +95,7 @@ impl Queries {
     }
 
     /// Notes the keys of a stage, which is the first of its catch-up or continues one.
-    pub fn rows_staged(&mut self, stage: &Stage, is_first: bool) {
+    pub fn rows_staged(&mut self, stage: &Stage, is_first: bool, is_repeat: impl Fn(&str, &Row) -> bool) {
         if is_first {
             self.staged.insert(stage.shape, BTreeSet::new());
         }
@@ -103,7 +103,8 @@ impl Queries {
         if stage.from_scratch || self.queries.is_empty() || keys.len() + stage.rows.len() > STALE_KEYS_MAX {
             self.staged.remove(&stage.shape);
         } else {
-            keys.extend(stage.rows.iter().map(|keyed| keyed.0.clone()));
+            let news = stage.rows.iter().filter(|keyed| !is_repeat(&keyed.0, &keyed.1));
+            keys.extend(news.map(|keyed| keyed.0.clone()));
         }
     }
 

@@ -191,6 +191,21 @@ fn a_live_query_fires_once_for_each_change() {
 }
 
 #[test]
+fn a_live_query_does_not_fire_for_a_row_that_a_catch_up_repeats() {
+    let mut bench = Bench::online();
+    bench.cut(&[], vec![(FIRST_SHAPE, vec![register("a", "x"), register("b", "x")])]);
+    bench.restart();
+    let query = bench.replica.add_query(vec![Shape::new(home(), "")]);
+    assert_eq!(next_delivery(&mut bench, query), Some((true, vec!["a".into(), "b".into()])));
+
+    bench.accept();
+    bench.receive(ToDevice::Welcome);
+    bench.stage(false, vec![register("a", "x"), register("b", "y"), register("c", "x")]);
+    bench.cut(&[], vec![(FIRST_SHAPE, Vec::new())]);
+    assert_eq!(next_delivery(&mut bench, query), Some((false, vec!["b".into(), "c".into()])));
+}
+
+#[test]
 fn a_delivery_that_takes_many_steps_has_whole_groups() {
     let mut bench = Bench::online();
     bench.cut(&[], vec![(FIRST_SHAPE, (1000..3000).map(|key| register(&key.to_string(), "old")).collect())]);
