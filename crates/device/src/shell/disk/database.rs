@@ -1,16 +1,26 @@
 //! The SQLite database: every record under its key, as of some point in the journal.
+//!
+//! SQLite lays a log over whatever file has the database's name. If a backup has taken that name since a kill, the
+//! result is old rows at a current point in the journal, which the witness would vouch for. So each filing draws a
+//! *seal* for the file's header and records the one before. A log is kept only if the file has one of the two.
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OptionalExtension};
 use seamline_core::Bytes;
 
 use crate::{Error, Record, StorageError};
 
 /// Covers the schema, the journal, and the encoding of every record.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// Where a file's header has SQLite's `application_id`, which serves as the seal.
+const SEAL_OFFSET: u64 = 68;
 
 /// The log is copied into the database after each filing, and then reused. The cache is small because the operating
 /// system has the same pages.
@@ -23,8 +33,8 @@ const SETTINGS: &str = "
 ";
 const SCHEMA: &str = "
     CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
-    CREATE TABLE journal (next INTEGER NOT NULL);
-    INSERT INTO journal VALUES (random());
+    CREATE TABLE journal (next INTEGER NOT NULL, previous_seal INTEGER NOT NULL);
+    INSERT INTO journal VALUES (random(), 0);
 ";
 
 /// What some batches come to: each key's new value, or none if it is deleted.
@@ -37,6 +47,7 @@ pub(super) struct Database(Connection);
 impl Database {
     /// Opens a database, or creates it.
     pub fn open(path: &Path) -> Result<Self, Error> {
+        let seal = seal_of_file(path).map_err(StorageError::from)?;
         let database = Self::connect(path)?;
         let version = database.0.pragma_query_value(None, "user_version", |row| row.get(0));
         match version.map_err(StorageError::from)? {
@@ -44,7 +55,8 @@ impl Database {
                 let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;");
                 database.0.execute_batch(&create).map_err(StorageError::from)?;
             }
-            FORMAT_VERSION => {}
+            FORMAT_VERSION if database.follows(seal)? => {}
+            FORMAT_VERSION => return Ok(database.without_log(path)?),
             found => return Err(Error::UnknownFormat { found, supported: FORMAT_VERSION }),
         }
         Ok(database)
@@ -57,6 +69,21 @@ impl Database {
         Ok(Self(connection))
     }
 
+    /// Whether what SQLite shows is the file with this seal, or the next filing after it.
+    fn follows(&self, seal: i32) -> Result<bool, StorageError> {
+        let select = "SELECT ? IN (previous_seal, application_id) FROM journal, pragma_application_id";
+        Ok(self.0.query_row(select, [seal], |row| row.get(0))?)
+    }
+
+    fn without_log(self, path: &Path) -> Result<Self, StorageError> {
+        self.0.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        drop(self);
+        let mut log_path = path.as_os_str().to_owned();
+        log_path.push("-wal");
+        fs::remove_file(log_path)?;
+        Self::connect(path)
+    }
+
     /// The number of the first journal record that it lacks.
     pub fn next(&self) -> Result<u64, StorageError> {
         Ok(self.0.query_row("SELECT next FROM journal", [], |row| row.get(0)).map(i64::cast_unsigned)?)
@@ -64,6 +91,10 @@ impl Database {
 
     /// Makes the changes of the records before `next`, all or none, and syncs.
     pub fn file(&mut self, changes: &Changes, next: u64) -> Result<(), StorageError> {
+        // The file must never be two filings behind its log.
+        if self.0.query_row("PRAGMA wal_checkpoint(FULL)", [], |is_busy| is_busy.get(0))? {
+            return Err(StorageError::Failed("another program is reading the database".into()));
+        }
         let transaction = self.0.transaction()?;
         {
             let mut put = transaction
@@ -76,7 +107,9 @@ impl Database {
                 };
             }
         }
-        transaction.execute("UPDATE journal SET next = ?", [next.cast_signed()])?;
+        let advance = "UPDATE journal SET next = ?, previous_seal = (SELECT * FROM pragma_application_id)";
+        transaction.execute(advance, [next.cast_signed()])?;
+        transaction.pragma_update(None, "application_id", rand::random_range(1..=i32::MAX))?;
         Ok(transaction.commit()?)
     }
 
@@ -104,6 +137,15 @@ impl Database {
             .prepare_cached("SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key")?;
         let mut records = select.query_map([keys.start, keys.end], |row| Ok((row.get(0)?, row.get(1)?)))?;
         Ok(read(&mut records)?)
+    }
+}
+
+/// The seal of the file itself, whatever its log says. Zero before the first filing.
+fn seal_of_file(path: &Path) -> io::Result<i32> {
+    let mut seal = [0; size_of::<i32>()];
+    match File::open(path).and_then(|file| file.read_exact_at(&mut seal, SEAL_OFFSET)) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(0),
+        read => read.map(|()| i32::from_be_bytes(seal)),
     }
 }
 

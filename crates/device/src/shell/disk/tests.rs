@@ -167,3 +167,35 @@ fn an_old_copy_takes_no_record_from_beyond_a_gap() {
     let (bench, found) = Bench::open(backup);
     assert_eq!((found, bench.records().len()), (Some(witness(1, 1)), 1));
 }
+
+/// The log has only the pages that the last filing changed. Over an older database, it would make that look current.
+#[test]
+fn a_restored_database_takes_nothing_from_the_log_of_the_one_that_it_replaces() {
+    let close = |Bench { directory, .. }| directory;
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    put(&mut bench, 0);
+    let directory = close(bench);
+    let backup = fs::read(directory.path().join("device.db")).unwrap();
+    let (mut bench, _) = Bench::open(directory);
+    put(&mut bench, 1);
+    let (mut bench, _) = Bench::open(close(bench));
+    put(&mut bench, 2);
+    let killed = bench.copy();
+    fs::write(killed.path().join("device.db"), backup).unwrap();
+
+    assert_eq!(Bench::open(killed).0.records(), [(vec![0], vec![0])]);
+}
+
+#[test]
+fn a_filing_that_has_reached_only_the_log_is_kept() {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    put(&mut bench, 0);
+    let killed = bench.copy();
+    let before = fs::read(killed.path().join("device.db")).unwrap();
+    let (mut bench, _) = Bench::open(killed);
+    put(&mut bench, 1);
+    let killed = bench.copy();
+    fs::write(killed.path().join("device.db"), before).unwrap();
+
+    assert_eq!(Bench::open(killed).0.records().len(), 2);
+}
