@@ -49,6 +49,9 @@ impl WitnessFile {
         (&file).take(FILE_BYTES_MAX as u64).read_to_end(&mut bytes)?;
         // In one piece and at its full size, so that a sync has only its own page to write. It works without, too.
         file.write_all_at(&vec![0; FILE_BYTES_MAX - bytes.len()], bytes.len() as u64).ok();
+        // A killed run's last word may not be on the disk yet. If a power cut took it back after this run had
+        // inherited it, the device would take itself for a restored copy.
+        file.sync_data().ok();
         Ok((Self { file, end: None }, parse(&bytes).unwrap_or_default()))
     }
 
