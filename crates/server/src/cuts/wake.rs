@@ -6,12 +6,12 @@
 use std::collections::VecDeque;
 
 use seamline_core::protocol::KeyedRow;
-use seamline_core::{Scope, Shape, key};
+use seamline_core::{Row, Scope, Shape, key};
 
 use crate::state::Stamp;
 
-/// What a row is taken to weigh, to save measuring each.
-const ROW_BYTES: usize = 256;
+/// The least that a row is taken to weigh.
+const ROW_BYTES_MIN: usize = 256;
 /// A device that is further behind than this was away, and has not just failed over.
 const CUTS_MAX: usize = 512;
 
@@ -19,15 +19,15 @@ const CUTS_MAX: usize = 512;
 pub(super) struct Wake {
     /// Consecutive cuts, oldest first, each with its rows in order of scope and key.
     cuts: VecDeque<(Stamp, Vec<(Scope, KeyedRow)>)>,
-    rows: usize,
+    bytes: usize,
 }
 
 impl Wake {
     pub fn push(&mut self, stamp: Stamp, rows: Vec<(Scope, KeyedRow)>, bytes_max: usize) {
-        self.rows += rows.len();
+        self.bytes += weigh(&rows);
         self.cuts.push_back((stamp, rows));
-        while self.rows * ROW_BYTES > bytes_max || self.cuts.len() > CUTS_MAX {
-            self.rows -= self.cuts.pop_front().map_or(0, |(_, rows)| rows.len());
+        while self.bytes > bytes_max || self.cuts.len() > CUTS_MAX {
+            self.bytes -= self.cuts.pop_front().map_or(0, |(_, rows)| weigh(&rows));
         }
     }
 
@@ -46,5 +46,34 @@ impl Wake {
         };
         let later = self.cuts.iter().rev().take_while(move |(stamp, _)| *stamp > since);
         (self.cuts.front()?.0.0 <= since.0 + 1).then(|| later.flat_map(in_shape))
+    }
+}
+
+fn weigh(rows: &[(Scope, KeyedRow)]) -> usize {
+    let bytes = |(key, row): &(String, Row)| {
+        key.len() + row.versions.iter().map(|version| version.value.len()).sum::<usize>()
+    };
+    rows.iter().map(|(_, keyed)| bytes(keyed).max(ROW_BYTES_MIN)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use seamline_core::{Dot, Version, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn large_rows_count_for_what_they_weigh() {
+        let (shape, mut wake) = (Shape::new("site".parse().unwrap(), ""), Wake::default());
+        for sequence in 1..=100 {
+            let version =
+                Version { dot: Dot { writer: WriterId([1; 10]), sequence }, value: vec![0; 100_000].into() };
+            let row = Arc::new(("photo".into(), Row { versions: vec![version], ..Row::default() }));
+            wake.push(Stamp(sequence), vec![(shape.scope, row)], 1 << 20);
+        }
+        assert_eq!(wake.changes(&shape, Stamp(90)).map(Iterator::count), Some(10));
+        assert!(wake.changes(&shape, Stamp(89)).is_none());
     }
 }
