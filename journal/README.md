@@ -12,6 +12,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [The device's view: folded edits over layered shapes](device-view.md)
 - [When a device leaves its server](device-failover.md)
 - [Secondary indexes](local-indexes.md)
+- [One name for two groups](forged-dots.md)
 - [Identity: who may connect, and as whom](identity.md)
 
 **The seam and the sale**
@@ -30,6 +31,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
 - [Retiring rights, and why dead lanes stay](retiring-rights.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
+- [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [When every machine is slow](slow-everywhere.md)
@@ -37,6 +39,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 **Knowing that it is right**
 
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
+- [A seam row that makes no sense](unsound-rows.md)
 - [Judging a record](judging-a-record.md)
 - [The lab's network, and many hosts](lab-network.md)
 - [What the first full-size runs showed](lab-first-runs.md)

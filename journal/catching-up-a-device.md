@@ -28,12 +28,17 @@ sweep, bounds the space, and never forces a resend in a quiet scope however long
 
 ## A bug that 130,000 seeds missed
 
-One baseline run of `offline.toml` ended with two gates that had the same number of rows and different digests. We had only those three lines of the verdict, so what follows was found by reading, and has not been
-reproduced end to end. It is the only way that we could find to get that result.
+One baseline run of `offline.toml` ended with two gates that had the same number of rows and different digests. We had only those three lines of the verdict, so what follows was found by reading. It is the only way that we could find to get that result.
 
 A device too far behind for one cut was staged the recent changes in pieces, each row as it was at the end of its piece. After a failover, "recent" starts from the cut of the new host that the bookmark includes, which is
 *older* than what the device shows. So a piece could carry an older version of a row than the device had. A later piece would mend that, unless the device moved again first, to a third host whose included cut already had the
 newer version. That host saw no reason to send the row, and the stale one was switched in for good. It takes a row written twice, a large piece, and two failovers in quick succession.
 
 The rule that was broken is the one at the top of "No snapshots": every staged row is no older than the bookmark. Pieces now carry each row as it is at present, and a unit test holds them to it.
-The simulator should be taught to aim at this.
+
+**Teaching the simulator.** Its pages were small enough already. What it lacked was a connection that ends *between two pieces*, on a host that has the shape in memory. So a theme of its own gives all devices one home,
+and resets a device's connection after 30% of its pieces. With the fix taken out, that failed first at the theme's seed 738. Putting the hosts 8 to 100 ms apart, so that their bookmarks of each other lag, brought it to seed 189.
+That is the `stage-rows-as-they-are` mutant. It shows that the bug was real. It does not show that it was the one in that run, whose record is gone.
+
+The same theme files a device's rows one to eight at a time. No simulated shape had ever reached the usual 200, so filing in several steps had never been simulated. Two mutants of it fall at the first seed.
+With the fix in place, the theme has found nothing else.

@@ -1,0 +1,42 @@
+# Forcing a site whose old voters are still at work
+
+**The problem.** Two seeds had been [excused, not understood](changes-taken-back.md). In 59046 a seam was forced on one side of a partition while the other side removed its new voter, and it never had a
+leader again. In 21478 a forced site sold units of its slice twice, and we stopped forcing such sites.
+
+Both need a force amid a partition, which few general seeds reach. So there is now a script for it (`schism.rs`), under every seed of a theme. It fails if it cannot play its part, so unlike a kept
+seed it cannot drift into testing nothing.
+
+## The removed voter
+
+Nobody gossiped with a removed server, so it took itself for isolated and would not lead. The other options were only reasoned about.
+
+- *Refuse the removal.* The side that removes cannot know of the force.
+- *Let the steward force the seam again.* That would overrule a live voter, with no operator to accept the risk.
+- *Take it back as a member.* Its region is forgotten, and the operator's order would be undone.
+- **It takes part for as long as it votes.** Chosen. It leads, hands over as any leader does, and is then a visitor again. If it is dead, the runbook's force applies as to any dead voter.
+
+## What a forced site may do
+
+The oracle (`oracle/forcing.rs`) allows a double sale only if every host of the site shows the alarm, and either one of the grants is overruled, or one is the forced site's and the site has given that unit back.
+The second is needed because the old voters may give a unit to the root while the forced seam lends it.
+
+Under that oracle, 67 of the theme's first 500 seeds failed. We had believed that the audit after a force was right, on the strength of two unit tests. These were found by reading the audit with those failures in hand, and
+fixed together, so we cannot say which seed met which.
+
+| what was wrong | the fix |
+| --- | --- |
+| A unit that was out on two loans was freed by its return from one, and sold a third time. | The audit notes such units, and runs again when one comes back. |
+| If that unit had been given back, the slice's stock went below zero and the leader panicked. 14 of the 67. | The same, and the stock is worked out and not counted down. |
+| The audit waited for the item's next use, so units that the old voters had lent stayed free in its row. | A leader audits an item as soon as its row has two versions. |
+| When both epochs answered one claim, one loan hid the other, whose units stayed free. | Every version of a loan is read, and each grant is left with one. |
+| A return that the old voters had acted on was lost if the forced seam had rewritten the loan. | A slice's loans are checked against their rights. |
+| If two servers forced at once, the loser's decisions raised no alarm. | A charter no longer replaces its rival's, and rivals are counted. |
+
+The oracle was wrong three times too. A unit that is in two places may be withdrawn at the root, one basket may hold the same unit from both epochs, and when both lenders were forced either may be the excuse.
+
+## What is left
+
+- A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only.
+- The oracle cannot tell which epoch gave a unit back.
+- Seams with items of their own are still never forced rashly in the simulator. They share the audit, but may lose changes to stock, for which there is no oracle.
+- A new leader of a seam that was ever forced reads all its items once.
