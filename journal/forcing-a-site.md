@@ -37,6 +37,7 @@ The oracle was wrong three times too. A unit that is in two places may be withdr
 ## What is left
 
 - A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only.
+- The theme seldom or never has both epochs answer one claim: a mutant of that fix was still alive when we stopped it after 18 minutes of CPU. A unit test guards it instead. Nothing guards the alarm for a rival.
 - The oracle cannot tell which epoch gave a unit back.
 - Seams with items of their own are still never forced rashly in the simulator. They share the audit, but may lose changes to stock, for which there is no oracle.
 - A new leader of a seam that was ever forced reads all its items once.

@@ -142,3 +142,20 @@ fn what_an_overruled_site_gave_back_is_not_free_at_the_site() {
     assert!(seams.free(root).len() > 600);
     assert_eq!(seams.free(north), Units::default());
 }
+
+#[test]
+fn a_claim_that_both_epochs_answered_keeps_the_units_of_both_out() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    let (all, before) = (seams.free(north), seams.rows.clone());
+    seams.claim(north, north, 5);
+    let overruled = std::mem::replace(&mut seams.rows, before).remove(&north).unwrap();
+
+    let sequence = 1 << 36;
+    seams.books.insert(north, Book::new(north, sequence).kept_by(WriterId::of_forced_seam(north, sequence)));
+    seams.claims -= 1;
+    seams.claim(north, north, 2);
+    for (key, row) in overruled {
+        seams.rows.get_mut(&north).unwrap().entry(key).or_default().versions.extend(row.versions);
+    }
+    assert_eq!(seams.free(north), &all - &all.lowest(5));
+}
