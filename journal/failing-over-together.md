@@ -23,3 +23,23 @@ A 55 s workload that kills, pauses and then cuts off the busiest server, with 3,
 **Wrong guess.** We first blamed the hedged attempts, thinking that the idle, cut-off server won each race and sent the device away again. It may, but the tills' receipts all came within the same 50 ms, which a race would not do.
 
 **What is left.** A device stays where it failed over to, which is why that server had 1,100 and not 500. And the resumption of TLS sessions would save most of the remaining 0.6 s, at the price of a key that servers share.
+
+## A server that only limps
+
+Every timeout was for a server that had *stopped*. One with a slow link answered just inside all of them, and kept its devices for as long as the trouble lasted. No example workload has this fault, so we had not seen it.
+
+A device cannot tell its server's slow link from its own, and shorter timeouts would have every device on bad Wi-Fi hopping between hosts. A server can tell: its batches wait for acknowledgement while its neighbours' don't.
+So one that has been late for most of a second, beside a neighbour that is brisk, sends its devices away and stops leading (`lanes/limp.rs`). We thought of refusing them too, as an isolated server does,
+but a device that can reach no other host would then be cut off by a mere delay.
+
+`slow_link` on the busiest server or a seam's leader for 12 s, with 900 devices and disks in memory; p99 of the worst 5 s, one run each:
+
+| added round trip | before | after |
+| --- | --- | --- |
+| 200 ms | 1,119 ms, throughout | 859 ms, for the first 2 s |
+| 450 ms | 2,446 ms | 1,151 ms |
+| 900 ms | 2,668 ms | 1,394 ms |
+| 50 ms, and 10% loss | 4,055 ms | 1,635 ms |
+| 3 s | 1,065 ms | 1,048 ms |
+
+Before, the worst link was the least trouble.

@@ -32,8 +32,23 @@ A 45 s copy of `peak.toml` with stock that does not run out, with 7 to 12 cores 
 ## Found on the way
 
 - **Two threads that nobody meant to have.** A device polled its standard streams if they were pipes, and the lab gave it a socket. So every line went through a blocking thread, each way.
-  We had profiled this for hours and blamed cold caches. It is most of why a rush "did not fit the machine". The lab now uses pipes too, since a socket wakes its writer whenever the other end reads.
+  We had profiled this for hours and blamed cold caches. The lab now uses pipes too, since a socket wakes its writer whenever the other end reads.
 - **Servers synced more than the fleet did.** Each batch is a sync on three servers, and each sealed one every 4 ms. It is now every 10 ms, and at once when idle. That adds some 5 ms to the median.
+
+## What is left of a rush
+
+A refused request still costs its till about 300 µs, the lab 80 to 150, and a server 80. At 50,000 a second that fills the machine. The till's profile is flat, 80% in user space, and led by whichever
+function is first to touch a page, even the stub of `clock_gettime`. A bare heartbeat costs 110 µs. It is the price of waking one of 3,000 cold processes in a virtual machine, and a request is two wakes.
+
+We tried to make the code touch fewer pages. Each build ran beside the plain one, at the same time, with 1,000 tills and 10,000 requests a second:
+
+| | a till's CPU for a request | why not |
+| --- | --- | --- |
+| thin link-time optimisation | 1% less, in two runs | no gain |
+| fat, in one unit | 9 to 18% less, in five | the build takes 6 minutes instead of 2, for each program and test |
+| code aligned for huge pages | 14% less, in one | it works only if the binary happened to be cached in 2 MB pieces |
+
+None comes near the factor of two that it would take. Real handhelds don't share a processor, so we left it.
 
 ## What it costs
 

@@ -252,4 +252,6 @@ pub enum Goodbye {
     Replaced,
     #[error("this device was revoked for good, and its uploads are discarded: enrol it afresh")]
     Discarded,
+    #[error("the server is much slower than its neighbours")]
+    Limping,
 }

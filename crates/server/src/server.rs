@@ -148,8 +148,8 @@ impl Server {
             self.tick(now)?;
         }
         let cuts_at = self.sessions.poll(|peer| self.lanes.is_present(peer, now), context!(self, now))?;
-        let is_serving = self.refusal().is_none();
-        let seams_at = self.seams.poll(is_serving, |id| self.sessions.contains(id), context!(self, now))?;
+        let is_fit = self.refusal().is_none() && !self.lanes.is_aside(now);
+        let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
             groups.extend(self.sessions.take_groups(self.tuning.batch_bytes, now));
@@ -272,6 +272,9 @@ impl Server {
         self.seams.slowdown = self.lanes.slowdown();
         if let Some(reason) = self.refusal() {
             self.sessions.dismiss_all(&reason, context!(self, now));
+        } else if let Some(homes) = self.lanes.stand_aside(context!(self, now)) {
+            tracing::warn!("this server is much slower than its neighbours, and sends its devices to them");
+            self.sessions.dismiss_homes(&homes, &Goodbye::Limping, context!(self, now));
         }
         self.sessions.tick(context!(self, now))?;
         self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;

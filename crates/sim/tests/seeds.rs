@@ -30,6 +30,7 @@ const RARE_PATHS: &[&str] = &[
     "server: kept a device waiting for its causes",
     "server: lane log files deleted",
     "server: lost or tore unsynced log records",
+    "server: sent a device away, limping",
     "standoffs",
     "stock: slice gathered",
     "stock: slice topped up",

@@ -18,6 +18,8 @@ pub(crate) struct Gossip {
     pub(super) held: Frontier,
     /// How slow the sender has been lately.
     pub(super) slowdown: Slowdown,
+    /// Whether it is serving, and would do better by a limping neighbour's devices.
+    pub(super) is_brisk: bool,
     /// Sent only now and then, being larger and less urgent.
     pub(super) report: Option<Report>,
 }

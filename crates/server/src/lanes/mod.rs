@@ -9,6 +9,7 @@ mod batch;
 mod early;
 mod frontier;
 mod gossip;
+mod limp;
 mod log;
 mod own;
 mod pace;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use self::batch::Packer;
 use self::early::Early;
 use self::gossip::{Gossip, Report};
+use self::limp::Limp;
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
 use self::pace::Lag;
@@ -87,6 +89,7 @@ pub(crate) struct Lanes {
     peers: Peers,
     repair: Repair,
     lag: Lag,
+    limp: Limp,
     spread: Spread,
     packer: Packer,
     /// Lanes whose servers wait for an acknowledgement.
@@ -134,6 +137,7 @@ impl Lanes {
             peers: Peers::default(),
             repair: Repair::default(),
             lag: Lag::new(now),
+            limp: Limp::default(),
             spread: Spread::default(),
             packer: Packer::default(),
             acks_owed: BTreeSet::new(),
@@ -402,7 +406,9 @@ impl Lanes {
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let slowdown = self.lag.tick(context.now);
         self.peers.judge_slowdown(slowdown, context);
-        let mut gossip = Gossip { start: self.own.id.nonce, held, slowdown, report: None };
+        self.limp.tick(self.own.oldest_wait(context.now));
+        let is_brisk = self.condition == Condition::Serving && self.limp.is_brisk();
+        let mut gossip = Gossip { start: self.own.id.nonce, held, slowdown, is_brisk, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
             gossip.report = Some(Report::new(context.state, checkpoint, floor));
@@ -465,6 +471,17 @@ impl Lanes {
     /// that it showed a cut to could be served nowhere else.
     pub fn is_in_doubt(&self, context: &Context) -> bool {
         context.topology.servers.len() > 1 && !self.peers.is_any_prompt(context.now)
+    }
+
+    /// If this server limps and it is time to say so, the homes whose devices would do better elsewhere.
+    pub fn stand_aside(&mut self, context: &mut Context) -> Option<BTreeSet<Scope>> {
+        let homes = self.peers.briskly_hosted(context);
+        (!homes.is_empty() && self.limp.stand_aside(context.now)).then_some(homes)
+    }
+
+    /// Whether it has just stood aside, and so leads no seam.
+    pub fn is_aside(&self, now: Moment) -> bool {
+        self.limp.is_aside(now)
     }
 
     /// How far to stretch any timeout that gives up on a server.

@@ -216,6 +216,11 @@ impl OwnLane {
         raised.min(RAISED_CAUSES_BYTES_MAX).max(tuning.causes_bytes)
     }
 
+    /// For how long the oldest batch that is not yet safe has been sealed.
+    pub fn oldest_wait(&self, now: Moment) -> Duration {
+        self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at)
+    }
+
     /// For how long sealed batches have waited without any becoming safe.
     pub fn stalled_for(&self, now: Moment) -> Duration {
         self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at.max(self.progress_at))

@@ -3,7 +3,7 @@
 //! Pushes are never sent again. Whatever is lost is found by gossip and pulled, from any peer and for any lane,
 //! so a batch outlives the server that sealed it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::{Moment, Scope, ServerId};
@@ -57,6 +57,7 @@ struct Peer {
     heard_at: Option<Moment>,
     start: u64,
     slowdown: Slowdown,
+    is_brisk: bool,
     /// What it last said that it holds.
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
@@ -80,7 +81,7 @@ impl Peers {
         let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
-        (peer.held, peer.slowdown) = (gossip.held, gossip.slowdown);
+        (peer.held, peer.slowdown, peer.is_brisk) = (gossip.held, gossip.slowdown, gossip.is_brisk);
         if let Some(report) = gossip.report {
             compare_digests(from, &report, context);
             peer.report = report;
@@ -163,6 +164,17 @@ impl Peers {
 
     pub fn report_of(&self, peer: ServerId) -> Option<&Report> {
         self.known.get(&peer).map(|peer| &peer.report)
+    }
+
+    /// The scopes that this server shares with some brisk peer of its region.
+    pub fn briskly_hosted(&self, context: &Context) -> BTreeSet<Scope> {
+        let is_better = |(id, peer): &(&ServerId, &Peer)| {
+            peer.is_brisk
+                && peer.is_present(self.slowdown, context.now)
+                && context.topology.are_near(context.me, **id)
+        };
+        let theirs = self.known.iter().filter(is_better).flat_map(|(_, peer)| &peer.report.digests);
+        theirs.map(|(scope, _)| *scope).filter(|&scope| context.state.hosts(scope)).collect()
     }
 
     pub fn forget_goals(&mut self) {

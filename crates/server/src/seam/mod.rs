@@ -252,17 +252,17 @@ impl Seams {
         }
     }
 
-    /// Does what is due, and returns when to be called again. `is_serving` says whether the lane is moving.
+    /// Does what is due, and returns when to be called again. `is_fit` says whether the lane is moving well.
     pub fn poll(
         &mut self,
-        is_serving: bool,
+        is_fit: bool,
         is_open: impl Fn(SessionId) -> bool,
         context: &mut Context,
     ) -> Result<Moment> {
         if self.tick_at <= context.now {
             self.tick_at = context.now + TICK;
             for (&scope, voter) in &mut self.voters {
-                let may_lead = is_serving && context.state.hosts(scope);
+                let may_lead = is_fit && context.state.hosts(scope);
                 voter.tick(may_lead, self.slowdown, &mut self.post, context)?;
             }
         }

@@ -16,7 +16,7 @@ use seamline_core::limits::{
     DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READ_TARGETS_MAX, READS_MAX, RUNS_MAX,
 };
 use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer, Watched};
-use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, ServerId, codec};
+use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec};
 
 use self::contacts::Departures;
 pub use self::contacts::{Contact, Presence};
@@ -160,6 +160,13 @@ impl Sessions {
 
     pub fn dismiss_all(&mut self, reason: &Goodbye, context: &mut Context) {
         while let Some((&id, _)) = self.sessions.first_key_value() {
+            self.dismiss(id, reason.clone(), context);
+        }
+    }
+
+    pub fn dismiss_homes(&mut self, homes: &BTreeSet<Scope>, reason: &Goodbye, context: &mut Context) {
+        let theirs = self.sessions.iter().filter(|(_, session)| homes.contains(&session.identity.home));
+        for id in theirs.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.dismiss(id, reason.clone(), context);
         }
     }
