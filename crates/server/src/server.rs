@@ -124,7 +124,7 @@ impl Server {
                 Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
                 Topic::Seam(message) => self.seams.on_message(from, message, context),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
-                    self.keeping.on_ask(from, scope, ask, context)?
+                    self.keeping.on_ask(from, scope, ask, context)
                 }
                 Topic::Copies(message) => {
                     let is_done = self.keeping.on_answer(from, message, &mut self.state, now)?;
@@ -239,7 +239,7 @@ impl Server {
         if progress.has_gained {
             self.learn(None, now)?;
         }
-        let copy_at = self.keeping.poll(&self.lanes, context!(self, now));
+        let copy_at = self.keeping.poll(&self.lanes, context!(self, now))?;
         Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 

@@ -1,4 +1,4 @@
-//! The taking end of a copy: one scope at a time, one page at a time, at a limited rate.
+//! The taking end of a copy: one scope at a time, at a limited rate. Each ask says how far it has come.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use crate::lanes::{Frontier, Lanes};
 use crate::state::{Digest, Entries, Stage, State};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// How much of a lull may be made up for afterwards.
+const LULL_MAX: Duration = Duration::from_millis(50);
 /// How long a copy waits for a silent source before it starts over with another.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -65,7 +67,8 @@ struct Copy {
     scope: Scope,
     no_older_than: Position,
     ask_at: Moment,
-    asked_at: Moment,
+    /// When the pages so far would have been done, had they come at the rate.
+    paid_until: Moment,
     progress_at: Moment,
     attempts: usize,
 }
@@ -93,8 +96,9 @@ impl Copier {
             _ => return Ok(false),
         }
         let bytes: usize = page.entries.iter().map(|(key, value)| key.len() + value.len()).sum();
-        copy.ask_at = copy.asked_at + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
-        copy.progress_at = now;
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
+        copy.paid_until = copy.paid_until.max(Moment(now.0.saturating_sub(LULL_MAX))) + cost;
+        (copy.ask_at, copy.progress_at) = (copy.ask_at.min(copy.paid_until), now);
         if let Some(through) = page.through {
             return state.copy_in(scope, page.entries, copying(through)).map(|()| false);
         }
@@ -141,14 +145,14 @@ impl Copier {
                 scope,
                 no_older_than,
                 ask_at: now,
-                asked_at: now,
+                paid_until: now,
                 progress_at: now,
                 attempts: 0,
             });
         }
         let copy = self.copy.as_mut()?;
         if copy.ask_at <= now {
-            (copy.asked_at, copy.ask_at) = (now, now + RETRY_INTERVAL);
+            copy.ask_at = now.max(copy.paid_until) + RETRY_INTERVAL;
             if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), lanes, context) {
                 context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask }.into());
             }
@@ -158,7 +162,7 @@ impl Copier {
 
     /// Gives up on a source that has gone silent.
     pub fn tick(&mut self, state: &mut State, now: Moment) -> Result<()> {
-        match self.copy.take_if(|copy| now - copy.progress_at > SOURCE_PATIENCE) {
+        match self.copy.take_if(|copy| now - copy.progress_at.max(copy.paid_until) > SOURCE_PATIENCE) {
             Some(Copy { scope, .. }) if matches!(state.stage(scope), Some(Stage::Copying { .. })) => {
                 state.drop_scope(scope)
             }

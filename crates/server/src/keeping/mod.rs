@@ -39,8 +39,6 @@ use crate::{Action, Tuning};
 
 /// The least time between two attempts to raise the floor.
 const RAISE_INTERVAL: Duration = Duration::from_secs(1);
-/// An answer in a copy is this many pages, since each costs a round trip.
-const COPY_PAGES: usize = 2;
 
 pub(crate) struct Keeping {
     floor: Floor,
@@ -165,17 +163,18 @@ impl Keeping {
     }
 
     /// Does the part of the work that talks to others. Returns when it next wants to be called.
-    pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Option<Moment> {
+    pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Result<Option<Moment>> {
         for &scope in &self.missing {
             if let Some(Stage::Replaying(frontier)) = context.state.stage(scope) {
                 context.output.awaited.extend(frontier.beyond(context.state.frontier()));
             }
         }
-        self.copier.poll(&self.missing, |scope| self.mender.source_of(scope), lanes, context)
+        let ask_at = self.copier.poll(&self.missing, |scope| self.mender.source_of(scope), lanes, context);
+        Ok(if self.source.poll(self.tuning.page_bytes, context)? { Some(context.now) } else { ask_at })
     }
 
-    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) -> Result<()> {
-        self.source.on_ask(from, scope, ask, COPY_PAGES * self.tuning.page_bytes, context)
+    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) {
+        self.source.on_ask(from, scope, ask, context);
     }
 
     /// Returns whether that completed a copy.
