@@ -38,14 +38,19 @@ impl Disk {
     pub fn open(directory: &Path, witness_path: &Path) -> Result<(Store, Self, Option<Witness>), Error> {
         let failed = |path: &Path, error| StorageError::Failed(format!("{}: {error}", path.display()));
         // The database holds the device's private key.
-        let created = fs::DirBuilder::new().mode(0o700).recursive(true).create(directory);
-        created.and_then(|()| sync_directory_of(directory)).map_err(|error| failed(directory, error))?;
+        create_private_directory(directory).map_err(|error| failed(directory, error))?;
         let lock_path = directory.join("lock");
         let lock = File::create(&lock_path).map_err(|error| failed(&lock_path, error))?;
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::InUse(directory.to_owned())),
             Err(TryLockError::Error(error)) => return Err(failed(&lock_path, error).into()),
+        }
+        // No backup has the witness's directory, so a restored device lacks it just as a new one does.
+        if let Some(parent) =
+            witness_path.parent().filter(|parent| *parent != Path::new("") && !parent.exists())
+        {
+            create_private_directory(parent).map_err(|error| failed(parent, error))?;
         }
         let (witness, testimony) =
             WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
@@ -72,6 +77,12 @@ impl Drop for Disk {
     fn drop(&mut self) {
         self.lock.unlock().ok();
     }
+}
+
+/// Creates a directory for its owner alone, unless it exists.
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().mode(0o700).recursive(true).create(path)?;
+    sync_directory_of(path)
 }
 
 /// Opens a file, or creates it for its owner alone.

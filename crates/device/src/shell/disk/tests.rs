@@ -136,6 +136,18 @@ fn put(bench: &mut Bench, key: u8) {
 }
 
 #[test]
+fn the_directory_of_a_witness_is_made_if_it_is_missing() {
+    let scratch = TempDir::new().unwrap();
+    let open =
+        || Disk::open(&scratch.path().join("till"), &scratch.path().join("no-backup/witness")).unwrap();
+    open().1.sync(Some(witness(1, 1))).unwrap();
+    assert_eq!(open().2, Some(witness(1, 1)));
+
+    fs::remove_dir_all(scratch.path().join("no-backup")).unwrap();
+    assert_eq!(open().2, None);
+}
+
+#[test]
 fn a_torn_frame_takes_its_witness_and_its_records_with_it() {
     let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
     for groups in 0..3 {
