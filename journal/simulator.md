@@ -31,6 +31,7 @@ Each was fixed at its root. The seeds are in `crates/sim/tests/failed-seeds.txt`
 | A restarted server stayed `catching_up` while traffic lasted: with a tiny `causes_bytes`, it named less than the others wrote. | 1 in 10,000 | The limit grows while a backlog lasts, up to 1 MiB. |
 | A far server with tiny pages pulled a few kilobytes a round trip, and held up the only other survivor. | 1 in 8,000 | Replies grow while there is more, up to 1 MiB. |
 | `repaired` left out the seams, and a wiped server could report it before it knew that it was a voter. The simulator had hidden the first by looking at the seams itself. | by reading | It includes them, and a peer's answer counts only if both have the same atlas. The simulator now goes by `repaired` alone. |
+| Two voters of a forced seam split every vote. They were equally patient, which can happen if each works that out from a different topology. | 1 in 2,000 | After two failed terms, each voter waits longer by its place among the voters. That sends the seed down another path, so a unit test guards it. |
 | With every machine slow, no server stayed in service. | see [slow-everywhere](slow-everywhere.md) | Timeouts stretch. |
 | `cluster move` returned, and `cluster show` then asked a server that had the placement but not the seam's last charter. | once, in a test on processes; cause by reading | A change is done only when every serving server knows of it. |
 

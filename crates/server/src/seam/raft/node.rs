@@ -134,7 +134,11 @@ impl Node {
         let term = self.raw.raft.term;
         self.led_term = if self.has_leader() { term } else { self.led_term };
         self.ticks += 1;
-        let stretch = (term - self.led_term).clamp(1, ELECTION_STRETCH_MAX).max(slowdown.into());
+        let failed_terms = term - self.led_term;
+        // Voters that knew different topologies may be equally patient, and would then split every vote.
+        let earlier_voters = self.raw.store().voters.voters.iter().filter(|&&voter| voter < self.raw.raft.id);
+        let handicap = if failed_terms > 1 { earlier_voters.count() as u64 } else { 0 };
+        let stretch = failed_terms.clamp(1, ELECTION_STRETCH_MAX).max(slowdown.into()) + handicap;
         if !self.ticks.is_multiple_of(stretch) {
             if self.leading_term().is_none() {
                 return;

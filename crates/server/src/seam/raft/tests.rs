@@ -181,6 +181,29 @@ fn a_leader_is_elected_on_disks_that_are_slower_than_the_election_timeout() {
 }
 
 #[test]
+fn two_voters_that_are_equally_patient_elect_a_leader() {
+    let start = |me: ServerId| {
+        let mut node = Node::new((me, StartId(me.0.into())), &VOTERS[..2], Memory::default(), 0, 1);
+        node.set_may_lead(true);
+        Machine { node, disk: Memory::default(), unsynced: Vec::new(), writes: 0 }
+    };
+    let mut machines = [VOTERS[0], VOTERS[1]].map(start);
+    let is_elected = (0..1000).any(|_| {
+        let outboxes = machines.each_mut().map(|machine| {
+            machine.node.tick(1);
+            machine.run(true)
+        });
+        for (from, outbox) in VOTERS.into_iter().zip(outboxes) {
+            outbox
+                .into_iter()
+                .for_each(|(to, message)| machines[usize::from(to.0)].node.receive(from, message));
+        }
+        machines.iter().any(|machine| machine.node.leading_term().is_some())
+    });
+    assert!(is_elected);
+}
+
+#[test]
 fn empty_disks_found_a_seam_only_when_told_to() {
     let outcome = |own: Recollection, one: Recollection, other: Recollection| {
         let mut restart = Restart::new(own, [VOTERS[1], VOTERS[2]]);
