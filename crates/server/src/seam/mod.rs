@@ -390,6 +390,9 @@ fn reply(
             (Client::Claim(session, id), None) => {
                 refusals.entry(session).or_default().push((id, Refusal::Unavailable));
             }
+            // A slice that is only slow will still grant it. A second grant from the root could find the device
+            // put away, with its shift ended. Nobody is waiting for a top-up, and the device will ask again.
+            (Client::Slice(_, _, claim), None) if claim.want.count() == 0 => {}
             (Client::Slice(session, claimant, claim), Some(Answer::Refused(_)) | None)
                 if is_open(session) =>
             {
