@@ -318,3 +318,12 @@ fn a_new_leader_is_sent_all_that_the_old_one_left_unanswered_and_grants_it_once(
         (200, 200)
     );
 }
+
+#[test]
+fn a_rush_for_one_seat_is_not_all_kept_waiting() {
+    let mut fleet = Fleet::with_seats(1, DESKS);
+    (0..100 * DESKS).for_each(|_| fleet.claim(Want::Count(1), false));
+    fleet.run(500);
+    let waiters = fleet.answers().iter().filter(|(waited_ms, _)| *waited_ms > 0).count();
+    assert_eq!((fleet.granted(), waiters), (1, 3 * DESKS));
+}

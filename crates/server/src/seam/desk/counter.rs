@@ -103,7 +103,13 @@ impl Counter {
             };
         }
         match Shelf::judge(item, awaited, seating.as_deref(), claim) {
-            Verdict::Grant(_) | Verdict::Wait => self.within(supply, claim),
+            Verdict::Grant(_) | Verdict::Wait => match self.within(supply, claim) {
+                // One refunded seat must not make a whole rush wait to hear who got it.
+                Triage::Park if item.seated && self.parked.len() as u64 > supply => {
+                    Triage::Refuse(Refusal::HeldByOthers)
+                }
+                triage => triage,
+            },
             Verdict::Unsettled => {
                 let oldest = item.last_units.as_ref().and_then(LastUnits::oldest);
                 self.unsettled.take_if(|(earlier, _)| *earlier < oldest);
