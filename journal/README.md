@@ -43,6 +43,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Judging a record](judging-a-record.md)
 - [The lab's network, and many hosts](lab-network.md)
 - [What the first full-size runs showed](lab-first-runs.md)
+- [An hour of random faults](random-faults.md)
 
 **Speed**
 

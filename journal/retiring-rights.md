@@ -44,12 +44,12 @@ disk may ask at any time. To forget it, a server must tell a forgotten lane from
 - **Take a forgotten lane as not had.** That errs on the safe side. But a device with an old bookmark can then be served only after a roll call of the whole cluster, so one absent
   server delays it. And an old disk's pull must be answered by learning lanes again, or all the others conclude that they are below the floor and drop their scopes.
 
-The second looks workable, and touches every frontier in the protocol. What it would save is about 40 bytes a start: 220 kB if 30 servers restart daily for half a year. A start of a
-server thus costs what an opening of a device does, which is one small mark. **So a cluster still grows with its restarts.**
+The second looks workable, and touches every frontier in the protocol. What it would save is about 65 bytes a start: 350 kB if 30 servers restart daily for half a year. A start of a
+server thus costs what an opening of a device does, give or take: one small row. **So a cluster still grows with its restarts.**
 
 ## What else the soak showed
 
 - **Metadata per group** crept from 12.1 to 13.3 bytes. That is not restarts. The soak's devices never reopen, and a sequence number takes a third byte from 16,384 on, in
-  an upload and in each dot that an edit names. The next byte comes at two million groups of one run.
+  an upload and in each dot that an edit names. A soak with 12 restarts in place of 200 crept alike. The next byte comes at two million groups of one run.
 - **The server that never restarts** still gained 0.9 MiB of memory and 160 KiB of disk every 90 s once rows were flat. RocksDB kept the blocks of deleted files in its cache, and logged every
   flush. It now drops those blocks, logs only warnings, and rewrites its manifest when that is mostly history.
