@@ -222,7 +222,9 @@ impl Festival {
         let Some(group) = draft.finish() else { return };
         totals.entries += 1;
         for edit in group.edits {
-            if let (Op::Write { value, .. }, true) = (&edit.op, edit.key.starts_with("$right/")) {
+            if let (Op::Write { value, .. } | Op::Revise(value), true) =
+                (&edit.op, edit.key.starts_with("$right/"))
+            {
                 let right: Right = codec::decode(value).expect("the seam wrote it");
                 let rights = &mut self.tills[right.device.0 as usize].rights;
                 match rights.get_mut(&right.grant.number) {
