@@ -9,12 +9,12 @@
 //! | --- | --- |
 //! | `loan` | how a foreign closure borrows a transaction: the one subtle part |
 //! | `device`, `rows`, `queries` | the store |
-//! | `limits` | limited transactions, rights and stock |
+//! | `limited` | limited transactions, rights and stock |
 //! | `tickets`, `orders` | tills and gates, and what they read |
 
 mod device;
 mod error;
-mod limits;
+mod limited;
 mod loan;
 mod orders;
 mod queries;

@@ -16,7 +16,7 @@ use seamline_core::{Scope, codec};
 use seamline_device::{Spend, Transaction, View};
 
 use crate::error::{Result, SeamlineError, invalid, unsigned};
-use crate::limits::{PendingTransaction, Refused, Spent};
+use crate::limited::{PendingTransaction, Refused, Spent};
 use crate::rows::{Entry, entries};
 
 static LOANS_MADE: AtomicU64 = AtomicU64::new(0);

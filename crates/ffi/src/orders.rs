@@ -7,7 +7,7 @@ use seamline_device::Refusal;
 use seamline_tickets::{self as tickets, GateList, Money, Name, Purchase, SaleName, State, Verdict};
 
 use crate::error::{Result, SeamlineError, signed};
-use crate::limits::{Need, Refused};
+use crate::limited::{Need, Refused};
 
 crate::crosses_as_text!(Name);
 crate::crosses_as_text!(SaleName);

@@ -5,7 +5,7 @@ mod device;
 mod disk;
 mod driver;
 mod index;
-mod limits;
+mod limited;
 mod live;
 mod open;
 mod report;
@@ -15,7 +15,7 @@ mod stock;
 
 pub use device::{Commit, Device, Fetched};
 pub use index::Index;
-pub use limits::{Basket, Outcome};
+pub use limited::{Basket, Outcome};
 pub use live::LiveQuery;
 pub use open::Options;
 pub use report::{HolderUnits, ItemReport, report_on_items};

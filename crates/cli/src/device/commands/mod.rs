@@ -1,6 +1,6 @@
 //! Carrying out requests, whoever made them: a person, a program on a pipe, or a client of the gateway.
 
-mod limits;
+mod limited;
 mod stock;
 mod store;
 mod tickets;
