@@ -12,7 +12,7 @@ one more group, a pending sale if there is stock, and waits for all to be done.
 - **Longer timeouts.** Only reasoned about. Every ordinary failover would pay for them.
 - **Double the timeout after each false alarm**, as devices do. Only reasoned about. A server cannot tell a false alarm from a partition
   that has healed, and one that alone has a slow disk would learn to keep its devices.
-- **Gossip how slow each server is, and stretch by the quickest neighbour (chosen).** See `lanes/pace.rs`. Below 250 ms of lag nothing changes.
+- **Gossip how slow each server is, and stretch by the quickest neighbour (chosen).** See `lanes/slowdown.rs`. Below 250 ms of lag nothing changes.
 
 The 49 famines of the first 500 seeds, without stretching (the mutant `slowdown`) and with it:
 

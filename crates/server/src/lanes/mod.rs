@@ -12,9 +12,9 @@ mod gossip;
 mod limp;
 mod log;
 mod own;
-mod pace;
 mod peers;
 mod repair;
+mod slowdown;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,9 +23,9 @@ use std::time::Duration;
 
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use frontier::Frontier;
-pub(crate) use pace::Slowdown;
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, codec};
 use serde::{Deserialize, Serialize};
+pub(crate) use slowdown::Slowdown;
 
 use self::batch::Packer;
 use self::early::Early;
@@ -33,9 +33,9 @@ use self::gossip::{Gossip, Report};
 use self::limp::Limp;
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
-use self::pace::Lag;
 use self::peers::{Peers, PullId};
 use self::repair::Repair;
+use self::slowdown::Lag;
 use self::spread::Spread;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
