@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use seamline_link::{Dialer, Proxy};
 use seamline_server::shell::take_backup;
 
-use crate::change::Console;
-use crate::cluster::{ClusterDirectory, Config, DEFAULT_DIRECTORY};
+use crate::cluster::Operator;
+use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,8 +27,8 @@ pub async fn run(Arguments { file, cluster, proxy }: Arguments) -> Result<()> {
     let directory = ClusterDirectory(&cluster);
     let bytes_per_s = Config::read(&directory.config_path())?.tuning()?.copy_bytes_per_s;
     let dialer = Dialer::new(&directory.authority()?.operator_credentials(), proxy.clone())?;
-    let console = Console::open(&directory, proxy).await?;
-    let label = take_backup(&dialer, console.overview(), &file, bytes_per_s).await;
+    let operator = Operator::open(&directory, proxy).await?;
+    let label = take_backup(&dialer, operator.overview(), &file, bytes_per_s).await;
     let label = label.with_context(|| format!("cannot back up to {}", file.display()))?;
     println!("Backed up {} scopes at cut {} to {}.", label.topology.scopes.len(), label.cut, file.display());
     Ok(())

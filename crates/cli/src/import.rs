@@ -11,7 +11,7 @@ use seamline_device::{Device, Options};
 use seamline_tickets::Catalog;
 use tokio::time::timeout;
 
-use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const CONNECT_TIME: Duration = Duration::from_secs(30);

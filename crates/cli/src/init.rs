@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::cluster::{ClusterDirectory, Config};
+use crate::config::{ClusterDirectory, Config};
 
 #[derive(clap::Args)]
 pub struct Arguments {

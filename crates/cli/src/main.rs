@@ -1,8 +1,8 @@
 //! The `seamline` command. Each subcommand is one module, with an `Arguments` and a `run`.
 
 mod backup;
-mod change;
 mod cluster;
+mod config;
 mod demo;
 mod device;
 mod export;
@@ -41,7 +41,7 @@ enum Command {
     /// Replace the console's password and the monitors' token
     Password(password::Arguments),
     /// Show a running cluster, or change its servers, scopes, roles and devices
-    Cluster(change::Arguments),
+    Cluster(cluster::Arguments),
     /// Write the whole of a running cluster to a file
     Backup(backup::Arguments),
     /// Make a cluster again from a backup
@@ -70,7 +70,7 @@ fn main() -> ExitCode {
         Command::Server(arguments) => server::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Password(arguments) => password::run(&arguments),
-        Command::Cluster(arguments) => change::run(arguments),
+        Command::Cluster(arguments) => cluster::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
         Command::Token(arguments) => token::run(&arguments),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use seamline_server::shell::Secrets;
 
-use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 #[derive(clap::Args)]
 pub struct Arguments {

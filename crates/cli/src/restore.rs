@@ -9,7 +9,7 @@ use seamline_server::Backup;
 use seamline_server::shell::Secrets;
 use tempfile::TempDir;
 
-use crate::cluster::{ClusterDirectory, Config, DEFAULT_DIRECTORY};
+use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY};
 
 #[derive(clap::Args)]
 pub struct Arguments {

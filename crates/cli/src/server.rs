@@ -13,7 +13,7 @@ use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
 use tokio::sync::oneshot;
 
-use crate::cluster::Config;
+use crate::config::Config;
 use crate::signals::stop_signal;
 
 #[derive(clap::Args)]

@@ -7,14 +7,14 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use seamline_core::{Role, Scope};
 
-use crate::cluster::ClusterDirectory;
+use crate::config::ClusterDirectory;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory that `seamline init` or `seamline up` made
-    #[arg(long, value_name = "DIR", default_value = crate::cluster::DEFAULT_DIRECTORY)]
+    #[arg(long, value_name = "DIR", default_value = crate::config::DEFAULT_DIRECTORY)]
     cluster: PathBuf,
     /// The scope whose hosts the device syncs through
     #[arg(long, value_name = "SCOPE")]

@@ -16,7 +16,7 @@ use seamline_core::{Scope, ServerId, Topology};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 
-use crate::cluster::{ClusterDirectory, Config, DEFAULT_DIRECTORY, ScopeEntry, ServerEntry};
+use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, ScopeEntry, ServerEntry};
 use crate::signals::stop_signal;
 
 const SERVERS_DEFAULT: u16 = 3;

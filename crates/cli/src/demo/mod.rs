@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use self::handheld::Handheld;
 use self::wifi::Wifi;
-use crate::cluster::ClusterDirectory;
+use crate::config::ClusterDirectory;
 use crate::signals::stop_signal;
 use crate::up::{Process, local_config};
 

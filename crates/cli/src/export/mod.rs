@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use self::sheet::{Format, Sheet};
 use self::table::Table;
-use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 use crate::signals::stop_signal;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);

@@ -13,7 +13,7 @@ use seamline_core::Scope;
 use seamline_link::{Dialer, Proxy};
 use serde::Serialize;
 
-use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
 
 /// How long the summary waits for the search for alarms. It then says which scopes are left out.
 const SUMMARY_PATIENCE: Duration = Duration::from_secs(2);

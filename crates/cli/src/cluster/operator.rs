@@ -11,7 +11,7 @@ use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Verdi
 use tokio::time::{sleep, timeout};
 
 use super::view;
-use crate::cluster::ClusterDirectory;
+use crate::config::ClusterDirectory;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,7 +22,7 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Of the servers that answer, one that can get nothing agreed is taken only if it is this much the quickest.
 const LEADERLESS_HANDICAP: Duration = Duration::from_secs(1);
 
-pub struct Console<'a> {
+pub struct Operator<'a> {
     switchboard: Switchboard<'a>,
     overview: Overview,
     /// What was last printed of the progress.
@@ -46,7 +46,7 @@ struct Line {
     answers: Receiver<OperatorAnswer>,
 }
 
-impl<'a> Console<'a> {
+impl<'a> Operator<'a> {
     pub async fn open(directory: &'a ClusterDirectory<'a>, proxy: Option<Proxy>) -> Result<Self> {
         let dialer = Dialer::new(&directory.authority()?.operator_credentials(), proxy)?;
         let topology = directory.topology()?;

@@ -12,7 +12,7 @@ use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::console::Console;
+use super::operator::Operator;
 use super::quarantine;
 
 #[derive(clap::Subcommand)]
@@ -59,31 +59,31 @@ struct RolesFile {
 }
 
 /// Carries out a command, or returns the order that does.
-pub async fn order_for(command: Command, console: &mut Console<'_>) -> Result<Option<Order>> {
+pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<Option<Order>> {
     let order = match command {
-        Command::Devices { json } => return list(console, json).await.map(|()| None),
+        Command::Devices { json } => return list(operator, json).await.map(|()| None),
         Command::Quarantine { device: None, json } => {
-            return quarantine::list(console, json).await.map(|()| None);
+            return quarantine::list(operator, json).await.map(|()| None);
         }
         Command::Quarantine { device: Some(name), json } => {
-            let device = find(console, &name).await?;
-            return quarantine::show(console, device, json).await.map(|()| None);
+            let device = find(operator, &name).await?;
+            return quarantine::show(operator, device, json).await.map(|()| None);
         }
         Command::Accept { device, through } => {
-            let device = find(console, &device).await?;
-            return quarantine::accept(console, device, through.as_deref()).await.map(|()| None);
+            let device = find(operator, &device).await?;
+            return quarantine::accept(operator, device, through.as_deref()).await.map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
-        Command::Revoke { device } => AccessOrder::Rule(find(console, &device).await?, Ruling::Revoked),
-        Command::Discard { device } => AccessOrder::Rule(find(console, &device).await?, Ruling::Discarded),
+        Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?, Ruling::Revoked),
+        Command::Discard { device } => AccessOrder::Rule(find(operator, &device).await?, Ruling::Discarded),
         Command::Reinstate { device } => AccessOrder::Rule(
-            find(console, &device).await?,
+            find(operator, &device).await?,
             Ruling::Reinstated(unix_seconds(SystemTime::now())),
         ),
         Command::CertificateLife { seconds } => AccessOrder::CertificateLife(Duration::from_secs(seconds)),
     };
-    console.turn_to_host_of(console.overview().placement.topology.root);
-    for server in console.overview().absent.keys() {
+    operator.turn_to_host_of(operator.overview().placement.topology.root);
+    for server in operator.overview().absent.keys() {
         println!("Server {server} is silent. It will go by this once it is back in touch.");
     }
     Ok(Some(Order::Access(order)))
@@ -98,9 +98,9 @@ fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
         .collect())
 }
 
-async fn roster(console: &mut Console<'_>) -> Result<Vec<Identity>> {
+async fn roster(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {
     let mut all = Vec::new();
-    for answer in console.ask_every_home(DeviceCall::Roster).await? {
+    for answer in operator.ask_every_home(DeviceCall::Roster).await? {
         let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };
         all.extend(identities);
     }
@@ -109,8 +109,8 @@ async fn roster(console: &mut Console<'_>) -> Result<Vec<Identity>> {
 }
 
 /// An id needs no enrolment, so that a token can be revoked before it is used, or a device while its home is down.
-async fn find(console: &mut Console<'_>, name: &str) -> Result<DeviceId> {
-    let mut found = roster(console).await?;
+async fn find(operator: &mut Operator<'_>, name: &str) -> Result<DeviceId> {
+    let mut found = roster(operator).await?;
     found.retain(|identity| identity.name == name || identity.device.to_string() == name);
     match (&found[..], name.parse::<DeviceId>()) {
         ([identity], _) => Ok(identity.device),
@@ -125,12 +125,12 @@ async fn find(console: &mut Console<'_>, name: &str) -> Result<DeviceId> {
     }
 }
 
-async fn list(console: &mut Console<'_>, is_json: bool) -> Result<()> {
+async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     if !is_json {
         println!("{:<17} {:<24} {:<12} {:<12} standing", "device", "name", "home", "role");
     }
-    for Identity { device, name, home, role } in roster(console).await? {
-        let (standing, device) = (standing(console, device), device.to_string());
+    for Identity { device, name, home, role } in roster(operator).await? {
+        let (standing, device) = (standing(operator, device), device.to_string());
         if is_json {
             println!(
                 "{}",
@@ -143,8 +143,8 @@ async fn list(console: &mut Console<'_>, is_json: bool) -> Result<()> {
     Ok(())
 }
 
-pub fn standing(console: &Console<'_>, device: DeviceId) -> &'static str {
-    match console.overview().placement.rulings.on(device) {
+pub fn standing(operator: &Operator<'_>, device: DeviceId) -> &'static str {
+    match operator.overview().placement.rulings.on(device) {
         None => "enrolled",
         Some(Ruling::Reinstated(_)) => "reinstated",
         Some(Ruling::Revoked) => "revoked",

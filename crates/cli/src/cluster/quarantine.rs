@@ -6,15 +6,15 @@ use seamline_core::{DeviceId, Dot, Edit, Group, Op, key};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun};
 use serde_json::json;
 
-use super::console::Console;
 use super::devices::standing;
+use super::operator::Operator;
 
 /// How much of a value is shown.
 const VALUE_BYTES_SHOWN: usize = 120;
 
 /// One line for each device.
-pub async fn list(console: &mut Console<'_>, is_json: bool) -> Result<()> {
-    let runs = runs(console).await?;
+pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
+    let runs = runs(operator).await?;
     if runs.is_empty() && !is_json {
         println!("Nothing is in quarantine.");
     }
@@ -22,7 +22,7 @@ pub async fn list(console: &mut Console<'_>, is_json: bool) -> Result<()> {
         let (identity, groups) =
             (&runs[0].identity, runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
         let (device, name, standing) =
-            (identity.device.to_string(), &identity.name, standing(console, identity.device));
+            (identity.device.to_string(), &identity.name, standing(operator, identity.device));
         if is_json {
             println!("{}", json!({ "device": device, "name": name, "standing": standing, "groups": groups }));
         } else {
@@ -33,11 +33,11 @@ pub async fn list(console: &mut Console<'_>, is_json: bool) -> Result<()> {
 }
 
 /// One device's groups, oldest first.
-pub async fn show(console: &mut Console<'_>, device: DeviceId, is_json: bool) -> Result<()> {
-    for run in runs(console).await?.into_iter().filter(|run| run.identity.device == device) {
+pub async fn show(operator: &mut Operator<'_>, device: DeviceId, is_json: bool) -> Result<()> {
+    for run in runs(operator).await?.into_iter().filter(|run| run.identity.device == device) {
         let mut after = Dot { writer: run.writer, sequence: run.first - 1 };
         while after.sequence < run.last {
-            let answer = console.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
+            let answer = operator.ask_home(run.identity.home, DeviceCall::Groups(after)).await?;
             let DeviceAnswer::Groups(groups) = answer else { bail!("a server did not show the groups") };
             after = groups.last().context("that server does not have the groups yet: try again")?.dot;
             groups.iter().for_each(|group| print(group, is_json));
@@ -47,8 +47,8 @@ pub async fn show(console: &mut Console<'_>, device: DeviceId, is_json: bool) ->
 }
 
 /// Merges a device's groups in order, up to the one named or else the last.
-pub async fn accept(console: &mut Console<'_>, device: DeviceId, through: Option<&str>) -> Result<()> {
-    let mut runs = runs(console).await?;
+pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, through: Option<&str>) -> Result<()> {
+    let mut runs = runs(operator).await?;
     runs.retain(|run| run.identity.device == device);
     if let Some(name) = through {
         let find = |(place, run): (usize, &QuarantinedRun)| {
@@ -62,15 +62,15 @@ pub async fn accept(console: &mut Console<'_>, device: DeviceId, through: Option
         runs[place].last = sequence;
     }
     for run in &runs {
-        console.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
+        operator.until_accepted(run.identity.home, Dot { writer: run.writer, sequence: run.last }).await?;
     }
     println!("Merged {} groups.", runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
     Ok(())
 }
 
-async fn runs(console: &mut Console<'_>) -> Result<Vec<QuarantinedRun>> {
+async fn runs(operator: &mut Operator<'_>) -> Result<Vec<QuarantinedRun>> {
     let mut all = Vec::new();
-    for answer in console.ask_every_home(DeviceCall::Quarantine).await? {
+    for answer in operator.ask_every_home(DeviceCall::Quarantine).await? {
         let DeviceAnswer::Quarantine(runs) = answer else { bail!("a server did not list its quarantine") };
         all.extend(runs);
     }

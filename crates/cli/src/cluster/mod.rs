@@ -3,8 +3,8 @@
 //! Each command gives one or two orders and waits until they are carried out. Once an order is agreed the cluster
 //! needs no more help, so a command may be interrupted, and run again to go on watching.
 
-mod console;
 mod devices;
+mod operator;
 mod quarantine;
 mod view;
 
@@ -16,8 +16,8 @@ use seamline_core::{Scope, ServerId, ServerInfo};
 use seamline_link::Proxy;
 use seamline_server::Order;
 
-pub use self::console::Console;
-use crate::cluster::{ClusterDirectory, DEFAULT_DIRECTORY, check_address};
+pub use self::operator::Operator;
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, check_address};
 
 const FORCE_WARNING: &str = "forcing a seam overrules its voters. If they made decisions that no running server \
 has, or are only cut off and still deciding, the same units may be granted again and SOLD TWICE. First start every \
@@ -111,12 +111,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let directory = ClusterDirectory(&cluster);
-        let mut console = Console::open(&directory, proxy).await?;
-        let Some(order) = agree(change, &directory, &mut console).await? else { return Ok(()) };
+        let mut operator = Operator::open(&directory, proxy).await?;
+        let Some(order) = agree(change, &directory, &mut operator).await? else { return Ok(()) };
         if no_wait {
             println!("Agreed. Follow it with `seamline cluster show`.");
         } else {
-            console.until_done(&order).await?;
+            operator.until_done(&order).await?;
             println!("Done.");
         }
         Ok(())
@@ -127,12 +127,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
 async fn agree(
     change: Change,
     directory: &ClusterDirectory<'_>,
-    console: &mut Console<'_>,
+    operator: &mut Operator<'_>,
 ) -> Result<Option<Order>> {
     let ids = |numbers: Vec<u16>| numbers.into_iter().map(ServerId).collect();
     let order = match change {
         Change::Show { json } => {
-            let overview = console.overview();
+            let overview = operator.overview();
             println!("{}", if json { serde_json::to_string(overview)? } else { view::tables(overview) });
             return Ok(None);
         }
@@ -144,10 +144,10 @@ async fn agree(
         Change::Drain { id, cancel: true } => Order::Undrain(ServerId(id)),
         Change::RemoveServer { id } => Order::RemoveServer(ServerId(id)),
         Change::Replace { id, with } => {
-            if !console.overview().placement.removed.contains_key(&ServerId(id)) {
+            if !operator.overview().placement.removed.contains_key(&ServerId(id)) {
                 let drain = Order::Drain(ServerId(id), with.map(ServerId));
-                console.until_agreed(&drain).await?;
-                console.until_done(&drain).await?;
+                operator.until_agreed(&drain).await?;
+                operator.until_done(&drain).await?;
             }
             Order::RemoveServer(ServerId(id))
         }
@@ -156,17 +156,17 @@ async fn agree(
         Change::ReplaceAfter { seconds, .. } => Order::ReplaceAfter(seconds.map(Duration::from_secs)),
         Change::ForceSeam { accept_selling_twice: false, .. } => bail!(FORCE_WARNING),
         Change::ForceSeam { scope, .. } => {
-            let charter = console.overview().charters.get(&scope);
+            let charter = operator.overview().charters.get(&scope);
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
-            console.turn_to_host_of(scope);
+            operator.turn_to_host_of(scope);
             Order::ForceSeam(scope, epoch)
         }
-        Change::Devices(command) => match devices::order_for(command, console).await? {
+        Change::Devices(command) => match devices::order_for(command, operator).await? {
             Some(order) => order,
             None => return Ok(None),
         },
     };
-    console.until_agreed(&order).await?;
+    operator.until_agreed(&order).await?;
     if let Order::AddServer(id, _) = order {
         directory.create_identity(id)?;
         println!(
