@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use seamline_device::{Batch, Record, Storage, StorageError};
+use seamline_device::{Record, Storage, StorageError, WriteBatch};
 use seamline_server::disk::{Disk, Files, Result, Snapshot, Store, Visit};
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -107,7 +107,7 @@ impl Storage for Memory<Rows> {
         Ok(between(&rows, keys).take(limit).map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 
-    fn write(&mut self, batch: &Batch) -> StorageResult<()> {
+    fn write(&mut self, batch: &WriteBatch) -> StorageResult<()> {
         apply(&mut self.0.borrow_mut(), batch.changes.clone());
         Ok(())
     }

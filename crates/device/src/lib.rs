@@ -57,5 +57,5 @@ pub use shell::{
     Basket, Commit, Device, Fetched, HolderUnits, Index, ItemReport, LiveQuery, Options, Outcome, RowSource,
     StockChanges, report_on_items,
 };
-pub use storage::{Batch, Record, Storage, StorageError};
+pub use storage::{Record, Storage, StorageError, WriteBatch};
 pub use uplink::{ConnectionId, Reply};

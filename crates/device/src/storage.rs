@@ -21,7 +21,7 @@ pub trait Storage {
     fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError>;
 
     /// Makes all of a batch's changes, or fails and makes none. It need not wait for the disk.
-    fn write(&mut self, batch: &Batch) -> Result<(), StorageError>;
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError>;
 }
 
 /// A key and its value.
@@ -29,7 +29,7 @@ pub type Record = (Vec<u8>, Vec<u8>);
 
 /// Changes to make together.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Batch {
+pub struct WriteBatch {
     /// In order, each key with its new value, or with none to delete it.
     pub changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -52,7 +52,7 @@ impl From<Malformed> for StorageError {
     }
 }
 
-impl Batch {
+impl WriteBatch {
     /// The size of its keys and values.
     pub fn bytes(&self) -> usize {
         self.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()

@@ -8,7 +8,7 @@ use seamline_core::{Dot, Edit, Moment, Op};
 
 use super::outbox::Queued;
 use super::{DISK_RETRY_INTERVAL, GroupNumber, Output, Replica, Signal, SyncFailure, Witness};
-use crate::storage::{Batch, Storage, Table};
+use crate::storage::{Storage, Table, WriteBatch};
 use crate::{Error, Transaction};
 
 /// A catch-up needs no sync, but gets one this often, so that a sale's own sync never has much to flush.
@@ -68,7 +68,7 @@ impl Durability {
         self.is_wanted = true;
     }
 
-    pub fn note_write(&mut self, batch: &Batch) {
+    pub fn note_write(&mut self, batch: &WriteBatch) {
         self.unsynced_bytes += batch.bytes();
         self.is_wanted |= self.unsynced_bytes > UNSYNCED_BYTES_MAX;
     }
@@ -105,7 +105,7 @@ impl<S: Storage> Replica<S> {
         // No byte of UTF-8 is this large.
         let end = [&first[..], &[u8::MAX]].concat();
         let memos = self.storage.scan(&first..&end, FORGET_STEP_MEMOS)?;
-        let batch = Batch { changes: memos.into_iter().map(|(key, _)| (key, None)).collect() };
+        let batch = WriteBatch { changes: memos.into_iter().map(|(key, _)| (key, None)).collect() };
         self.write(&batch)?;
         Ok(!batch.changes.is_empty())
     }
@@ -154,7 +154,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn draft<T, E>(
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
-    ) -> Result<(T, (Vec<Edit>, Batch)), E> {
+    ) -> Result<(T, (Vec<Edit>, WriteBatch)), E> {
         let mut draft = Transaction::new(self.view(), self.next_dot());
         Ok((transaction(&mut draft)?, draft.into_parts()))
     }
@@ -168,7 +168,7 @@ impl<S: Storage> Replica<S> {
         now: Moment,
         value: T,
         edits: Vec<Edit>,
-        mut batch: Batch,
+        mut batch: WriteBatch,
         is_final: bool,
     ) -> Result<Committed<T>, Error> {
         self.check_running()?;

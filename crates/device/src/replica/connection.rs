@@ -11,7 +11,7 @@ use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{Moment, Scope, Topology, codec};
 
 use super::{Event, GroupNumber, Output, Replica, Signal, outbox};
-use crate::storage::{Batch, Storage, Table};
+use crate::storage::{Storage, Table, WriteBatch};
 use crate::uplink::Session;
 use crate::{ConnectionId, Error, Reply};
 
@@ -255,7 +255,7 @@ impl<S: Storage> Replica<S> {
             self.follow_restore(now, topology)?;
             self.leave(now, "the cluster was restored from a backup");
         } else if topology.supersedes(&self.topology) && is_usable {
-            let mut batch = Batch::default();
+            let mut batch = WriteBatch::default();
             batch.put(Table::Topology.key(), &topology);
             self.write(&batch)?;
             self.durability.want_sync();

@@ -16,7 +16,7 @@ use seamline_core::{Moment, Row, Shape, key};
 use super::outbox::{Outbox, Queued};
 use super::{GroupNumber, Replica, Signal};
 use crate::rows::{Place, Shapes};
-use crate::storage::{Batch, Storage, Table};
+use crate::storage::{Storage, Table, WriteBatch};
 use crate::{Error, View};
 
 /// The pause between steps of tidying, which leaves the disk to commits most of the time.
@@ -68,7 +68,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn take_stage(&mut self, stage: &Stage) -> Result<(), Error> {
         if let Some(stack) = self.shapes.get(stage.shape) {
             let (is_first, scope) = (!stack.is_staging(), stack.shape.scope);
-            let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
+            let (mut shapes, mut batch) = (self.shapes.clone(), WriteBatch::default());
             shapes.stage(stage, &mut batch);
             self.write(&batch)?;
             self.shapes = shapes;
@@ -84,7 +84,7 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn take_cut(&mut self, now: Moment, cut: &Cut) -> Result<(), Error> {
-        let mut batch = Batch::default();
+        let mut batch = WriteBatch::default();
         let covered = self.outbox.take_covered(&self.storage, &cut.marks, &mut batch)?;
         let before = self.queried_rows(cut, &covered)?;
         let switched = self.store_rows(cut, &mut batch);
@@ -115,7 +115,7 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn tidy(&mut self, now: Moment) -> Result<(), Error> {
         if !self.shapes.is_tidy() {
-            let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
+            let (mut shapes, mut batch) = (self.shapes.clone(), WriteBatch::default());
             shapes.tidy(&self.storage, self.tidy_step_rows.get(), &mut batch)?;
             self.write(&batch)?;
             self.shapes = shapes;
@@ -125,8 +125,8 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The overlay has only the rows that are watched, so it is made afresh when those change.
-    fn change_shapes(&mut self, change: impl FnOnce(&mut Shapes, &mut Batch)) -> Result<(), Error> {
-        let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
+    fn change_shapes(&mut self, change: impl FnOnce(&mut Shapes, &mut WriteBatch)) -> Result<(), Error> {
+        let (mut shapes, mut batch) = (self.shapes.clone(), WriteBatch::default());
         change(&mut shapes, &mut batch);
         let (_, overlay) = Outbox::load(&self.storage, &shapes)?;
         self.write(&batch)?;
@@ -136,7 +136,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Adds a cut's rows to its batch. Returns what the shapes become, if any of them switches.
-    fn store_rows(&self, cut: &Cut, batch: &mut Batch) -> Option<Shapes> {
+    fn store_rows(&self, cut: &Cut, batch: &mut WriteBatch) -> Option<Shapes> {
         let mut switched = None;
         let rights = self.rights_shape();
         for (id, rows) in &cut.shapes {

@@ -14,7 +14,7 @@ use seamline_core::{Edit, HolderId, LifeId, Moment, Op, Shape, Topology, Units, 
 use super::outbox::{Outbox, Queued};
 use super::{Replica, Signal};
 use crate::Error;
-use crate::storage::{self, Batch, Storage, Table};
+use crate::storage::{self, Storage, Table, WriteBatch};
 
 /// Few enough that they fit a group, however scattered their units.
 const NOTICES_PER_GROUP: usize = 64;
@@ -23,13 +23,13 @@ impl<S: Storage> Replica<S> {
     /// Takes the topology of a later incarnation. The session must end afterwards.
     pub(super) fn follow_restore(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
         for notices in self.late_sales()?.chunks(NOTICES_PER_GROUP) {
-            self.append(now, (), notices.to_vec(), Batch::default(), false)?;
+            self.append(now, (), notices.to_vec(), WriteBatch::default(), false)?;
         }
         let mut life = self.life.advanced();
         life.id = LifeId(self.random.random());
         let holder = HolderId::of_life(self.identity.device, life.id);
 
-        let (mut shapes, mut batch) = (self.shapes.clone(), Batch::default());
+        let (mut shapes, mut batch) = (self.shapes.clone(), WriteBatch::default());
         shapes.find(&self.rights_shape()).into_iter().for_each(|id| shapes.remove(id, &mut batch));
         shapes.add(Shape::new(self.identity.home, Right::prefix(holder)), Duration::ZERO, &mut batch);
         shapes.discard_staged(&mut batch);

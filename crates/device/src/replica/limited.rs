@@ -13,7 +13,7 @@ use seamline_core::{Edit, Moment, Scope, codec};
 
 use super::{Committed, Replica, Signal};
 use crate::rights::{ItemId, Level};
-use crate::storage::{self, Batch, Storage, Table};
+use crate::storage::{self, Storage, Table, WriteBatch};
 use crate::{BasketId, Error, Forecast, Holding, Need, Refused, Spends, Transaction};
 
 impl<S: Storage> Replica<S> {
@@ -69,7 +69,7 @@ impl<S: Storage> Replica<S> {
 
     /// Keeps enough of some items to go offline with, from now until they are handed back.
     pub fn prepare(&mut self, forecasts: &[Forecast]) -> Result<(), Error> {
-        let mut batch = Batch::default();
+        let mut batch = WriteBatch::default();
         let mut levels = Vec::new();
         for forecast in forecasts {
             let planned = ((forecast.scope, forecast.item.clone()), forecast.level(&self.topology)?);
@@ -105,7 +105,7 @@ impl<S: Storage> Replica<S> {
     /// back, also what is granted later for the claims now under way. Returns the last group that it took.
     pub fn hand_back(&mut self, now: Moment, item: Option<(Scope, &str)>) -> Result<Committed<()>, Error> {
         let is_chosen = |scope: Scope, name: &str| item.is_none_or(|item| item == (scope, name));
-        let mut batch = Batch::default();
+        let mut batch = WriteBatch::default();
         let planned = self.till.demand.planned().filter(|(scope, name)| is_chosen(*scope, name));
         planned.for_each(|item| batch.delete(plan_key(item)));
         let shift_began =
@@ -219,7 +219,9 @@ impl<S: Storage> Replica<S> {
             groups.last_mut().expect("there is always one").extend(pair);
         }
         let none = Committed { value: (), dot: None, number: self.outbox.last };
-        groups.into_iter().try_fold(none, |_, edits| self.append(now, (), edits, Batch::default(), false))
+        groups
+            .into_iter()
+            .try_fold(none, |_, edits| self.append(now, (), edits, WriteBatch::default(), false))
     }
 }
 

@@ -51,7 +51,7 @@ pub use status::{Status, WaitingFor};
 
 use crate::rights::Till;
 use crate::rows::{Overlay, Queries, Shapes};
-use crate::storage::{self, Batch, Storage, StorageError, Table};
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::uplink::{Dialer, Patience, Requests, Session};
 use crate::{Error, QueryId, QueryStep, View};
 
@@ -273,7 +273,7 @@ impl<S: Storage> Replica<S> {
 
     /// Records the run, and watches this life's rights in place of any earlier life's.
     fn begin_run(&mut self) -> Result<(), Error> {
-        let mut batch = Batch::default();
+        let mut batch = WriteBatch::default();
         let mut shapes = self.shapes.clone();
         let rights = self.rights_shape();
         if shapes.find(&rights).is_none() {
@@ -304,7 +304,7 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    fn write(&mut self, batch: &Batch) -> Result<(), Error> {
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), Error> {
         self.check_running()?;
         self.storage
             .write(batch)

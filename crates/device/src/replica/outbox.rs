@@ -11,7 +11,7 @@ use seamline_core::{Dot, Edit, RunId, WriterId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Overlay, Shapes};
-use crate::storage::{self, Batch, Storage, StorageError, Table};
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// No device commits this many groups, so counting on from a lower number cannot overflow.
 const NUMBERS_END: u64 = 1 << 63;
@@ -129,7 +129,7 @@ impl Outbox {
         &self,
         storage: &dyn Storage,
         marks: &[Dot],
-        batch: &mut Batch,
+        batch: &mut WriteBatch,
     ) -> Result<Vec<Queued>, StorageError> {
         let mut through = self.covered.0;
         let mut previous_last = self.covered.0;

@@ -16,7 +16,7 @@ use seamline_core::{Bytes, Dot, LifeId, Moment, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Committed, Replica, Signal};
-use crate::storage::{self, Batch, Storage, StorageError, Table};
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::{BasketId, Error, Need, Refused, Spends, Transaction};
 
 /// How many are claimed for at once. It also bounds what an app that never settles can tie up.
@@ -203,7 +203,7 @@ impl<S: Storage> Replica<S> {
             let basket = self.open_basket(now, &pending.needs, false, TURN_TIME)?;
             self.pendings.claiming.insert(basket, number);
         } else if self.shows_settled(&pending) {
-            let mut batch = Batch::default();
+            let mut batch = WriteBatch::default();
             batch.delete(record_key(number));
             self.write(&batch)?;
         } else {

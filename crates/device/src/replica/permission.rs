@@ -8,7 +8,7 @@ use seamline_core::{Bytes, Edit, Moment, Permit, check_edits};
 
 use super::Replica;
 use crate::Error;
-use crate::storage::{Batch, Storage, Table};
+use crate::storage::{Storage, Table, WriteBatch};
 
 impl<S: Storage> Replica<S> {
     /// What the device may do, as last heard.
@@ -46,7 +46,7 @@ impl<S: Storage> Replica<S> {
 
     /// Keeps a renewed certificate for the next open. The old one stays good, so losing this costs nothing.
     pub(super) fn store_certificate(&mut self, certificate: &Bytes) -> Result<(), Error> {
-        let mut batch = Batch::default();
+        let mut batch = WriteBatch::default();
         batch.put(Table::Certificate.key(), certificate);
         self.write(&batch)?;
         self.durability.want_sync();

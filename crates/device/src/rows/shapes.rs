@@ -13,7 +13,7 @@ use seamline_core::protocol::{Progress, ShapeId, Stage, Watched};
 use seamline_core::{Row, Scope, Shape, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{self, Batch, Record, Storage, StorageError, Table};
+use crate::storage::{self, Record, Storage, StorageError, Table, WriteBatch};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Shapes {
@@ -85,7 +85,7 @@ impl Shapes {
     }
 
     /// Adds a shape, or changes its interval.
-    pub fn add(&mut self, shape: Shape, interval: Duration, batch: &mut Batch) {
+    pub fn add(&mut self, shape: Shape, interval: Duration, batch: &mut WriteBatch) {
         let id = self.find(&shape).unwrap_or_else(|| {
             self.shapes_made += 1;
             ShapeId(self.shapes_made)
@@ -97,14 +97,14 @@ impl Shapes {
         self.save(batch);
     }
 
-    pub fn remove(&mut self, id: ShapeId, batch: &mut Batch) {
+    pub fn remove(&mut self, id: ShapeId, batch: &mut WriteBatch) {
         let Some(stack) = self.stacks.remove(&id) else { return };
         self.discarded.extend(stack.layers.into_iter().chain(stack.staged.map(|staged| staged.layer)));
         self.save(batch);
     }
 
     /// Sets rows aside, with the progress that lets the catch-up resume after a kill.
-    pub fn stage(&mut self, stage: &Stage, batch: &mut Batch) {
+    pub fn stage(&mut self, stage: &Stage, batch: &mut WriteBatch) {
         let Some(stack) = self.stacks.get_mut(&stage.shape) else { return };
         self.discarded.extend(stack.staged.take_if(|_| stage.from_scratch).map(|staged| staged.layer));
         let staged = stack.staged.get_or_insert_with(|| {
@@ -124,13 +124,13 @@ impl Shapes {
         self.save(batch);
     }
 
-    pub fn discard_staged(&mut self, batch: &mut Batch) {
+    pub fn discard_staged(&mut self, batch: &mut WriteBatch) {
         self.discarded.extend(self.stacks.values_mut().filter_map(|stack| Some(stack.staged.take()?.layer)));
         self.save(batch);
     }
 
     /// Shows what is staged of a shape, and makes the shape held.
-    pub fn switch(&mut self, id: ShapeId, batch: &mut Batch) {
+    pub fn switch(&mut self, id: ShapeId, batch: &mut WriteBatch) {
         let Some(stack) = self.stacks.get_mut(&id) else { return };
         if let Some(staged) = stack.staged.take() {
             if staged.from_scratch {
@@ -154,7 +154,7 @@ impl Shapes {
         &mut self,
         storage: &dyn Storage,
         rows_max: usize,
-        batch: &mut Batch,
+        batch: &mut WriteBatch,
     ) -> Result<(), StorageError> {
         let mut next_records = |layer: Layer| {
             let after = self.tidied.take().filter(|(tidied, _)| *tidied == layer).map(|(_, key)| key);
@@ -185,7 +185,7 @@ impl Shapes {
         Ok(())
     }
 
-    fn save(&self, batch: &mut Batch) {
+    fn save(&self, batch: &mut WriteBatch) {
         batch.put(Table::Shapes.key(), self);
     }
 }
@@ -214,7 +214,7 @@ impl Stack {
     }
 
     /// Stores a row of a cut. It goes to the bottom, so that upper layers only ever shrink.
-    pub fn put(&self, key: &str, row: &Row, batch: &mut Batch) {
+    pub fn put(&self, key: &str, row: &Row, batch: &mut WriteBatch) {
         let (bottom, upper) = self.layers.split_first().expect("a cut makes a shape held before it has rows");
         upper.iter().for_each(|layer| batch.delete(layer.key(key)));
         if row.is_empty() { batch.delete(bottom.key(key)) } else { batch.put(bottom.key(key), row) }

@@ -7,7 +7,7 @@ use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, key};
 
 use super::{Entry, Kind, View};
 use crate::Error;
-use crate::storage::{Batch, Table};
+use crate::storage::{Table, WriteBatch};
 
 /// Edits, in any scopes, that every replica will show all at once.
 ///
@@ -18,7 +18,7 @@ pub struct Transaction<'a> {
     view: View<'a>,
     dot: Dot,
     edits: Vec<Edit>,
-    memos: Batch,
+    memos: WriteBatch,
 }
 
 impl<'a> Deref for Transaction<'a> {
@@ -31,7 +31,7 @@ impl<'a> Deref for Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub(crate) fn new(view: View<'a>, dot: Dot) -> Self {
-        Self { view, dot, edits: Vec::new(), memos: Batch::default() }
+        Self { view, dot, edits: Vec::new(), memos: WriteBatch::default() }
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
@@ -119,7 +119,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Its group, and what must be written to this device's disk along with it.
-    pub(crate) fn into_parts(self) -> (Vec<Edit>, Batch) {
+    pub(crate) fn into_parts(self) -> (Vec<Edit>, WriteBatch) {
         (self.edits, self.memos)
     }
 

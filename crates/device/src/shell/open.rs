@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use super::Device;
 use super::disk::{Disk, Store};
 use crate::storage::{self, Table};
-use crate::{Batch, Error, Replica, Setup, Storage, StorageError, SyncFailure};
+use crate::{Error, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
 
 const ENROLMENT_TIME: Duration = Duration::from_secs(60);
 const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
@@ -99,7 +99,7 @@ impl Device {
 }
 
 fn save(database: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
-    let mut batch = Batch::default();
+    let mut batch = WriteBatch::default();
     batch.put(Table::Credentials.key(), membership);
     database.write(&batch)?;
     disk.sync(None)

@@ -43,7 +43,7 @@ impl Storage for Disk {
         Ok(records.map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 
-    fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         let mut platter = self.0.borrow_mut();
         if platter.is_full {
             return Err(StorageError::Full);

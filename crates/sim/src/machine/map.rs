@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, Range};
 use std::rc::Rc;
 
-use seamline_device::{Batch, Record, Storage, StorageError};
+use seamline_device::{Record, Storage, StorageError, WriteBatch};
 use seamline_server::disk::{self, DiskError, Snapshot, Store, Visit};
 
 use crate::dice::Dice;
@@ -126,7 +126,7 @@ impl Storage for OpenMap {
         Ok(records.map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 
-    fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         let mut map = self.0.borrow_mut();
         if map.is_full {
             return Err(StorageError::Full);

@@ -16,7 +16,7 @@ use serde_bytes::Bytes as Blob;
 
 use super::database::{Changes, Database};
 use super::journal::{self, Files, Journal};
-use crate::{Batch, Error, Record, Storage, StorageError};
+use crate::{Error, Record, Storage, StorageError, WriteBatch};
 
 const DATABASE_NAME: &str = "device.db";
 /// How much is journalled between two filings. A gate's rows arrive at one place in the keys for each till of its
@@ -157,7 +157,7 @@ impl Storage for Store {
         })
     }
 
-    fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         self.make_room()?;
         let changes: Vec<_> = batch
             .changes

@@ -8,11 +8,11 @@ use seamline_core::{RunId, codec};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Batch, Record, Storage};
+use crate::{Record, Storage, WriteBatch};
 
 #[derive(Debug, Clone)]
 enum Step {
-    Write(Batch),
+    Write(WriteBatch),
     Sync,
     SyncWitness,
     Close,
@@ -69,7 +69,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     let change = (0..40u8, prop::option::of(value))
         .prop_map(|(key, value)| (vec![key], value.map(|(byte, length)| vec![byte; length])));
     let step = prop_oneof![
-        20 => prop::collection::vec(change, 0..6).prop_map(|changes| Step::Write(Batch { changes })),
+        20 => prop::collection::vec(change, 0..6).prop_map(|changes| Step::Write(WriteBatch { changes })),
         2 => Just(Step::Sync),
         10 => Just(Step::SyncWitness),
         1 => prop_oneof![Just(Step::Close), Just(Step::Kill)],
@@ -132,7 +132,7 @@ proptest! {
 }
 
 fn put(bench: &mut Bench, key: u8) {
-    bench.store.write(&Batch { changes: vec![(vec![key], Some(vec![key]))] }).unwrap();
+    bench.store.write(&WriteBatch { changes: vec![(vec![key], Some(vec![key]))] }).unwrap();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
-use seamline_device::{Batch, Record, Storage, StorageError};
+use seamline_device::{Record, Storage, StorageError, WriteBatch};
 
 #[derive(Default)]
 pub struct Memory(BTreeMap<Vec<u8>, Vec<u8>>);
@@ -19,7 +19,7 @@ impl Storage for Memory {
         Ok(records.map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 
-    fn write(&mut self, batch: &Batch) -> Result<(), StorageError> {
+    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError> {
         for (key, value) in &batch.changes {
             match value {
                 Some(value) => self.0.insert(key.clone(), value.clone()),
