@@ -7,6 +7,7 @@
 
 mod batch;
 mod early;
+mod exchange;
 mod frontier;
 mod gossip;
 mod limp;
@@ -16,15 +17,16 @@ mod peers;
 mod repair;
 mod slowdown;
 mod spread;
+mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use batch::{Batch, Contents};
+pub(crate) use exchange::LaneMessage;
 pub(crate) use frontier::Frontier;
-use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, codec};
-use serde::{Deserialize, Serialize};
+use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId};
 pub(crate) use slowdown::Slowdown;
 
 use self::batch::Packer;
@@ -33,16 +35,15 @@ use self::gossip::{Gossip, Report};
 use self::limp::Limp;
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
-use self::peers::{Peers, PullId};
+use self::peers::Peers;
 use self::repair::Repair;
 use self::slowdown::Lag;
 use self::spread::Spread;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
-use crate::records::Unchecked;
 use crate::state::{Digest, State};
-use crate::{Condition, Edition, PeerStatus, Tuning};
+use crate::{Condition, PeerStatus, Tuning};
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
@@ -52,26 +53,6 @@ const STALL_MAX: Duration = Duration::from_millis(1000);
 const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum LaneMessage {
-    /// A new batch of the sender's lane.
-    Batch { batch: Arc<Batch>, wants_ack: bool },
-    /// The sender has this batch and all its causes on disk.
-    Ack(Position),
-    /// Sent to every peer at every tick.
-    Gossip(Gossip),
-    /// Asks for whatever is beyond this.
-    Pull(PullId, Frontier),
-    /// Answers a pull, in causal order.
-    Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
-    /// Answers a pull from further back than the sender's log. It has all that is beyond this floor.
-    Pruned(PullId, Frontier),
-    /// The server that has opened this lane asks what the receiver holds, synced or not.
-    Ask(LaneId),
-    /// The answer, from the server that writes `lane`, with the edition of its atlas.
-    Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
-}
 
 /// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
 pub(crate) struct Step {
@@ -151,109 +132,6 @@ impl Lanes {
         })
     }
 
-    pub fn on_message(&mut self, from: ServerId, message: LaneMessage, context: &mut Context) -> Result<()> {
-        match message {
-            LaneMessage::Batch { batch, wants_ack } => {
-                if wants_ack {
-                    self.acks_owed.insert(batch.position.lane);
-                }
-                self.receive(from, batch, context)?;
-            }
-            LaneMessage::Ack(position) if position.lane == self.own.id => {
-                self.own.on_acknowledged(position.number)
-            }
-            LaneMessage::Ack(_) => {}
-            LaneMessage::Gossip(gossip) => {
-                self.own.on_acknowledged(gossip.held.number(self.own.id));
-                self.peers.on_gossip(from, gossip, self.log.held(), context);
-            }
-            LaneMessage::Pull(pull, have) => self.supply(from, pull, &have, context)?,
-            LaneMessage::Supply { pull, batches, more } => {
-                for batch in batches {
-                    self.receive(from, batch, context)?;
-                }
-                self.peers.on_supplied(from, pull, more, self.log.held(), context);
-            }
-            LaneMessage::Pruned(pull, base) => {
-                self.skip_to(&base)?;
-                self.append_early(context)?;
-                self.peers.on_supplied(from, pull, true, self.log.held(), context);
-            }
-            LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
-                let (lane, held, edition) = (self.own.id, self.log.held().clone(), context.atlas.edition());
-                context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition }.into());
-            }
-            LaneMessage::Tell { asker, lane, held, edition }
-                if asker == self.own.id && edition == context.atlas.edition() =>
-            {
-                self.repair.on_answer(from, lane, held, self.log.durable());
-            }
-            LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
-        }
-        Ok(())
-    }
-
-    /// Gives up on history that is below the floor. Whatever the log does have, it keeps: it may be a second copy.
-    pub fn skip_to(&mut self, base: &Frontier) -> Result<()> {
-        let missing: Frontier = base.beyond(self.log.held()).collect();
-        if missing != Frontier::default() {
-            self.log.rebase(&missing)?;
-            if self.own.skip_to(&missing) {
-                tracing::warn!("this server is below the floor");
-                self.has_skipped = true;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether the log has skipped batches since the last call. If so, every scope here is out of date for good.
-    pub fn take_skipped(&mut self) -> bool {
-        std::mem::take(&mut self.has_skipped)
-    }
-
-    fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
-        if batch.follows(self.log.held()) {
-            self.append(&batch, context)?;
-            self.append_early(context)?;
-        } else if !self.log.held().includes(batch.position) {
-            self.early.keep(batch, from, context.now);
-        }
-        Ok(())
-    }
-
-    fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
-        self.log.append(batch)?;
-        self.own.add_cause(batch, is_news(batch, context.state));
-        self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
-        Ok(())
-    }
-
-    fn append_early(&mut self, context: &Context) -> Result<()> {
-        while let Some(batch) = self.early.take_ready(self.log.held(), context.now) {
-            self.append(&batch, context)?;
-        }
-        Ok(())
-    }
-
-    fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
-        let Some(mut missing) = self.log.after(have) else {
-            // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
-            let start = self.log.base().positions().chain(self.floor.positions()).collect();
-            context.tell_peer(to, LaneMessage::Pruned(pull, start).into());
-            return Ok(());
-        };
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        while bytes < pull.bytes_max(self.tuning.page_bytes)
-            && let Some(position) = missing.next()
-        {
-            let batch = self.log.read(position)?;
-            bytes += codec::encoded_len(&batch);
-            batches.push(batch);
-        }
-        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: missing.next().is_some() }.into());
-        Ok(())
-    }
-
     /// When the next batch should be sealed, given whether groups are waiting for one.
     pub fn seal_at(&self, has_groups: bool, awaited: &Frontier) -> Option<Moment> {
         self.own.seal_at(has_groups, awaited, self.log.held(), &self.tuning)
@@ -306,53 +184,6 @@ impl Lanes {
         groups.extend(sealed.groups);
         let causes = sealed.causes.iter().map(|cause| cause.position).collect();
         Ok(Some(Step { position: sealed.position, causes, groups }))
-    }
-
-    /// For a scope that is whole as of `from`, about `bytes_max` of the groups that bring it to `to`, and whether
-    /// there are more. Advances `from` past them. None if the log no longer reaches back that far.
-    pub fn replay(
-        &mut self,
-        scope: Scope,
-        from: &mut Frontier,
-        to: &Frontier,
-        bytes_max: usize,
-    ) -> Result<Option<(Vec<Group>, bool)>> {
-        let Some(missing) = self.log.after(from) else { return Ok(None) };
-        let mut missing = missing.filter(|&position| to.includes(position));
-        let (mut groups, mut bytes) = (Vec::new(), 0);
-        while bytes < bytes_max
-            && let Some(position) = missing.next()
-        {
-            let batch = self.log.read(position)?;
-            bytes += codec::encoded_len(&batch);
-            if batch.contents.scopes.contains(&scope) {
-                bytes += batch.contents.bytes as usize;
-                let unpacked = self.packer.unpack(&batch.contents, |other| other == scope);
-                groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
-            }
-            from.advance(position);
-        }
-        Ok(Some((groups, missing.next().is_some())))
-    }
-
-    /// What the log no longer has, or never had.
-    pub fn base(&self) -> Frontier {
-        self.log.base()
-    }
-
-    /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
-    pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
-        self.log.prune(bound, self.tuning.log_bytes_min)
-    }
-
-    /// The whole log as it is now, for [`Self::check`].
-    pub fn unchecked(&self) -> Unchecked {
-        self.log.records().unchecked()
-    }
-
-    /// See [`crate::records::Records::check`].
-    pub fn check(&self, unchecked: &mut Unchecked, bytes_max: usize) -> Result<bool> {
-        self.log.records().check(unchecked, bytes_max)
     }
 
     /// Must be called when a scope becomes hosted, before the next step is taken.

@@ -46,7 +46,7 @@ impl PullId {
 #[derive(Default)]
 pub(super) struct Peers {
     known: BTreeMap<ServerId, Peer>,
-    /// How slow the neighbours were at the last tick. See [`super::pace`].
+    /// How slow the neighbours were at the last tick. See [`super::slowdown`].
     pub slowdown: Slowdown,
     /// When a far peer may next be asked, and when a near one.
     may_pull_at: [Moment; 2],
