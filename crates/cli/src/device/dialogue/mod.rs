@@ -99,22 +99,12 @@ impl Dialogue {
             }
             Op::WatchOrders { day, stall, events, initial, interval_ms } => {
                 let interval = interval_ms.map_or(ORDERS_INTERVAL, Duration::from_millis);
-                self.watch(
-                    id,
-                    Subject::Orders(commands.sample(None, day, Some(stall), None)?, interval),
-                    events,
-                    initial,
-                )
-                .await
+                let orders = commands.sample(None, day, Some(stall), None)?;
+                self.watch(id, Subject::Orders(orders, interval), events, initial).await
             }
             Op::WatchAudit { day, stall, id_prefix, events, initial } => {
-                self.watch(
-                    id,
-                    Subject::Audit(commands.sample(None, day, Some(stall), id_prefix)?),
-                    events,
-                    initial,
-                )
-                .await
+                let sample = commands.sample(None, day, Some(stall), id_prefix)?;
+                self.watch(id, Subject::Audit(sample), events, initial).await
             }
             Op::Audit(audit) => within(timeout, commands.audit(audit)).await,
             Op::GateList { site, day, detached } => {
@@ -138,17 +128,15 @@ impl Dialogue {
     }
 
     async fn settle_for_ever(self: Rc<Self>) {
+        let device = &self.commands.device;
         loop {
-            match self
-                .commands
-                .device
-                .settle(|transaction, pending, answer| self.commands.settle(transaction, pending, answer))
-                .await
-            {
+            let settling = device
+                .settle(|transaction, pending, answer| self.commands.settle(transaction, pending, answer));
+            match settling.await {
                 Ok(commit) => {
                     self.output.send(show::merged(json!({ "event": "settled" }), commit.value)).await
                 }
-                Err(Failure { message, .. }) if self.commands.device.status().is_ok() => {
+                Err(Failure { message, .. }) if device.status().is_ok() => {
                     tracing::warn!("a pending sale could not be settled yet: {message}");
                     sleep(SETTLE_RETRY_INTERVAL).await;
                 }
