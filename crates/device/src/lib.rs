@@ -29,7 +29,7 @@
 //! | `rights` | what the device holds, claims and prefetches |
 //! | `uplink` | choosing a host, and when to leave it |
 //! | `replica` | the state machine that joins those three |
-//! | `shell` | SQLite, the witness file, sockets, and the `async` API |
+//! | `shell` | the journal, SQLite, the witness file, sockets, and the `async` API |
 
 mod error;
 mod replica;

@@ -10,8 +10,8 @@
 //! 4. `cuts` sends those rows to the devices that watch them.
 //!
 //! Beside that path, `seam` hands out the rights that limited sales need, `access` says what each device may
-//! do, and `placement` changes the cluster. `shell` makes a real process of it,
-//! with `storage`, `net` and `admin` doing the I/O.
+//! do, `keeping` prunes and rebuilds, `placement` changes the cluster, and `backup` copies all of it. `shell` makes
+//! a real process of it, with `storage`, `net` and `admin` doing the I/O.
 
 mod access;
 mod backup;

@@ -40,7 +40,8 @@ pub struct Tuning {
     pub cut_interval: Duration,
     /// How much goes into one message of a catch-up, between servers or to a device.
     pub page_bytes: usize,
-    /// How much of a shape's latest changes is kept in memory. A device further behind costs a scan.
+    /// How much of a shape's latest changes is kept in memory, and of the whole server's.
+    /// A device further behind costs a scan.
     pub recent_bytes: usize,
     /// How many removals each scope remembers. A device that has missed more is sent its shapes afresh.
     pub tombstones: u64,

@@ -9,6 +9,8 @@
 //! | `connection` | finding a server, uploading, and hearing back |
 //! | `cuts` | shapes, and what servers send of them |
 //! | `incarnation` | following a cluster that was restored from a backup |
+//! | `index` | local secondary indexes |
+//! | `life` | telling a restart from a restore |
 //! | `limited` | transactions that need rights, and getting and returning those |
 //! | `pending` | such transactions that could not be answered yet |
 //! | `permission` | keeping within its role, and being revoked or expired |

@@ -21,9 +21,9 @@ const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
 pub struct Options {
     /// A directory of its own, made if it is missing.
     pub directory: PathBuf,
-    /// The file that tells a restart from a restore. **Put it where backups don't reach,** on a real disk: after a power
-    /// cut it may have the only copy of the latest sales. By default it is
-    /// in `directory`, which catches a restored database but not a restored directory.
+    /// The file that tells a restart from a restore. **Put it where backups don't reach,** on a real disk: after a
+    /// power cut it may have the only copy of the latest sales. By default it is in `directory`, which catches a
+    /// restored database but not a restored directory.
     pub witness: Option<PathBuf>,
     /// Needed, with a network, the first time only. After that it is ignored.
     pub token: Option<Token>,
@@ -62,21 +62,21 @@ impl Device {
         let Options { directory, witness, token, proxy } = options;
         let witness_path = witness.unwrap_or_else(|| directory.join("witness"));
         let path = directory.clone();
-        let (mut database, disk, witness) = unblocked(move || Disk::open(&path, &witness_path)).await?;
+        let (mut store, disk, witness) = unblocked(move || Disk::open(&path, &witness_path)).await?;
 
-        let Enrolled { credentials, topology } = match storage::load(&database, &Table::Credentials.key())? {
+        let Enrolled { credentials, topology } = match storage::load(&store, &Table::Credentials.key())? {
             Some(Membership::Enrolled(enrolled)) => enrolled,
             earlier => {
                 let token = token.ok_or(Error::NotEnrolled(directory))?;
                 let key =
                     if let Some(Membership::Applying(key)) = earlier { key } else { DeviceKey::generate() };
-                save(&mut database, &disk, &Membership::Applying(key.clone()))?;
+                save(&mut store, &disk, &Membership::Applying(key.clone()))?;
                 let enrolled = enrol_patiently(&token, &key, proxy.as_ref()).await?;
-                save(&mut database, &disk, &Membership::Enrolled(enrolled.clone()))?;
+                save(&mut store, &disk, &Membership::Enrolled(enrolled.clone()))?;
                 enrolled
             }
         };
-        let renewal: Option<Bytes> = storage::load(&database, &Table::Certificate.key())?;
+        let renewal: Option<Bytes> = storage::load(&store, &Table::Certificate.key())?;
         let credentials = renewal.and_then(|renewal| credentials.renewed(&renewal)).unwrap_or(credentials);
         let damaged = |what: String| Error::from(StorageError::Damaged(what));
         let dialer = Dialer::new(&credentials, proxy).map_err(|error| damaged(error.to_string()))?;
@@ -93,15 +93,15 @@ impl Device {
             unix_time,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
-        let replica = unblocked(move || Replica::open(Moment::default(), database, setup)).await?;
+        let replica = unblocked(move || Replica::open(Moment::default(), store, setup)).await?;
         Ok(Self::start(replica, started, dialer, disk))
     }
 }
 
-fn save(database: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
+fn save(store: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
     let mut batch = WriteBatch::default();
     batch.put(Table::Credentials.key(), membership);
-    database.write(&batch)?;
+    store.write(&batch)?;
     disk.sync(None)
         .map_err(|(SyncFailure::Database(error) | SyncFailure::Witness(error))| StorageError::Failed(error))
 }
