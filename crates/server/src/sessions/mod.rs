@@ -15,7 +15,7 @@ use std::time::Duration;
 use seamline_core::limits::{
     DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READ_TARGETS_MAX, READS_MAX, RUNS_MAX,
 };
-use seamline_core::protocol::{Goodbye, Hello, ReadError, ToDevice, ToServer, Watched};
+use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec};
 
 use self::contacts::Departures;
@@ -231,29 +231,14 @@ impl Sessions {
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
                 context.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
-                self.cuts.watch(
-                    id,
-                    Watched { id: shape_id, shape, interval, held: false, staged: None },
-                    None,
-                    context,
-                )?;
+                let watched = Watched { id: shape_id, shape, interval, held: false, staged: None };
+                self.cuts.watch(id, watched, None, context)?;
             }
             (Phase::Open(_), ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, context.now),
             (Phase::Open(_), ToServer::Applied(count)) => {
                 self.cuts.on_applied_by_device(id, count, context.now)
             }
-            (Phase::Open(_), ToServer::Read(request, read)) => {
-                let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
-                if under_way >= READS_MAX || read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX {
-                    return Err("too many detached reads, or too many keys in one".into());
-                }
-                match context.topology.permit(&session.identity).check_read(&read) {
-                    Ok(()) => self.reads.start((id, request), read, &mut self.cuts, context)?,
-                    Err(error) => {
-                        context.tell_device(id, ToDevice::Read(request, Err(ReadError::Forbidden(error))))
-                    }
-                }
-            }
+            (Phase::Open(_), ToServer::Read(request, read)) => self.start_read(id, request, read, context)?,
             (&Phase::Open(holder), ToServer::Claims(claims)) => {
                 let Identity { device, home, .. } = session.identity;
                 let claims = self.allowances.screen((id, &session.identity, holder), claims, context)?;
@@ -262,6 +247,24 @@ impl Sessions {
             (Phase::Open(_), ToServer::Stock(request)) => {
                 seams.on_stock(id, &session.identity, request, context)
             }
+        }
+        Ok(())
+    }
+
+    fn start_read(
+        &mut self,
+        id: SessionId,
+        request: RequestId,
+        read: Read,
+        context: &mut Context,
+    ) -> Result<(), Trouble> {
+        let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
+        if under_way >= READS_MAX || read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX {
+            return Err("too many detached reads, or too many keys in one".into());
+        }
+        match context.topology.permit(&self.sessions[&id].identity).check_read(&read) {
+            Ok(()) => self.reads.start((id, request), read, &mut self.cuts, context)?,
+            Err(error) => context.tell_device(id, ToDevice::Read(request, Err(ReadError::Forbidden(error)))),
         }
         Ok(())
     }
