@@ -11,6 +11,7 @@
 //! A claim for one of the root's items goes that way at the device's home first, if a slice was dealt to it.
 
 mod charter;
+mod clients;
 pub mod decide;
 mod desk;
 mod leader;
@@ -28,18 +29,18 @@ pub(crate) use charter::CHARTER_KEY;
 pub use charter::Charter;
 pub use message::Epoch;
 pub(crate) use message::SeamMessage;
-use seamline_core::protocol::{RequestId, ToDevice};
+use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
-    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError,
-    StockRequest,
+    Claim, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError, StockRequest,
 };
 use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
 
+use self::clients::{Client, reply};
 use self::decide::{Claimant, Decree, check_claim};
 use self::desk::{Desk, Hosted};
 use self::leader::contested_item;
-use self::message::{Answer, Body, Request};
+use self::message::{Body, Request};
 use self::raft::{Memory, Recollection, StartId, TICK};
 pub(crate) use self::storage::with_rows;
 use self::storage::{GroupId, SeamLog};
@@ -66,15 +67,6 @@ pub(crate) struct Seams {
     /// Stretches the timeouts of elections.
     pub slowdown: Slowdown,
     post: Post,
-}
-
-/// Who is waiting for an answer.
-enum Client {
-    Claim(SessionId, ClaimId),
-    /// For a claim on a slice. It has the device's own claim, which goes to the root unless that one is granted.
-    Slice(SessionId, Claimant, Claim),
-    Stock(SessionId, RequestId),
-    Enrol(SessionId),
 }
 
 /// What the seams' parts have to pass on.
@@ -372,45 +364,4 @@ fn replenished_item(key: &str, value: &[u8]) -> Option<String> {
     }
     let Return { grant, units, .. } = codec::decode(value).ok()?;
     (!units.is_empty()).then(|| grant.name_at_lender())
-}
-
-/// Tells clients their answers, and returns the claims that slices did not meet.
-fn reply(
-    replies: Vec<(Client, Option<Answer>)>,
-    is_open: impl Fn(SessionId) -> bool,
-    context: &mut Context,
-) -> Vec<(SessionId, Claimant, Claim)> {
-    let mut passed_on = Vec::new();
-    let mut refusals = BTreeMap::<SessionId, Vec<_>>::new();
-    for reply in replies {
-        match reply {
-            (Client::Claim(session, id), Some(Answer::Refused(refusal))) => {
-                refusals.entry(session).or_default().push((id, refusal));
-            }
-            (Client::Claim(session, id), None) => {
-                refusals.entry(session).or_default().push((id, Refusal::Unavailable));
-            }
-            // A slice that is only slow will still grant it. A second grant from the root could find the device
-            // put away, with its shift ended. Nobody is waiting for a top-up, and the device will ask again.
-            (Client::Slice(_, _, claim), None) if claim.want.count() == 0 => {}
-            (Client::Slice(session, claimant, claim), Some(Answer::Refused(_)) | None)
-                if is_open(session) =>
-            {
-                passed_on.push((session, claimant, claim));
-            }
-            (Client::Stock(session, id), Some(Answer::Stock(outcome))) if is_open(session) => {
-                context.tell_device(session, ToDevice::Stock(id, outcome));
-            }
-            (Client::Enrol(session), Some(Answer::Enrolled(is_theirs))) => {
-                let outcome = if is_theirs { Ok(()) } else { Err(EnrolError::TokenUsed) };
-                context.output.actions.push(Action::Enrolled(session, outcome));
-            }
-            // A grant is answered by its right. Whatever else is left unanswered is safe to ask again.
-            _ => {}
-        }
-    }
-    for (session, refused) in refusals.into_iter().filter(|(session, _)| is_open(*session)) {
-        context.tell_device(session, ToDevice::Refused(refused));
-    }
-    passed_on
 }

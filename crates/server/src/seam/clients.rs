@@ -1,0 +1,61 @@
+//! Who waits at this server's desks, and how an answer reaches each.
+
+use std::collections::BTreeMap;
+
+use seamline_core::protocol::{RequestId, ToDevice};
+use seamline_core::rights::{Claim, ClaimId, Refusal};
+
+use super::decide::Claimant;
+use super::message::Answer;
+use crate::event::Context;
+use crate::{Action, EnrolError, SessionId};
+
+/// Who is waiting for an answer.
+pub(super) enum Client {
+    Claim(SessionId, ClaimId),
+    /// For a claim on a slice. It has the device's own claim, which goes to the root unless that one is granted.
+    Slice(SessionId, Claimant, Claim),
+    Stock(SessionId, RequestId),
+    Enrol(SessionId),
+}
+
+/// Tells clients their answers, and returns the claims that slices did not meet.
+pub(super) fn reply(
+    replies: Vec<(Client, Option<Answer>)>,
+    is_open: impl Fn(SessionId) -> bool,
+    context: &mut Context,
+) -> Vec<(SessionId, Claimant, Claim)> {
+    let mut passed_on = Vec::new();
+    let mut refusals = BTreeMap::<SessionId, Vec<_>>::new();
+    for reply in replies {
+        match reply {
+            (Client::Claim(session, id), Some(Answer::Refused(refusal))) => {
+                refusals.entry(session).or_default().push((id, refusal));
+            }
+            (Client::Claim(session, id), None) => {
+                refusals.entry(session).or_default().push((id, Refusal::Unavailable));
+            }
+            // A slice that is only slow will still grant it. A second grant from the root could find the device
+            // put away, with its shift ended. Nobody is waiting for a top-up, and the device will ask again.
+            (Client::Slice(_, _, claim), None) if claim.want.count() == 0 => {}
+            (Client::Slice(session, claimant, claim), Some(Answer::Refused(_)) | None)
+                if is_open(session) =>
+            {
+                passed_on.push((session, claimant, claim));
+            }
+            (Client::Stock(session, id), Some(Answer::Stock(outcome))) if is_open(session) => {
+                context.tell_device(session, ToDevice::Stock(id, outcome));
+            }
+            (Client::Enrol(session), Some(Answer::Enrolled(is_theirs))) => {
+                let outcome = if is_theirs { Ok(()) } else { Err(EnrolError::TokenUsed) };
+                context.output.actions.push(Action::Enrolled(session, outcome));
+            }
+            // A grant is answered by its right. Whatever else is left unanswered is safe to ask again.
+            _ => {}
+        }
+    }
+    for (session, refused) in refusals.into_iter().filter(|(session, _)| is_open(*session)) {
+        context.tell_device(session, ToDevice::Refused(refused));
+    }
+    passed_on
+}
