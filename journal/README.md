@@ -43,6 +43,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Judging a record](judging-a-record.md)
 - [The lab's network, and many hosts](lab-network.md)
 - [What the first full-size runs showed](lab-first-runs.md)
+- [Changes that made a check easier to pass](changes-taken-back.md)
 - [An hour of random faults](random-faults.md)
 
 **Speed**
@@ -63,4 +64,3 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [The console asks, and keeps no books](console.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Checking dependencies](dependencies.md)
-- [Changes that made a check easier to pass](changes-taken-back.md)

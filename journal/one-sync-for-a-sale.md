@@ -26,7 +26,7 @@ A 45 s copy of `peak.toml` with stock that does not run out, with 7 to 12 cores 
 | before, with the disk well (the whole `peak.toml`, a quarter of its sales refused) | 7.7 | 6.1 | 271 MB/s | 459 ms |
 | before, with the disk slow | 9.2 | 3.7 | 195 MB/s | 10 s |
 | the journal, and the first fix below | 5.7 | 4.5 | 148 MB/s | 928 ms |
-| the same, with the disk slow and six other labs running | 7.0 | 1.5 | 73 MB/s | 44 s |
+| the same, with the disk slow and the machine full of other work | 7.0 | 1.5 | 73 MB/s | 44 s |
 | all of this entry, with the disk well | 5.5 | 4.5 | 143 MB/s | 190 ms |
 
 ## Found on the way
