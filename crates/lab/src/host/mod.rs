@@ -1,4 +1,4 @@
-//! One host's share of a run: [`setup`], then traffic and faults under the [`director`], then [`closing`].
+//! One host's share of a run: `setup`, then traffic and faults under the `director`, then `closing`.
 //!
 //! A run on one machine is the same thing with a list of one host.
 
