@@ -92,6 +92,22 @@ async fn a_database_is_a_copy_if_it_is_older_than_its_witness() {
 }
 
 #[tokio::test]
+async fn a_database_that_is_restored_after_a_kill_is_a_copy_too() {
+    let (directory, killed) = (tempdir().unwrap(), tempdir().unwrap());
+    enrolled(directory.path()).await.close().await;
+    let backup = fs::read(directory.path().join("device.db")).unwrap();
+    Device::open(Options::new(directory.path())).await.unwrap().close().await;
+    let device = Device::open(Options::new(directory.path())).await.unwrap();
+    device.transact(|tx| tx.add(device.home(), "n", 1)).await.unwrap();
+    for file in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), killed.path().join(file.file_name())).unwrap();
+    }
+
+    fs::write(killed.path().join("device.db"), backup).unwrap();
+    assert_ne!(Device::open(Options::new(killed.path())).await.unwrap().holder(), device.holder());
+}
+
+#[tokio::test]
 async fn a_directory_that_cannot_be_used_gets_a_clear_error() {
     let directory = tempdir().unwrap();
     let open = || Device::open(Options::new(directory.path()));
