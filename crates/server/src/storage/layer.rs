@@ -19,8 +19,11 @@ use crate::disk::{Result, Snapshot, Visit};
 type Key = SmallVec<[u8; 56]>;
 /// What a key costs in the table and the tree, which are each about half full.
 const KEY_OVERHEAD_BYTES: usize = 176;
-/// Reserved at once, since moving it would hold up the writer. It takes memory only as it is filled.
-const HEAP_BYTES: usize = 32 << 20;
+/// The size at which a layer is full.
+const BYTES_MAX: usize = 64 << 20;
+/// Reserved at once, with room for the write that fills the layer, since moving it holds up the writer for a tenth of
+/// a second. It takes memory only as it is filled.
+const HEAP_BYTES: usize = BYTES_MAX + BYTES_MAX / 4;
 
 /// Changes to lay over an older map. A key with no value is deleted.
 ///
@@ -80,6 +83,10 @@ impl Layer {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         self.heap.len() + self.latest.len() * KEY_OVERHEAD_BYTES
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() > BYTES_MAX
     }
 
     /// The changes from a key on, in order.

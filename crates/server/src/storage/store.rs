@@ -16,9 +16,6 @@ use super::rocks::{Frozen, Rocks};
 use super::{Syncer, create_directory, failed_at};
 use crate::disk::{DiskError, Result, Snapshot, Store, Visit};
 
-/// How much is written before it is filed. If as much again comes before that is done, the writer waits.
-const UNFILED_BYTES_MAX: usize = 64 << 20;
-
 pub(crate) struct Database {
     shared: Arc<Shared>,
     /// The last filing that a write started.
@@ -50,6 +47,7 @@ impl Database {
         Box::new(move || shared.sync())
     }
 
+    /// If a whole layer has filled since the last filing began, the writer waits for that.
     fn start_filing(&mut self) -> Result<()> {
         self.finish_filing()?;
         let shared = self.shared.clone();
@@ -100,7 +98,7 @@ impl Store for Database {
         }
         let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
         changes.iter().for_each(|(key, value)| top.set(key, value.as_deref()));
-        let is_full = top.bytes() > UNFILED_BYTES_MAX;
+        let is_full = top.is_full();
         drop(layers);
         if is_full { self.start_filing() } else { Ok(()) }
     }
