@@ -57,15 +57,14 @@ class Server:
             return {}
 
 
-class Device:
-    """One run of `seamline device --json`. `note(direction, line)` hears each line before anyone acts on it."""
+class JsonLines:
+    """One run of a program that speaks JSON lines. `note(direction, line)` hears each line before anyone acts on it."""
 
-    def __init__(self, binary, data, witness, token, log, note=lambda direction, line: None):
-        command = [binary, "device", "--json", "--data", data, "--witness", witness, "--token", token]
+    def __init__(self, command, log, note):
         with open(log, "a") as errors:
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
         self.note, self.last_id, self.answers, self.is_dead = note, 0, {}, False
-        self.changed = threading.Condition()
+        self.changed, self.sending = threading.Condition(), threading.Lock()
         self.reader = threading.Thread(target=self._read, daemon=True)
         self.reader.start()
 
@@ -84,15 +83,16 @@ class Device:
             self.changed.notify_all()
 
     def send(self, op, **fields):
-        self.last_id += 1
-        request = {"id": self.last_id, "op": op, **fields}
-        self.note("sent", request)
-        try:
-            self.process.stdin.write(json.dumps(request).encode() + b"\n")
-            self.process.stdin.flush()
-        except OSError:
-            pass  # It is dead, which `answer` will say.
-        return self.last_id
+        with self.sending:
+            self.last_id += 1
+            request = {"id": self.last_id, "op": op, **fields}
+            self.note("sent", request)
+            try:
+                self.process.stdin.write(json.dumps(request).encode() + b"\n")
+                self.process.stdin.flush()
+            except OSError:
+                pass  # It is dead, which `answer` will say.
+            return self.last_id
 
     def answer(self, request_id):
         """The `ok` of a request, or None after an error or the death of the process."""
@@ -107,3 +107,10 @@ class Device:
         self.process.kill()
         self.process.wait()
         self.reader.join()
+
+
+class Device(JsonLines):
+    """One run of `seamline device --json`."""
+
+    def __init__(self, binary, data, witness, token, log, note=lambda direction, line: None):
+        super().__init__([binary, "device", "--json", "--data", data, "--witness", witness, "--token", token], log, note)

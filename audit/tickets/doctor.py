@@ -1,0 +1,191 @@
+"""Shows that the judge can fail: forges a record in one way at a time, and expects the right promise to break.
+
+Usage: `python3 -m audit.tickets.doctor FOLDER/record.gz`. A promise that the true record breaks must break more often.
+"""
+
+import copy
+import multiprocessing
+import sys
+
+from .judge import Judge, read
+
+FORGERIES = []
+
+
+def breaks(promise):
+    return lambda forge: FORGERIES.append((forge, promise))
+
+
+def entries(record, what, **fields):
+    return [entry for entry in record if entry["what"] == what and fields.items() <= entry.items()]
+
+
+def answers(record, **fields):
+    """Each request whose answer has these fields, with the entry of that answer."""
+    requests = {entry["id"]: entry["line"] for entry in entries(record, "sent")}
+    found = [entry for entry in entries(record, "got") if "ok" in entry["line"] and fields.items() <= entry["line"]["ok"].items()]
+    return [(requests[entry["id"]], entry) for entry in found]
+
+
+def sale_keys(entry):
+    return [key for key in entry.get("keys", []) if key.endswith("/")]
+
+
+def streamed(record):
+    return [parts for entry in entries(record, "stream", of="sales") for parts in entry["sales"] if parts["gate"]]
+
+
+def forget(entry, sale):
+    entry["keys"] = [key for key in entry["keys"] if f"/{sale.partition('/')[2]}/" not in key]
+
+
+def bought_out(record):
+    """A sale that was made and received when nothing could fail any more."""
+    began = entries(record, "phase", phase="buy_out")[0]["at"]
+    return next(request["sale"] for request, entry in answers(record, outcome="confirmed") if entry["at"] > began)
+
+
+@breaks("a sale is in all four books or none")
+def tear_a_sale(record):
+    entry = next(entry for entry in entries(record, "view", reset=False) if sale_keys(entry))
+    entry["keys"].remove(sale_keys(entry)[0])
+
+
+@breaks("only whole groups that were asked for, and none that was refused")
+def show_a_sale_that_was_refused(record):
+    sale = bought_out(record)
+    next(entry for request, entry in answers(record) if request.get("sale") == sale)["line"]["ok"] = {"outcome": "refused", "reason": "offline"}
+
+
+@breaks("nothing before what its device had seen")
+def hold_back_a_cause(record):
+    for entry in entries(record, "stream", of="rows"):
+        entry["keys"] = [key for key in entry["keys"] if "till1" not in key]
+
+
+@breaks("no view shows a resale without the refund")
+def hold_back_the_refunds(record):
+    entry = entries(record, "final export")[0]
+    entry["keys"] = [key for key in entry["keys"] if "/end/" not in key]
+
+
+@breaks("a restart or a copy shows all that was saved")
+def forget_own_sales_at_a_restart(record):
+    for entry in entries(record, "view", reset=True):
+        entry["keys"] = [key for key in entry["keys"] if entry["who"] not in key]
+
+
+@breaks("a view never goes back, even over a kill")
+def restart_with_an_older_view(record):
+    for entry in entries(record, "view", reset=True, who="east-gate1"):
+        entry["keys"] = entry["keys"] if entry["at"] % 2 < 1 else []
+
+
+@breaks("what was received is never lost")
+def lose_a_sale(record):
+    for entry in entries(record, "final export"):
+        forget(entry, bought_out(record))
+
+
+@breaks("a live query or a stream skips nothing")
+def skip_a_sale_in_the_stream(record):
+    sale = bought_out(record)
+    for entry in entries(record, "stream", of="rows"):
+        forget(entry, sale)
+
+
+@breaks("confirmed sales never exceed stock")
+def sell_a_seat_twice(record):
+    lines = [line for order in entries(record, "final export")[0]["orders"] for line in order.get("lines", []) if line["seats"] and not line["ended"]]
+    lines[0].update({field: lines[1][field] for field in ("scope", "item", "seats", "units")})
+
+
+@breaks("sold_out is true")
+def say_sold_out_too_soon(record):
+    refusals = answers(record, reason="offline") + answers(record, reason="unavailable")
+    request, entry = next((request, entry) for request, entry in refusals if "count" in request.get("lines", [{}])[0])
+    entry["line"]["ok"] |= {"reason": "sold_out", "index": 0}
+    request["lines"][0]["item"] = "plenty-0"
+
+
+@breaks("seat_taken is true")
+def say_that_a_free_seat_is_taken(record):
+    sale = bought_out(record)
+    for request, entry in answers(record, outcome="confirmed"):
+        if entry["at"] > entries(record, "phase", phase="buy_out")[0]["at"] and "seats" in request["lines"][0] and request["sale"] != sale:
+            entry["line"]["ok"] = {"outcome": "refused", "reason": "seat_taken", "index": 0}
+
+
+@breaks("the books agree, and a line is credited once")
+def credit_twice(record):
+    ledger = next(parts["ledger"] for parts in streamed(record) if parts["ledger"]["ended"])
+    ledger["balance"] += sum(ledger["ended"].values())
+
+
+@breaks("a second scan is flagged")
+def flag_no_scan(record):
+    for parts in streamed(record):
+        for scan in parts["gate"]["scans"]:
+            scan["flagged"] = False
+
+
+@breaks("a gate's verdict is true")
+def admit_again(record):
+    for _, entry in answers(record, verdict="duplicate"):
+        entry["line"]["ok"]["verdict"] = "admitted"
+
+
+@breaks("a key has one answer")
+def answer_a_retry_differently(record):
+    entry = entries(record, "got", status=200)[0]
+    again = copy.deepcopy(entry)
+    again["line"]["ok"]["group"] = "another:1"
+    record.insert(record.index(entry) + 1, again)
+
+
+@breaks("an export's files are of one cut")
+def export_an_older_ledger(record):
+    entries(record, "export")[-1]["ledger"].pop()
+
+
+@breaks("an order is what its customer was told")
+def misquote(record):
+    sale = bought_out(record)
+    next(entry for request, entry in answers(record) if request.get("sale") == sale)["line"]["ok"]["total"] += 1
+
+
+@breaks("a gate's 32 MB are one state, and no older than before")
+def leave_a_stale_row(record):
+    entries(record, "bulk")[-1]["numbers"][0] -= 1
+
+
+@breaks("replicas end up the same, byte for byte")
+def diverge(record):
+    entries(record, "digest")[0]["digest"] = "0"
+
+
+@breaks("a stock report agrees with the orders")
+def free_a_unit_twice(record):
+    report = entries(record, "stock")[0]["items"][0]
+    report["sold"], report["free"] = report["sold"] - 1, report["free"] + 1
+
+
+@breaks("frozen stock does not sell")
+def sell_frozen_stock(record):
+    answers(record, outcome="refused")[-1][1]["line"]["ok"] = {"outcome": "confirmed"}
+
+
+def count_broken(number):
+    record = read(sys.argv[1])
+    if number is not None:
+        FORGERIES[number][0](record)
+    return {promise: len(evidence) for promise, evidence in Judge(record).broken.items()}
+
+
+if __name__ == "__main__":
+    with multiprocessing.Pool(6) as pool:
+        true, *forged = pool.map(count_broken, [None, *range(len(FORGERIES))], chunksize=1)
+    caught = [broken.get(promise, 0) > true.get(promise, 0) for (_, promise), broken in zip(FORGERIES, forged)]
+    for (forge, promise), is_caught in zip(FORGERIES, caught):
+        print(f"{'caught' if is_caught else 'MISSED'} {forge.__name__}: {promise}")
+    sys.exit(not all(caught))

@@ -1,0 +1,75 @@
+"""Judges stock: nothing is sold twice, refusals are true, and the reports add up."""
+
+import collections
+import math
+
+from .history import STOCK
+
+
+def stock_of(item):
+    return STOCK[item.partition("-")[0]]
+
+
+def units_of(line):
+    """The SDKs' answers name seats, but not units."""
+    return [unit for first, count in line.get("units", []) for unit in range(first, first + count)]
+
+
+def judge_sales(history, orders, expect):
+    """A line has its units from when it is confirmed until someone asks to end it. One that was lost keeps them for good."""
+    changes = collections.defaultdict(list)
+    for sale, acts in history.by_sale.items():
+        final = {line["line"]: line for line in orders.get(sale, {}).get("lines", [])}
+        lines = {name: (line, math.inf) for name, line in final.items()}
+        for act in acts:
+            for offer, line in zip(act.offers, act.answer.get("lines", [])):
+                lines[line["line"]] = (offer | line | final.get(line["line"], {}), act.answered_at)
+        for name, (line, confirmed_at) in lines.items():
+            ended_at = min(act.sent_at for act in acts if name in act.ends and act.fate != "void") if line.get("ended") else None
+            if ended_at is None or ended_at > confirmed_at:
+                for what, count in [(None, line["count"]), *((unit, 1) for unit in units_of(line) + line["seats"])]:
+                    changes[line["scope"], line["item"], what] += [(confirmed_at, count, sale)] + [(ended_at, -count, sale)] * bool(ended_at)
+    for (scope, item, what), steps in changes.items():
+        out, most = 0, 0
+        for _, count, _ in sorted(steps):
+            out += count
+            most = max(most, out)
+        expect("confirmed sales never exceed stock", most <= (stock_of(item) if what is None else 1), scope, item, what, steps[:6])
+
+
+def judge_refusals(history, orders, expect):
+    """Counts every sale that may have been made by then. Refunds are taken off only after the healing, when they must be free."""
+    offered = collections.defaultdict(list)
+    for act in history.acts.values():
+        ended = {line["price"] for line in orders.get(act.sale, {}).get("lines", []) if line["ended"]}
+        for offer in act.offers if act.fate != "void" else []:
+            offered[offer["scope"], offer["item"]].append((act, offer, offer["price"] in ended))
+
+    def is_gone(want, refused):
+        is_late = refused.sent_at > history.phases["buy_out"]
+        sales = [offer for act, offer, has_ended in offered[want["scope"], want["item"]] if act.sent_at < refused.answered_at and not (is_late and has_ended)]
+        if "seats" in want:
+            return any(offer["seats"] == want["seats"] for offer in sales)
+        return stock_of(want["item"]) - sum(offer["count"] for offer in sales) < want["count"]
+
+    for act in history.acts.values():
+        reason, index = act.answer.get("reason"), act.answer.get("index")
+        if act.sent_at > history.phases["restore"]:
+            continue  # Frozen units are not on sale.
+        if reason in ("sold_out", "seat_taken"):
+            expect(f"{reason} is true", any(is_gone(want, act) for want in (act.offers if index is None else [act.offers[index]])), act)
+        elif reason:
+            expect("no other refusal is of stock that exists", reason in ("held_by_others", "offline", "unavailable"), act)
+
+
+def judge_reports(reports, orders, expect):
+    """It counts units, not lines: a restore can lose a refund and keep the resale."""
+    valid = collections.defaultdict(set)
+    for order in orders.values():
+        for line in order.get("lines", []):
+            valid[line["scope"], line["item"]].update([] if line["ended"] else units_of(line))
+    for report in reports:
+        total = sum(report[state] for state in ("free", "held", "sold", "frozen"))
+        sold = len(valid[report["scope"], report["item"]])
+        is_right = total == report["stock"] == stock_of(report["item"]) and report["sold"] == sold
+        expect("a stock report agrees with the orders", is_right and not report["alarms"], report, sold)
