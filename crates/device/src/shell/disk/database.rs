@@ -1,4 +1,4 @@
-//! The SQLite database: every record under its key, as of some point in the journal.
+//! The SQLite database: every record, in [blocks](super::block) that don't overlap, as of some point in the journal.
 //!
 //! SQLite lays a log over whatever file has the database's name. If a backup has taken that name since a kill, the
 //! result is old rows at a current point in the journal, which the witness would vouch for. So each filing draws a
@@ -6,19 +6,21 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::{io, iter};
 
+use itertools::Itertools;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
 use seamline_core::Bytes;
 
+use super::block::{self, Block};
 use crate::{Error, Record, StorageError};
 
 /// Covers the schema, the journal, and the encoding of every record.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// Where a file's header has SQLite's `application_id`, which serves as the seal.
 const SEAL_OFFSET: u64 = 68;
 
@@ -32,10 +34,13 @@ const SETTINGS: &str = "
     PRAGMA cache_size = -512;
 ";
 const SCHEMA: &str = "
-    CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE blocks (last BLOB NOT NULL UNIQUE, first BLOB NOT NULL, records BLOB NOT NULL);
     CREATE TABLE journal (next INTEGER NOT NULL, previous_seal INTEGER NOT NULL);
     INSERT INTO journal VALUES (random(), 0);
 ";
+
+/// The blocks from the one that has a key, or would have it, on.
+const BLOCKS_FROM: &str = "SELECT last, first, records FROM blocks WHERE last >= ? ORDER BY last";
 
 /// What some batches come to: each key's new value, or none if it is deleted.
 pub(super) type Changes = BTreeMap<Bytes, Option<Bytes>>;
@@ -96,17 +101,7 @@ impl Database {
             return Err(StorageError::Failed("another program is reading the database".into()));
         }
         let transaction = self.0.transaction()?;
-        {
-            let mut put = transaction
-                .prepare("INSERT INTO records VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2")?;
-            let mut delete = transaction.prepare("DELETE FROM records WHERE key = ?")?;
-            for (key, value) in changes {
-                match value {
-                    Some(value) => put.execute([&key[..], value])?,
-                    None => delete.execute([&key[..]])?,
-                };
-            }
-        }
+        merge_into_blocks(&transaction, changes)?;
         let advance = "UPDATE journal SET next = ?, previous_seal = (SELECT * FROM pragma_application_id)";
         transaction.execute(advance, [next.cast_signed()])?;
         transaction.pragma_update(None, "application_id", rand::random_range(1..=i32::MAX))?;
@@ -122,22 +117,56 @@ impl Database {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        let mut select = self.0.prepare_cached("SELECT value FROM records WHERE key = ?")?;
-        Ok(select.query_row([key], |row| row.get(0)).optional()?)
+        let record = self.scan(key..&[key, &[0]].concat(), |records| records.next().transpose())?;
+        Ok(record.map(|(_, value)| value))
     }
 
-    /// Lends `read` the records in a range, in order. They are fetched only as it asks for them.
+    /// Lends `read` the records in a range, in order. Blocks are unpacked only as it comes to them.
     pub fn scan<T>(
         &self,
         keys: Range<&[u8]>,
-        read: impl FnOnce(&mut dyn Iterator<Item = rusqlite::Result<Record>>) -> rusqlite::Result<T>,
+        read: impl FnOnce(&mut dyn Iterator<Item = Result<Record, StorageError>>) -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {
-        let mut select = self
-            .0
-            .prepare_cached("SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key")?;
-        let mut records = select.query_map([keys.start, keys.end], |row| Ok((row.get(0)?, row.get(1)?)))?;
-        Ok(read(&mut records)?)
+        let mut select = self.0.prepare_cached(BLOCKS_FROM)?;
+        let mut blocks = select.query([keys.start])?;
+        let mut next_block = || {
+            let Some(row) = blocks.next()? else { return Ok(None) };
+            if blob(row, 1)? >= keys.end {
+                return Ok(None);
+            }
+            let block = Block::unpack(blob(row, 2)?)?;
+            let in_range = block.pairs()?.into_iter().filter(|(key, _)| keys.contains(key));
+            Ok(Some(in_range.map(|(key, value)| (key.to_vec(), value.to_vec())).collect_vec()))
+        };
+        read(&mut iter::from_fn(|| next_block().transpose()).fuse().flatten_ok())
     }
+}
+
+/// Replaces each block that the changes fall in, or just before, with what it becomes.
+fn merge_into_blocks(connection: &Connection, changes: &Changes) -> Result<(), StorageError> {
+    let mut select = connection.prepare(BLOCKS_FROM)?;
+    let mut delete = connection.prepare("DELETE FROM blocks WHERE last = ?")?;
+    let mut insert = connection.prepare("INSERT INTO blocks VALUES (?, ?, ?)")?;
+    let mut changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref())).peekable();
+    while let Some(&(key, _)) = changes.peek() {
+        let found: Option<(Vec<u8>, Vec<u8>)> =
+            select.query_row([key], |row| Ok((row.get(0)?, row.get(2)?))).optional()?;
+        let (last, block) = found.map(|(last, bytes)| (last, Block::unpack(&bytes))).unzip();
+        let block = block.transpose()?;
+        let old = block.as_ref().map_or(Ok(Vec::new()), Block::pairs)?;
+        let within =
+            changes.peeking_take_while(|(next, _)| last.as_ref().is_none_or(|last| *next <= key.max(last)));
+        let new = block::merge(old, within);
+        delete.execute([&last])?;
+        for packed in block::pack(&new) {
+            insert.execute([packed.last, packed.first, &packed.bytes])?;
+        }
+    }
+    Ok(())
+}
+
+fn blob<'a>(row: &'a Row<'_>, column: usize) -> rusqlite::Result<&'a [u8]> {
+    Ok(row.get_ref(column)?.as_blob()?)
 }
 
 /// The seal of the file itself, whatever its log says. Zero before the first filing.

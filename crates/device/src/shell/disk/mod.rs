@@ -4,10 +4,11 @@
 //! | --- | --- | --- |
 //! | `journal` | the latest batches, whole and in order | for an edit that uses no right |
 //! | `witness` | the witness, and a copy of the journal's unsynced end | for an edit that does |
-//! | `database` | all earlier batches, filed by key | in the background, every few megabytes |
+//! | `database` | all earlier batches, filed by key in compressed `block`s | in the background, every few megabytes |
 //!
 //! So saving anything takes one sync, of about one page. `store` reads through all three as one ordered map.
 
+mod block;
 mod database;
 mod journal;
 mod store;

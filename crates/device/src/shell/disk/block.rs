@@ -1,0 +1,95 @@
+//! Runs of neighbouring records, compressed together. The database keeps these in place of single records.
+//!
+//! Neighbours share most of their key, their writer, and the shape of their value, so a block is a fraction of their
+//! size. And new rows cost the disk about that much wherever they land, where in a B-tree they would cost several pages.
+
+use itertools::{EitherOrBoth, Itertools};
+use seamline_core::codec;
+use serde_bytes::Bytes as Blob;
+
+use crate::StorageError;
+
+/// Before compression. Reading one record costs unpacking this much.
+#[cfg(not(test))]
+const BLOCK_BYTES: usize = 8 << 10;
+#[cfg(test)]
+const BLOCK_BYTES: usize = 64;
+/// LZ4 cannot do better, so a block that claims more is damaged.
+const RATIO_MAX: usize = 255;
+
+/// A key and its value.
+pub(super) type Pair<'a> = (&'a [u8], &'a [u8]);
+
+/// A block that has been decompressed.
+pub(super) struct Block(Vec<u8>);
+
+/// A block as it is stored, with the first and the last of its keys.
+pub(super) struct Packed<'a> {
+    pub first: &'a [u8],
+    pub last: &'a [u8],
+    pub bytes: Vec<u8>,
+}
+
+impl Block {
+    pub fn unpack(bytes: &[u8]) -> Result<Self, StorageError> {
+        let damaged = || StorageError::Damaged("a block cannot be unpacked".into());
+        let (size, compressed) = lz4_flex::block::uncompressed_size(bytes).map_err(|_| damaged())?;
+        if size > compressed.len() * RATIO_MAX {
+            return Err(damaged());
+        }
+        lz4_flex::block::decompress(compressed, size).map(Self).map_err(|_| damaged())
+    }
+
+    /// Its records, in key order.
+    pub fn pairs(&self) -> Result<Vec<Pair<'_>>, StorageError> {
+        Ok(codec::decode(&self.0)?)
+    }
+}
+
+/// Some records with changes made to them. Both come in key order.
+pub(super) fn merge<'a, 'b: 'a>(
+    pairs: Vec<Pair<'a>>,
+    changes: impl Iterator<Item = (&'b [u8], Option<&'b [u8]>)>,
+) -> Vec<Pair<'a>> {
+    let merged = pairs.into_iter().merge_join_by(changes, |(key, _), (changed, _)| key.cmp(changed));
+    let latest = |either| match either {
+        EitherOrBoth::Left(pair) => Some(pair),
+        EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => Some(key).zip(value),
+    };
+    merged.filter_map(latest).collect()
+}
+
+/// Packs records into blocks of even size, so that one which has just overflowed does not leave a sliver.
+pub(super) fn pack<'a>(mut pairs: &[Pair<'a>]) -> impl Iterator<Item = Packed<'a>> {
+    let bytes_of = |(key, value): &Pair| key.len() + value.len();
+    let total_bytes: usize = pairs.iter().map(bytes_of).sum();
+    let share_bytes = total_bytes.div_ceil(total_bytes.div_ceil(BLOCK_BYTES).max(1));
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let fills = |pair| {
+            bytes += bytes_of(pair);
+            bytes >= share_bytes
+        };
+        let run;
+        (run, pairs) = pairs.split_at(pairs.iter().position(fills).map_or(pairs.len(), |last| last + 1));
+        let blobs: Vec<_> = run.iter().map(|(key, value)| (Blob::new(key), Blob::new(value))).collect();
+        let (first, last) = (run.first()?.0, run.last()?.0);
+        Some(Packed { first, last, bytes: lz4_flex::block::compress_prepend_size(&codec::encode(&blobs)) })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn damage_is_an_error_or_other_records_but_never_a_panic(at: prop::sample::Index, byte: u8) {
+            let mut bytes = pack(&[(b"key/1", b"value"), (b"key/2", b"value")]).next().unwrap().bytes;
+            *at.get_mut(&mut bytes) = byte;
+            Block::unpack(&bytes).and_then(|block| block.pairs().map(drop)).ok();
+        }
+    }
+}
