@@ -48,3 +48,19 @@ Cheaper gates alone changed nothing, which we had not expected. Unpaced, the thr
 
 **What it costs.** A backlog is safe a few seconds later than it could be. The rate is a setting, taken from the target (324,000 sales in 30 s, with slack), and does not adapt: slower gates need a lower one.
 Slowing down for a gate that falls behind would adapt, but then one bad handheld could keep a whole site's sales unsafe. Sales *for other sites* made by a draining till wait their turn in its outbox.
+
+## And then the disk
+
+On an idle machine, three alternating runs of the whole `offline.toml` at `56a832f` gave a p99 of 0.3, 1.3 and 16 s, against 35 to 57 s before. In the two bad ones the machine's host was busy, but in all three
+the drain wrote 350 to 530 MB/s, which is all that the disk takes. A gate's row is about 100 bytes, and each cost the disk nearly 600: the journal, and then several pages of a B-tree at each of 450 places, twice.
+
+We reasoned about filing more at a time, which saves a third for four times the memory, and about sorted runs, which make every read look in several places. We built the simpler thing:
+SQLite's rows are now [blocks](../crates/device/src/shell/disk/block.rs) of neighbouring records, compressed with LZ4. Bytes written by all gates while one site drains, one run each:
+
+| | written | a gate's database | gates' cores |
+| --- | --- | --- | --- |
+| a row for each record | 9.3 GB | 43 MB | 3.6 |
+| blocks | 4.4 GB | 12 MB | 3.8 |
+| and the journal compressed too | 3.4 GB | 12 MB | 3.7 |
+
+The price is that reading one filed record unpacks up to 8 kB, and that `sqlite3` no longer shows a device's rows. They were binary already.

@@ -32,12 +32,7 @@ pub(super) struct Packed<'a> {
 
 impl Block {
     pub fn unpack(bytes: &[u8]) -> Result<Self, StorageError> {
-        let damaged = || StorageError::Damaged("a block cannot be unpacked".into());
-        let (size, compressed) = lz4_flex::block::uncompressed_size(bytes).map_err(|_| damaged())?;
-        if size > compressed.len() * RATIO_MAX {
-            return Err(damaged());
-        }
-        lz4_flex::block::decompress(compressed, size).map(Self).map_err(|_| damaged())
+        decompress(bytes).map(Self)
     }
 
     /// Its records, in key order.
@@ -74,8 +69,21 @@ pub(super) fn pack<'a>(mut pairs: &[Pair<'a>]) -> impl Iterator<Item = Packed<'a
         (run, pairs) = pairs.split_at(pairs.iter().position(fills).map_or(pairs.len(), |last| last + 1));
         let blobs: Vec<_> = run.iter().map(|(key, value)| (Blob::new(key), Blob::new(value))).collect();
         let (first, last) = (run.first()?.0, run.last()?.0);
-        Some(Packed { first, last, bytes: lz4_flex::block::compress_prepend_size(&codec::encode(&blobs)) })
+        Some(Packed { first, last, bytes: compress(&codec::encode(&blobs)) })
     })
+}
+
+pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
+    lz4_flex::block::compress_prepend_size(bytes)
+}
+
+pub(super) fn decompress(bytes: &[u8]) -> Result<Vec<u8>, StorageError> {
+    let damaged = || StorageError::Damaged("some records cannot be decompressed".into());
+    let (size, compressed) = lz4_flex::block::uncompressed_size(bytes).map_err(|_| damaged())?;
+    if size > compressed.len() * RATIO_MAX {
+        return Err(damaged());
+    }
+    lz4_flex::block::decompress(compressed, size).map_err(|_| damaged())
 }
 
 #[cfg(test)]

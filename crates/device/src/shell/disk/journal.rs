@@ -26,7 +26,7 @@ pub(super) struct Journal {
     files: Arc<Files>,
     /// The file whose turn it is, and how much of it has been written in this turn.
     turn: usize,
-    pub bytes: usize,
+    bytes: usize,
     pub next: u64,
 }
 
@@ -62,12 +62,8 @@ impl Journal {
         self.files.clone()
     }
 
-    /// Appends the record whose contents `encode` adds to a buffer, and returns those contents.
-    pub fn append(&mut self, bytes: usize, encode: impl FnOnce(Vec<u8>) -> Vec<u8>) -> io::Result<Bytes> {
-        let mut record = Vec::with_capacity(HEADER_BYTES + size_of::<u64>() + bytes);
-        record.extend([0; HEADER_BYTES].into_iter().chain(self.next.to_le_bytes()));
-        let contents_at = record.len();
-        let mut record = encode(record);
+    pub fn append(&mut self, contents: &[u8]) -> io::Result<()> {
+        let mut record = [&[0; HEADER_BYTES][..], &self.next.to_le_bytes(), contents].concat();
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&header_of(body, 0));
         self.files.files[self.turn].write_all_at(&record, self.bytes as u64)?;
@@ -77,7 +73,7 @@ impl Journal {
         unsynced.files[self.turn] = true;
         unsynced.tail.take_if(|tail| tail.len() + record.len() > witness::TAIL_BYTES_MAX);
         unsynced.tail.iter_mut().for_each(|tail| tail.extend(&record));
-        Ok(Bytes::from(record).slice(contents_at..))
+        Ok(())
     }
 
     /// Goes on in the other file, all of whose records must be in the database, and synced there.

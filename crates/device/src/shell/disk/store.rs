@@ -14,12 +14,13 @@ use itertools::Itertools;
 use seamline_core::{Bytes, codec};
 use serde_bytes::Bytes as Blob;
 
+use super::block::{compress, decompress};
 use super::database::{Changes, Database};
 use super::journal::{self, Files, Journal};
 use crate::{Error, Record, Storage, StorageError, WriteBatch};
 
 const DATABASE_NAME: &str = "device.db";
-/// How much is journalled between two filings. A gate's rows arrive at one place in the keys for each till of its
+/// How much is written between two filings, before compression. A gate's rows arrive at one place in the keys for each till of its
 /// site, so it takes thousands before they share pages.
 #[cfg(not(test))]
 const UNFILED_BYTES: usize = 4 << 20;
@@ -36,6 +37,7 @@ pub(in crate::shell) struct Store {
     journal: Journal,
     /// What the journal's current file comes to.
     recent: Changes,
+    recent_bytes: usize,
     /// When that file is due. The first is drawn, or a site's gates, which get the same rows, would file together.
     recent_bytes_max: usize,
     /// Its other file, until the database is known to have that.
@@ -60,26 +62,37 @@ impl Store {
             Journal::open(directory, rand::random()).map_err(StorageError::from)?;
         let mut recovered = Changes::new();
         for record in journal::recover(&[first, second, witnessed], database.next()?) {
-            take_in(&mut recovered, &record)?;
+            take_in(&mut recovered, &decompress(&record)?.into())?;
         }
         database.file(&recovered, journal.next)?;
         database.hold_snapshot(true)?;
         let (files, recent_bytes_max) =
             (journal.files(), rand::random_range(UNFILED_BYTES / 8..UNFILED_BYTES));
-        Ok((Self { path, database, journal, recent: Changes::new(), recent_bytes_max, filing: None }, files))
+        Ok((
+            Self {
+                path,
+                database,
+                journal,
+                recent: Changes::new(),
+                recent_bytes: 0,
+                recent_bytes_max,
+                filing: None,
+            },
+            files,
+        ))
     }
 
     /// Starts a filing when one is due. It waits, or fails, only if the one before has fallen a whole turn behind.
     fn make_room(&mut self) -> Result<(), StorageError> {
         let is_done = |filing: &Filing| filing.thread.as_ref().is_some_and(JoinHandle::is_finished);
-        if self.journal.bytes >= 2 * UNFILED_BYTES {
+        if self.recent_bytes >= 2 * UNFILED_BYTES {
             self.finish_filing()?;
         } else if self.filing.as_ref().is_some_and(is_done)
             && let Err(error) = self.finish_filing()
         {
             tracing::warn!(%error, "could not file the journal, which still has everything");
         }
-        if self.journal.bytes >= self.recent_bytes_max && self.filing.is_none() {
+        if self.recent_bytes >= self.recent_bytes_max && self.filing.is_none() {
             self.start_filing()?;
         }
         Ok(())
@@ -93,7 +106,7 @@ impl Store {
         let thread = thread::Builder::new().name("filing".into()).spawn(file).ok();
         self.filing = Some(Filing { changes, next, thread });
         self.journal.change_files();
-        self.recent_bytes_max = UNFILED_BYTES;
+        (self.recent_bytes, self.recent_bytes_max) = (0, UNFILED_BYTES);
         Ok(())
     }
 
@@ -165,7 +178,9 @@ impl Storage for Store {
             .map(|(key, value)| (Blob::new(key), value.as_deref().map(Blob::new)))
             .collect();
         let bytes = batch.bytes() + CHANGE_OVERHEAD_BYTES * (changes.len() + 1);
-        let record = self.journal.append(bytes, |buffer| codec::encode_onto(buffer, &changes))?;
+        let record = Bytes::from(codec::encode_onto(Vec::with_capacity(bytes), &changes));
+        self.journal.append(&compress(&record))?;
+        self.recent_bytes += record.len();
         take_in(&mut self.recent, &record)
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use seamline_core::{RunId, codec};
 use tempfile::TempDir;
 
@@ -64,10 +66,15 @@ impl Bench {
     }
 }
 
+/// Bytes that don't compress, so that files fill up.
+fn noise(seed: u8, length: usize) -> Vec<u8> {
+    ChaCha8Rng::seed_from_u64(seed.into()).random_iter().take(length).collect()
+}
+
 fn steps() -> impl Strategy<Value = Vec<Step>> {
     let value = (any::<u8>(), prop_oneof![30 => 0..20usize, 3 => 0..8000usize, 1 => 0..40_000usize]);
     let change = (0..40u8, prop::option::of(value))
-        .prop_map(|(key, value)| (vec![key], value.map(|(byte, length)| vec![byte; length])));
+        .prop_map(|(key, value)| (vec![key], value.map(|(byte, length)| noise(byte, length))));
     let step = prop_oneof![
         20 => prop::collection::vec(change, 0..6).prop_map(|changes| Step::Write(WriteBatch { changes })),
         2 => Just(Step::Sync),
