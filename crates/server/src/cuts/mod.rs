@@ -36,6 +36,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 /// How many feeds get a page of scanning in one poll. Live traffic goes in between.
 const SCANS_PER_POLL: usize = 2;
+/// A till cannot sell while it stores a page, so those of a long catch-up are this many times smaller than others.
+const SCAN_PAGE_DIVISOR: usize = 4;
 
 pub(crate) struct Cuts {
     feeds: BTreeMap<SessionId, Feed>,
@@ -206,7 +208,8 @@ impl Cuts {
             let Some(feed) = self.feeds.get_mut(&session) else { continue };
             feed.is_scanning = false;
             if feed.has_room() {
-                feed.scan(&self.watches, latest(&mut self.latest, feed.home, context), page_bytes, context)?;
+                let latest = latest(&mut self.latest, feed.home, context);
+                feed.scan(&self.watches, latest, page_bytes / SCAN_PAGE_DIVISOR, context)?;
                 reschedule(&mut self.schedule, session, feed, now);
             }
         }
