@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rand::distr::{Alphanumeric, SampleString};
 use seamline_core::protocol::Goodbye;
 use seamline_device::Device;
 use seamline_server::Condition;
@@ -214,7 +215,8 @@ async fn a_device_with_a_full_disk_says_so_and_recovers_when_there_is_room() {
     let mut till = Staff::join(&cluster, "till", north()).await;
     till.go_offline(&cluster).await;
     limit_file_size(till.process_id(), Some(1 << 20)).await;
-    let edits = json!([{ "add": "saved", "amount": 1 }, { "set": "bulk", "value": "x".repeat(20_000) }]);
+    let bulk = Alphanumeric.sample_string(&mut rand::rng(), 20_000);
+    let edits = json!([{ "add": "saved", "amount": 1 }, { "set": "bulk", "value": bulk }]);
     let commit = json!({ "op": "commit", "edits": edits });
     let mut saved = 0;
     while till.error(commit.clone()).await.is_null() {
