@@ -55,7 +55,7 @@ None comes near the factor of two that it would take. Real handhelds don't share
 - The witness file is now 64 kB and holds sales, so it cannot be a counter in a keystore. Lose it between a power cut and the next open, and the last sales are lost with it, unless they were uploaded.
 - A copy that is restored within seconds, in the same run, may be brought up to date by the witness file instead of being found out. It then is no longer a copy, and rightly keeps its rights.
 - The journal is 130 lines of our own storage code, where we had wanted none. A property test cuts the power at every step.
-- The database's format is version 3. Nothing was released with an earlier one, so there is no conversion.
+- The database's format has changed several times. Nothing was released with an earlier one, so there is no conversion.
 
 ## What we got wrong
 
@@ -63,7 +63,7 @@ We dropped the drawn limit on filing, thinking that a background thread had no n
 
 We took SQLite's file for the whole database. A killed device leaves a log beside it, and SQLite lays that over any file of the same name. So a `device.db` that was restored after a kill
 had its old rows, with the log's place in the journal. The journal then supplied the current run, the witness vouched for it, and rights that had been sold were there to sell again.
-A review found it; no test restored that one file after a kill. Emptying the log after each filing (only reasoned about) would have left the kills during one. Each filing now seals the file's header,
-and a log that does not follow the file's seal is deleted.
+A review found it; no test restored that one file after a kill. Emptying the log after each filing (only reasoned about) would have left the kills during one. Each filing now tags the file's header,
+and a log that does not follow the file's tag is deleted.
 
 Nothing here helps on a disk that is slow enough. At 5,000 actions a second the fleet needs 15,000 requests a second whatever we do.

@@ -2,7 +2,7 @@
 //!
 //! SQLite lays a log over whatever file has the database's name. If a backup has taken that name since a kill, the
 //! result is old rows at a current point in the journal, which the witness would vouch for. So each filing draws a
-//! *seal* for the file's header and records the one before. A log is kept only if the file has one of the two.
+//! *tag* for the file's header and records the one before. A log is kept only if the file has one of the two.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -21,8 +21,8 @@ use crate::{Error, Record, StorageError};
 
 /// Covers the schema, the journal, and the encoding of every record.
 const FORMAT_VERSION: u32 = 4;
-/// Where a file's header has SQLite's `application_id`, which serves as the seal.
-const SEAL_OFFSET: u64 = 68;
+/// Where a file's header has SQLite's `application_id`, which serves as the tag.
+const TAG_OFFSET: u64 = 68;
 
 /// The log is copied into the database after each filing, and then reused. The cache is small because the operating
 /// system has the same pages.
@@ -35,7 +35,7 @@ const SETTINGS: &str = "
 ";
 const SCHEMA: &str = "
     CREATE TABLE blocks (last BLOB NOT NULL UNIQUE, first BLOB NOT NULL, records BLOB NOT NULL);
-    CREATE TABLE journal (next INTEGER NOT NULL, previous_seal INTEGER NOT NULL);
+    CREATE TABLE journal (next INTEGER NOT NULL, previous_tag INTEGER NOT NULL);
     INSERT INTO journal VALUES (random(), 0);
 ";
 
@@ -52,7 +52,7 @@ pub(super) struct Database(Connection);
 impl Database {
     /// Opens a database, or creates it.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let seal = seal_of_file(path).map_err(StorageError::from)?;
+        let tag = tag_of_file(path).map_err(StorageError::from)?;
         let database = Self::connect(path)?;
         let version = database.0.pragma_query_value(None, "user_version", |row| row.get(0));
         match version.map_err(StorageError::from)? {
@@ -60,7 +60,7 @@ impl Database {
                 let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;");
                 database.0.execute_batch(&create).map_err(StorageError::from)?;
             }
-            FORMAT_VERSION if database.follows(seal)? => {}
+            FORMAT_VERSION if database.follows(tag)? => {}
             FORMAT_VERSION => return Ok(database.without_log(path)?),
             found => return Err(Error::UnknownFormat { found, supported: FORMAT_VERSION }),
         }
@@ -74,10 +74,10 @@ impl Database {
         Ok(Self(connection))
     }
 
-    /// Whether what SQLite shows is the file with this seal, or the next filing after it.
-    fn follows(&self, seal: i32) -> Result<bool, StorageError> {
-        let select = "SELECT ? IN (previous_seal, application_id) FROM journal, pragma_application_id";
-        Ok(self.0.query_row(select, [seal], |row| row.get(0))?)
+    /// Whether what SQLite shows is the file with this tag, or the next filing after it.
+    fn follows(&self, tag: i32) -> Result<bool, StorageError> {
+        let select = "SELECT ? IN (previous_tag, application_id) FROM journal, pragma_application_id";
+        Ok(self.0.query_row(select, [tag], |row| row.get(0))?)
     }
 
     fn without_log(self, path: &Path) -> Result<Self, StorageError> {
@@ -102,7 +102,7 @@ impl Database {
         }
         let transaction = self.0.transaction()?;
         merge_into_blocks(&transaction, changes)?;
-        let advance = "UPDATE journal SET next = ?, previous_seal = (SELECT * FROM pragma_application_id)";
+        let advance = "UPDATE journal SET next = ?, previous_tag = (SELECT * FROM pragma_application_id)";
         transaction.execute(advance, [next.cast_signed()])?;
         transaction.pragma_update(None, "application_id", rand::random_range(1..=i32::MAX))?;
         Ok(transaction.commit()?)
@@ -169,12 +169,12 @@ fn blob<'a>(row: &'a Row<'_>, column: usize) -> rusqlite::Result<&'a [u8]> {
     Ok(row.get_ref(column)?.as_blob()?)
 }
 
-/// The seal of the file itself, whatever its log says. Zero before the first filing.
-fn seal_of_file(path: &Path) -> io::Result<i32> {
-    let mut seal = [0; size_of::<i32>()];
-    match File::open(path).and_then(|file| file.read_exact_at(&mut seal, SEAL_OFFSET)) {
+/// The tag of the file itself, whatever its log says. Zero before the first filing.
+fn tag_of_file(path: &Path) -> io::Result<i32> {
+    let mut tag = [0; size_of::<i32>()];
+    match File::open(path).and_then(|file| file.read_exact_at(&mut tag, TAG_OFFSET)) {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(0),
-        read => read.map(|()| i32::from_be_bytes(seal)),
+        read => read.map(|()| i32::from_be_bytes(tag)),
     }
 }
 
