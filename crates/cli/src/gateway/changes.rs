@@ -16,7 +16,7 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
 use futures::stream::try_unfold;
 use seamline_device::{Device, Entry, Error, LiveQuery, Shape};
-use seamline_tickets::{Books, Parts, Sample};
+use seamline_tickets::{Books, Parts, SaleName, Sample};
 use serde::Deserialize;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::block_in_place;
@@ -36,6 +36,7 @@ const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Changes {
     feed: Arc<Mutex<Feed>>,
     recorded: watch::Receiver<()>,
+    followed: Arc<[Shape]>,
     places: Arc<Semaphore>,
 }
 
@@ -66,6 +67,7 @@ enum Subject {
 struct Follower {
     feed: Arc<Mutex<Feed>>,
     recorded: watch::Receiver<()>,
+    followed: Arc<[Shape]>,
     subject: Subject,
     position: Option<Position>,
     has_begun: bool,
@@ -78,11 +80,11 @@ impl Changes {
         let advice = || format!("cannot use {}. Deleting it only makes streams start over", path.display());
         let feed = Arc::new(Mutex::new(Feed::open(path, device.home()).with_context(advice)?));
         let (sender, recorded) = watch::channel(());
-        let query = device.live(shapes)?;
+        let (followed, query) = (shapes.as_slice().into(), device.live(shapes)?);
         let mut recorder =
             Recorder { device: device.clone(), query, feed: Arc::clone(&feed), recorded: sender };
         recorder.record_next().await?;
-        Ok((Self { feed, recorded, places: Arc::new(Semaphore::new(STREAMS_MAX)) }, recorder))
+        Ok((Self { feed, recorded, followed, places: Arc::new(Semaphore::new(STREAMS_MAX)) }, recorder))
     }
 }
 
@@ -119,11 +121,12 @@ pub async fn stream(
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
     let position =
         last_event.or(after).map(|token| token.parse()).transpose().map_err(Problem::bad_request)?;
-    let Changes { feed, recorded, places } = &gateway.changes;
+    let Changes { feed, recorded, followed, places } = &gateway.changes;
     let _place = Arc::clone(places).try_acquire_owned().map_err(|_| Problem::Busy("streams"))?;
     let follower = Follower {
         feed: Arc::clone(feed),
         recorded: recorded.clone(),
+        followed: Arc::clone(followed),
         subject,
         position,
         has_begun: false,
@@ -137,7 +140,8 @@ impl Follower {
     async fn next(mut self) -> Result<Option<(Event, Self)>> {
         loop {
             self.recorded.mark_unchanged();
-            let reading = with_feed(&self.feed, |feed| read(feed, self.subject, self.position)).await;
+            let reading =
+                with_feed(&self.feed, |feed| read(feed, &self.followed, self.subject, self.position)).await;
             let (position, reset, things) =
                 reading.inspect_err(|error| tracing::warn!("a stream failed: {error:#}"))?;
             self.position = Some(position);
@@ -170,26 +174,72 @@ async fn with_feed<T>(feed: &Mutex<Feed>, work: impl FnOnce(&mut Feed) -> T) -> 
 
 /// The feed's position, whether it takes a reset to get there, and what has changed on the way. Each thing is
 /// turned into text at once, since a tree of JSON takes ten times the memory.
-fn read(feed: &Feed, subject: Subject, after: Option<Position>) -> Result<(Position, bool, Vec<String>)> {
+fn read(
+    feed: &Feed,
+    followed: &[Shape],
+    subject: Subject,
+    after: Option<Position>,
+) -> Result<(Position, bool, Vec<String>)> {
     let changes = feed.changes_after(after)?;
     let things = match subject {
         Subject::Rows => changes.entries.iter().map(|entry| show::row(entry).to_string()).collect(),
-        Subject::Sales => whole_sales(feed, &changes.entries)?,
+        Subject::Sales => whole_sales(feed, followed, &changes.entries)?,
     };
     Ok((feed.position(), changes.reset, things))
 }
 
-/// Leaves out other sites' sales, of which this site has only the entry on its gate list.
-fn whole_sales(feed: &Feed, changed: &[Entry]) -> Result<Vec<String>> {
+/// Leaves out other sites' sales, of which this site has only the entry on its gate list, and those of days
+/// that are no longer followed. A sale that has lost all its rows, to a restore from a backup, is shown with no parts.
+fn whole_sales(feed: &Feed, followed: &[Shape], changed: &[Entry]) -> Result<Vec<String>> {
     let own_sale = |entry: &Entry| Books::sale_of(entry).filter(|sale| sale.site == entry.scope);
+    let is_followed = |sale: &SaleName| {
+        let orders = Sample::sale(sale).orders();
+        followed.iter().any(|shape| shape.covers(orders.scope, &orders.prefix))
+    };
     let mut sales = Vec::new();
-    for sale in BTreeSet::from_iter(changed.iter().filter_map(own_sale)) {
+    for sale in BTreeSet::from_iter(changed.iter().filter_map(own_sale).filter(is_followed)) {
         let sample = Sample::sale(&sale);
         let books =
             sample.all_books().iter().map(|book| feed.scan(&book.prefix)).collect::<Result<Vec<_>>>()?;
-        sales.extend(
-            Parts::read_all(&sample, &books.concat()).into_iter().map(|parts| show::parts(parts).to_string()),
+        let gone = || Parts { sale: sale.clone(), order: None, stock: None, ledger: None, gate: None };
+        sales.push(
+            show::parts(Parts::read_all(&sample, &books.concat()).pop().unwrap_or_else(gone)).to_string(),
         );
     }
     Ok(sales)
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_device::{Changes, Row};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn a_sale_that_is_lost_is_taken_back_and_one_that_is_no_longer_followed_is_not() {
+        let (directory, site) = (tempfile::tempdir().unwrap(), "north".parse().unwrap());
+        let mut feed = Feed::open(&directory.path().join("feed"), site).unwrap();
+        let head = |sale: &str| {
+            let shape = Sample::sale(&sale.parse().unwrap()).orders();
+            Entry { scope: site, key: shape.prefix, row: Row { count: 1, ..Row::default() } }
+        };
+        feed.record(&Changes {
+            reset: true,
+            entries: vec![head("north/fri/bar/1"), head("north/sat/bar/2")],
+        })
+        .unwrap();
+        let before = feed.position();
+        feed.record(&Changes { reset: true, entries: Vec::new() }).unwrap();
+
+        let followed = Vec::from_iter(Books { site, day: Some("sat".parse().unwrap()) }.all());
+        let (.., sales) = read(&feed, &followed, Subject::Sales, Some(before)).unwrap();
+        let sales: Vec<Value> = sales.iter().map(|sale| serde_json::from_str(sale).unwrap()).collect();
+        assert_eq!(
+            sales,
+            [
+                json!({ "sale": "north/sat/bar/2", "order": null, "stock": null, "ledger": null, "gate": null })
+            ]
+        );
+    }
 }
