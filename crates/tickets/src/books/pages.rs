@@ -20,7 +20,7 @@ pub struct Line<Detail> {
     pub detail: Detail,
 }
 
-/// Rows that ticketing cannot have written, or half a sale.
+/// Rows that ticketing cannot have written, half a sale, or notes that were written without seeing the sale.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("sale {sale} cannot be read: {reason}")]
 pub struct Broken {
@@ -51,7 +51,13 @@ impl Page {
 
     /// The sale's own row.
     pub fn head<T: DeserializeOwned>(&self) -> Result<T, Broken> {
-        self.get(&Slot::Sale)?.ok_or_else(|| self.broken("it has later rows but not its own"))
+        let has_only_notes = self.slots.keys().all(|slot| matches!(slot, Slot::Note(_)));
+        let reason = if has_only_notes {
+            "only notes on it have arrived"
+        } else {
+            "it has later rows but not its own"
+        };
+        self.get(&Slot::Sale)?.ok_or_else(|| self.broken(reason))
     }
 
     pub fn get<T: DeserializeOwned>(&self, slot: &Slot) -> Result<Option<T>, Broken> {
