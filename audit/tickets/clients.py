@@ -214,6 +214,7 @@ class Gateway(Client):
             time.sleep(0.05)
             if self.request("GET", "/v1/status")[0] == 200:
                 self.link = self.has_opened = True
+                self.note("ready")
 
     def end(self):
         self.process.kill()

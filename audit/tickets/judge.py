@@ -25,7 +25,7 @@ class Judge:
         self.history, self.is_restored = History(record, self.expect), False
         self.views, self.causes, self.last_seen, self.last_saved = {}, {}, {}, {}
         self.orders, self.digests, self.reports, self.verdicts, self.scans = {}, {}, [], {}, {}
-        self.bulk_heads, self.room_at, self.started_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}
+        self.bulk_heads, self.room_at, self.started_at, self.ready_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}, {}
         self.own = collections.defaultdict(list)
         for act in self.history.all:
             if act.sale.startswith(self.home(act.who)):
@@ -45,12 +45,12 @@ class Judge:
     def has_lost_disk(self, who, since, until):
         return any(since < at < until for _, at in self.history.disk_losses[who])
 
-    def new_view(self, site):
-        return View(site, self.history, self.causes, self.expect)
+    def new_view(self, who, site):
+        return View(who, site, self.history, self.causes, self.expect)
 
     def on_view(self, entry):
         who, now, reader = entry["who"], entry["at"], (entry["who"], entry.get("of"))
-        view, asked_at = self.views.setdefault(reader, self.new_view(self.home(who))), entry.get("asked_at", self.started_at[who])
+        view, asked_at = self.views.setdefault(reader, self.new_view(who, self.home(who))), entry.get("asked_at", self.started_at[who])
         came, went, changed = view.apply(entry)
         last_asked_at, self.asked_at[reader] = self.asked_at.get(reader), asked_at
         if self.is_restored:
@@ -86,6 +86,9 @@ class Judge:
     def on_start(self, entry):
         self.started_at[entry["who"]] = entry["at"]
 
+    def on_ready(self, entry):
+        self.ready_at[entry["who"]] = entry["at"]
+
     def on_disk_lost(self, entry):
         for memory in (self.last_seen, self.last_saved, self.bulk_heads):
             memory.pop(entry["who"], None)
@@ -97,8 +100,10 @@ class Judge:
         self.room_at[entry["who"]] = entry["at"]
 
     def on_exit(self, entry):
-        """Enrolling needs a network, and so does starting a gateway."""
-        self.expect("no client stops by itself, or fails to open its disk", not entry["has_opened"], entry)
+        """Enrolling needs a network, and opening needs room."""
+        who = entry["who"]
+        had_no_room = self.ready_at.get(who, 0) < self.started_at[who] < self.room_at.get(who, 0)
+        self.expect("no client stops by itself, or fails to open its disk", had_no_room or not entry["has_opened"], entry)
 
     def on_bulk(self, entry):
         numbers, who = entry["numbers"], entry["who"]
@@ -134,7 +139,7 @@ class Judge:
         self.expect("a key takes no other request", entry["status"] in (None, 422, 429, 500, 503), entry)
 
     def on_export(self, entry):
-        view, ledger = self.new_view(entry["who"]), {line["sale"]: line["ledger"] for line in entry["ledger"]}
+        view, ledger = self.new_view(None, entry["who"]), {line["sale"]: line["ledger"] for line in entry["ledger"]}
         came, _, changed = view.apply(entry | {"reset": True})
         if not self.is_restored or entry["what"] == "backup export":
             view.judge(came, changed, (entry["what"], entry["at"]))

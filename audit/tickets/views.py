@@ -66,8 +66,8 @@ def one_admission(ticket):
 class View:
     """One reader's copy of one site. `causes` maps an act to facts that its device had been shown when it was sent."""
 
-    def __init__(self, site, history, causes, expect):
-        self.site, self.history, self.causes, self.expect = site, history, causes, expect
+    def __init__(self, who, site, history, causes, expect):
+        self.who, self.site, self.history, self.causes, self.expect = who, site, history, causes, expect
         self.rows, self.seats, self.is_decoded = {}, collections.defaultdict(set), False
 
     def facts(self, sale):
@@ -98,10 +98,15 @@ class View:
         came = [(sale, fact) for sale, facts in before.items() for fact in self.facts(sale) - facts]
         return came, [(sale, fact) for sale, facts in before.items() for fact in facts - self.facts(sale)], before.keys()
 
+    def may_show(self, act):
+        """A gateway's own stream may have shown a first try that was never answered, and then died with its disk."""
+        is_own_stream = self.who == act.who and self.history.clients[act.who]["kind"] == "gateway"
+        return act.fate != "void" or (is_own_stream and act.lost_at < act.answered_at)
+
     def judge(self, came, changed, where):
         came, seats = set(came), []
         for sale in changed:
-            facts, acts = self.facts(sale), [act for act in self.history.by_sale[sale] if act.fate != "void"]
+            facts, acts = self.facts(sale), [act for act in self.history.by_sale[sale] if self.may_show(act)]
             whole = {(book, fact) for fact in facts for book in BOOKS_WITH[fact.partition("/")[0]]}
             self.expect("a sale is in all four books or none", whole == self.rows[sale], where, sale, self.rows[sale])
             named = {act.own_fact for act in acts}
