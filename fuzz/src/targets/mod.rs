@@ -6,6 +6,7 @@ mod disks;
 mod link;
 mod messages;
 mod operator;
+mod requests;
 mod tickets;
 
 pub struct Target {
@@ -15,7 +16,7 @@ pub struct Target {
     pub run: fn(&[u8]),
 }
 
-pub static TARGETS: [Target; 13] = [
+pub static TARGETS: [Target; 14] = [
     messages::TO_SERVER,
     messages::TO_DEVICE,
     messages::PEERS,
@@ -29,4 +30,5 @@ pub static TARGETS: [Target; 13] = [
     disks::DEVICE_STORE,
     device_files::DEVICE_FILES,
     tickets::TICKETS,
+    requests::REQUESTS,
 ];
