@@ -107,8 +107,11 @@ impl History {
     pub fn may_have_made(&self, act: &Act, change: Change) -> bool {
         // The event that tells of a settlement is lost if the process dies just then. If the settlement itself
         // is then rolled back, the sale is settled again.
-        let epoch = |act: &Act| self.devices[&act.device].runs[act.run as usize].epoch;
-        let is_the_first = |other: &Act| other.is_promised() && epoch(other) == epoch(act);
+        let runs = &self.devices[&act.device].runs;
+        let is_the_first = |other: &Act| {
+            let mut between = runs.iter().take(other.run as usize + 1).skip(act.run as usize + 1);
+            other.is_promised() && !between.any(|run| run.disk.lost_edits())
+        };
         let settled_unseen = || {
             matches!(change, Change::Sold | Change::Declined)
                 && act.made(Change::Pending)

@@ -87,6 +87,7 @@ fn a_settlement_that_was_shown_and_never_told_may_be_rolled_back_and_made_again(
     };
     assert!(!judged_after(|as_of_us| json!({"rollback": {"as_of_us": as_of_us}})));
     assert!(judged_after(|_| json!("kill")));
+    assert!(judged_after(|_| json!("disk_full")));
 }
 
 #[test]
