@@ -91,6 +91,10 @@ impl Recorder {
         self.add(0, Entry::Remark(Box::new(Remark::Quiet)));
     }
 
+    pub fn mended(&self, scope: &str) {
+        self.add(0, Entry::Remark(Box::new(Remark::Mended(scope.to_owned()))));
+    }
+
     pub fn restless(&self, what: String) {
         self.add(0, Entry::Remark(Box::new(Remark::Restless(what))));
     }

@@ -37,6 +37,8 @@ pub struct History {
     pub quiet: Option<Moment>,
     /// What was still going on then, if the recorder could wait no longer.
     pub unrest: Vec<String>,
+    /// The scopes whose hosts had differed, each with the line that says so.
+    pub mended: Vec<(Moment, String)>,
     /// Server faults that have begun and not ended.
     pub server_faults: Vec<(u64, FaultKind)>,
     /// Whether a server lost its disk while another was still down without its own.

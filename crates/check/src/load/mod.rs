@@ -94,6 +94,7 @@ impl Loader {
             }
             Remark::Quiet => history.quiet = history.quiet.max(Some(moment)),
             Remark::Restless(ref what) => history.unrest.push(what.clone()),
+            Remark::Mended(ref scope) => history.mended.push((moment, scope.clone())),
         }
     }
 

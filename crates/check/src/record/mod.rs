@@ -60,6 +60,8 @@ pub enum Remark {
     Quiet,
     /// The recorder ran out of time before the fleet came to rest. This says what was still going on.
     Restless(String),
+    /// The hosts of this scope had differed at some time, and have mended that by themselves.
+    Mended(String),
 }
 
 /// One recorder's clock, against the clock that all files of a record share.

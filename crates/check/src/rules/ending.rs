@@ -62,6 +62,14 @@ impl<'a> Ending<'a> {
             ending.compare(index, &flagged, findings);
         }
         compare_digests(history, findings);
+        for (moment, scope) in &history.mended {
+            findings.require(Rule::Convergence, false, Subject::Read(*moment), || {
+                because(
+                    format!("the hosts of {scope} had differed"),
+                    [(*moment, "they mended it".to_owned())],
+                )
+            });
+        }
         let unread = history.sales.iter().filter(|&(id, _)| ending.is_unread(id));
         ending.is_complete =
             !findings.gap_if_any("sales with no final read", unread.map(|(id, _)| history.sales.name(id)));

@@ -37,6 +37,13 @@ fn each_missing_read_is_named() {
 }
 
 #[test]
+fn hosts_that_differed_fail_although_they_agree_in_the_end() {
+    let mut story = clean();
+    story.before("quiet").remark("found", json!({"mended": "leeds"}));
+    story.assert_breaks(&[Rule::Convergence]);
+}
+
+#[test]
 fn a_leak_in_a_fleet_that_was_not_at_rest_still_fails_and_says_so() {
     let mut story = clean();
     *story.at("final holdings", "/ok/rights") = json!([]);

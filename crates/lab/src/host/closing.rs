@@ -26,6 +26,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const READS_AT_ONCE: usize = 32;
 /// Where each office says that its server has all that its devices saved.
 const MARKER_PREFIX: &str = "lab/settled/";
+/// A scope has this row if its hosts have ever differed.
+const MENDED_KEY: &str = "$mended";
 const BOOKS: [&str; 4] = ["order", "stock", "ledger", "gate"];
 
 type Read<'a> = (&'a DeviceHandle, Value);
@@ -67,7 +69,23 @@ impl Host {
             let tills = handhelds.iter().filter(|device| world.fleet[device.index].is_till());
             self.take(tills.map(|&till| (till, json!({"op": "holdings"})))).await;
         }
+        join_all(readers.iter().map(|office| self.look_for_mending(office))).await;
         Ok(())
+    }
+
+    /// Hosts that differ put that right at the next lull, which would hide it from the final reads.
+    async fn look_for_mending(&self, office: &DeviceHandle) {
+        for scope in scopes_of(&self.stage.world, office) {
+            let request = json!({"op": "fetch", "scope": scope, "keys": [MENDED_KEY], "digest": true});
+            match office.call_unrecorded(request).await {
+                Ok(found) if found["count"] == 0 => {}
+                Ok(_) => self.stage.recorder.mended(scope),
+                Err(error) => self
+                    .stage
+                    .recorder
+                    .restless(format!("could not ask whether {scope} was mended: {error:#}")),
+            }
+        }
     }
 
     /// The processes that a fault has put out of reach for good.
@@ -191,11 +209,14 @@ fn books<'a>(world: &World, office: &'a DeviceHandle) -> impl Iterator<Item = Re
     audits.chain([gate_list]).map(move |request| (office, request))
 }
 
-/// The stock of an office's site. The first site's also reads the tour's.
-fn stock<'a>(world: &'a World, office: &'a DeviceHandle) -> impl Iterator<Item = Read<'a>> {
+/// The scopes that an office answers for: its site, and for the first site's, the root too.
+fn scopes_of<'a>(world: &'a World, office: &DeviceHandle) -> impl Iterator<Item = &'a str> + use<'a> {
     let site = world.fleet[office.index].site;
-    let scopes = [world.fleet[site].name.as_str()].into_iter().chain((site == SiteIndex(0)).then_some(ROOT));
-    scopes.map(move |scope| {
+    [world.fleet[site].name.as_str()].into_iter().chain((site == SiteIndex(0)).then_some(ROOT))
+}
+
+fn stock<'a>(world: &'a World, office: &'a DeviceHandle) -> impl Iterator<Item = Read<'a>> {
+    scopes_of(world, office).map(move |scope| {
         (
             office,
             json!({"op": "stock", "scope": scope, "touched": true, "timeout_ms": READ_TIMEOUT.as_millis()}),
