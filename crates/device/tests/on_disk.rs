@@ -124,3 +124,24 @@ async fn a_directory_that_cannot_be_used_gets_a_clear_error() {
     fs::write(&database, [7; 8192]).unwrap();
     assert!(matches!(open().await, Err(Error::Storage(StorageError::Damaged(_)))));
 }
+
+#[tokio::test]
+async fn memos_are_all_found_while_many_megabytes_are_filed_and_after_reopening() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    let name = |number: u64| format!("{:03}/{number}/{}", number * 7919 % 450, "x".repeat(200));
+    let has_all = |device: &Device, count: u64| {
+        let has = |number| device.read(|view| view.has_memo(&name(number))).unwrap();
+        (0..count).step_by(7).all(has) && !has(count)
+    };
+    for step in 0..60 {
+        let commit = device.transact(|tx| {
+            (step * 1000..(step + 1) * 1000).for_each(|number| tx.memo(&name(number)));
+            tx.add(device.home(), "n", 1)
+        });
+        commit.await.unwrap();
+        assert!(step % 10 != 9 || has_all(&device, (step + 1) * 1000));
+    }
+    device.close().await;
+    assert!(has_all(&Device::open(Options::new(directory.path())).await.unwrap(), 60_000));
+}
