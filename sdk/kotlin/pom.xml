@@ -65,10 +65,8 @@
             </goals>
             <configuration>
               <executable>${project.basedir}/../../scripts/bindings</executable>
-              <arguments>
-                <argument>kotlin</argument>
-                <argument>${bindings}</argument>
-              </arguments>
+              <!-- Not <arguments>, which a -Dexec.args meant for the till would replace. -->
+              <commandlineArgs>kotlin "${bindings}"</commandlineArgs>
             </configuration>
           </execution>
           <execution>
