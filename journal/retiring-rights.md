@@ -32,7 +32,7 @@ five mutants are each caught within 22 seeds. A sixth, of the rule for recalls, 
 Only a property test guards that rule.
 
 What it costs: an alarm on a retired right names the device and the grant, but no longer the item. A dishonest device can raise an alarm against itself for a right that never
-existed, where it used to be refused. And if a right was retired before a backup, and is used again after the restore, the only alarm is the log line for a late sale of units that are gone.
+existed, where it used to be refused. At first any device could. Now the seam keeps one row for each device that has had a right retired, and the others are refused again. And if a right was retired before a backup, and is used again after the restore, the only alarm is the log line for a late sale of units that are gone.
 
 ## Dead lanes: not collected
 

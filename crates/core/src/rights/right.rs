@@ -109,6 +109,11 @@ impl Right {
         prefix
     }
 
+    /// The key, in a device's home, of a count that is above zero once any right of its has been retired.
+    pub fn retired_key(device: DeviceId) -> String {
+        format!("$retired/{device}")
+    }
+
     /// The lender and the number of the grant whose right has this key.
     pub fn parse_key(key: &str) -> Option<(Scope, u64)> {
         let (_holder, grant) = key.strip_prefix(RIGHT_PREFIX)?.split_once('/')?;

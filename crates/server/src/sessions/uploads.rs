@@ -194,10 +194,14 @@ impl Uploads {
 fn check_use(edit: &Edit, identity: &Identity, context: &Context) -> Result<(), Trouble> {
     let (Op::Spend(units) | Op::HandBack(units)) = &edit.op else { return Ok(()) };
     let is_under_own_prefix = || edit.key.starts_with(&Right::prefix_of_device(identity.device));
+    let may_be_gone = || {
+        let retired = context.state.row(identity.home, &Right::retired_key(identity.device));
+        retired.map(|row| row.count > 0 || context.topology.incarnation.is_restored())
+    };
     match context.state.system_value::<Right>(edit.scope, &edit.key)? {
         Some(right) if right.device == identity.device && units.is_subset(&right.units) => Ok(()),
         // It was retired, and this is an old outbox or a second use. Or a restore lost it, and the sale is kept.
-        None if is_under_own_prefix() => Ok(()),
+        None if is_under_own_prefix() && may_be_gone()? => Ok(()),
         _ => Err(format!("these units of {} were never granted to this device", edit.key).into()),
     }
 }

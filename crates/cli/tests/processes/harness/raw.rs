@@ -1,7 +1,7 @@
 //! An enrolled device without the library, which can say what the library never would.
 
 use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, ToServer, Upload};
-use seamline_core::{Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId};
+use seamline_core::{DeviceId, Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
 
@@ -9,7 +9,10 @@ use super::{Cluster, in_time};
 
 const RUN: RunId = RunId(1);
 
-pub struct RawDevice(Dialer);
+pub struct RawDevice {
+    pub id: DeviceId,
+    dialer: Dialer,
+}
 
 /// One connection, over which it sends frames of type `Sent`.
 pub struct RawSession<Sent> {
@@ -29,7 +32,8 @@ impl RawDevice {
     pub async fn join_as(cluster: &Cluster, home: Scope, role: &str) -> Self {
         let token = cluster.token_as("raw", home, role).await;
         let enrolled = Self::enrol(&token, &DeviceKey::generate()).await.unwrap();
-        Self(Dialer::new(&enrolled.credentials, None).unwrap())
+        let id = enrolled.credentials.identity().unwrap().device;
+        Self { id, dialer: Dialer::new(&enrolled.credentials, None).unwrap() }
     }
 
     /// Asks until it gets a verdict.
@@ -47,7 +51,7 @@ impl RawDevice {
 
     pub async fn connect<Sent>(&self, cluster: &Cluster, server: u16) -> RawSession<Sent> {
         let (sender, receiver) =
-            self.0.connect(ServerId(server), &cluster.address(server).to_string()).await.unwrap();
+            self.dialer.connect(ServerId(server), &cluster.address(server).to_string()).await.unwrap();
         RawSession { sender, receiver }
     }
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::rights::{Grant, Item, Lent, Loan, Terms};
-use seamline_core::{Op, Units, codec};
+use seamline_core::{Units, codec};
 
 use super::claims::count_in;
 use super::dealing::{Outlook, take_back};
@@ -103,7 +103,7 @@ impl Draft<'_> {
             if !entry.0.out.is_empty() {
                 loans.insert(loan_key(name, &entry), entry);
             } else if !self.restoration().came_after(&entry.0.grant) {
-                self.edit(entry.0.home, entry.0.grant.right_key(), Op::Retire);
+                self.retire(&entry.0);
             }
         }
         for key in keys.iter().chain(loans.keys()) {

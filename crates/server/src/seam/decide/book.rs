@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::rights::{Grant, Item};
+use seamline_core::rights::{Grant, Item, Loan, Right};
 use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Version, WriterId, codec};
 use serde::Serialize;
 
@@ -293,6 +293,13 @@ impl Draft<'_> {
         }
         self.bytes += value.len();
         self.edit(scope, key, Op::Revise(value));
+    }
+
+    /// Forgets the right of a loan whose units are all back. Only a device that has had one forgotten can then pass
+    /// off a made-up right as such, and it gains no more than it could by spending the real one twice.
+    pub(crate) fn retire(&mut self, loan: &Loan) {
+        self.edit(loan.home, loan.grant.right_key(), Op::Retire);
+        self.edit(loan.home, Right::retired_key(loan.device), Op::Add(1));
     }
 
     pub(crate) fn edit(&mut self, scope: Scope, key: String, op: Op) {

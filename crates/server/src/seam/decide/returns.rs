@@ -84,7 +84,7 @@ impl Draft<'_> {
         if !loan.out.is_empty() {
             self.write(if is_open { open_key } else { closed_key }, &loan);
         } else if !is_from_before_a_restore {
-            self.edit(loan.home, loan.grant.right_key(), Op::Retire);
+            self.retire(&loan);
         }
         self.audit_if_out_twice(name, &freed);
     }
