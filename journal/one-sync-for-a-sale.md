@@ -35,6 +35,11 @@ A 45 s copy of `peak.toml` with stock that does not run out, with 7 to 12 cores 
   We had profiled this for hours and blamed cold caches. The lab now uses pipes too, since a socket wakes its writer whenever the other end reads.
 - **Servers synced more than the fleet did.** Each batch is a sync on three servers, and each sealed one every 4 ms. It is now every 10 ms, and at once when idle. That adds some 5 ms to the median.
 
+On an idle machine, with the old and the new code taking turns on that 45 s workload, p99 went from 1,600, 1,743 and 2,444 ms to 129, 139 and 140. Tills went from 12 cores to 5. Servers went *up*, from
+840 to 930 µs a sale to 1,180 to 1,300: a disk that is no longer jammed gives them many small cuts to send instead of a few large ones.
+
+The run still makes 27,000 requests a second, which a busy host's disk can barely take, and nearly half of those are the servers'. Resting a few milliseconds between their syncs is the next thing to try.
+
 ## What is left of a rush
 
 A refused request still costs its till about 300 µs, the lab 80 to 150, and a server 80. At 50,000 a second that fills the machine. The till's profile is flat, 80% in user space, and led by whichever
@@ -54,6 +59,7 @@ None comes near the factor of two that it would take. Real handhelds don't share
 
 - The witness file is now 64 kB and holds sales, so it cannot be a counter in a keystore. Lose it between a power cut and the next open, and the last sales are lost with it, unless they were uploaded.
 - A copy that is restored within seconds, in the same run, may be brought up to date by the witness file instead of being found out. It then is no longer a copy, and rightly keeps its rights.
+- A damaged frame in the witness file makes it read as older. That alone is harmless, but with a power cut it loses the sales after it, and with a restore it could sell them again.
 - The journal is 130 lines of our own storage code, where we had wanted none. A property test cuts the power at every step.
 - The database's format has changed several times. Nothing was released with an earlier one, so there is no conversion.
 
