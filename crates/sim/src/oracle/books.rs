@@ -170,7 +170,7 @@ pub(super) fn audit(
         let is_silent = sales.forcings.is_overruled(&right.grant)
             && !sales.forcings.alarmed.contains(&right.grant.lender);
         Rule::NoOversell.require(!is_silent, || format!("{key} is overruled, and a host raises no alarm"))?;
-        if sales.forcings.is_of_alarmed_slice(&right.grant) {
+        if sales.forcings.may_lose_refund(&right.grant) {
             refunded = &refunded - &out;
         }
         audit_right(&right, row, (&sold, &refunded), &out, holders)?;
@@ -188,16 +188,20 @@ fn audit_item(
 ) -> Verdict {
     let name = &stock.item;
     let (mut places, mut excused) = (Vec::from_iter(item.free.values().cloned()), Units::default());
-    for (grant, units) in out.iter().filter(|(grant, _)| grant.item == *name) {
+    let loans = out.iter().filter(|(grant, _)| grant.item == *name);
+    for (grant, units) in loans.clone() {
         let free = item.free.get(&grant.lender).map(|free| free & units).unwrap_or_default();
         Rule::NoOversell
             .require(free.is_empty(), || format!("{free:?} of {grant:?} are out, and free there too"))?;
-        let mut doubtful = Units::default();
-        if forcings.is_overruled(grant) {
-            doubtful.clone_from(units);
-        } else if forcings.is_of_alarmed_slice(grant) {
-            doubtful = units & &(&item.given_back[&grant.lender] | &refunded_on(grant));
+        let rivals = loans.clone().filter(|(other, _)| forcings.is_overruled_beside(grant, other));
+        let mut doubtful: Units = rivals.flat_map(|(_, units)| units.ranges()).collect();
+        if forcings.is_of_alarmed_slice(grant) {
+            doubtful = &doubtful | &item.given_back[&grant.lender];
         }
+        if forcings.may_lose_refund(grant) {
+            doubtful = &doubtful | &refunded_on(grant);
+        }
+        let doubtful = units & &doubtful;
         places.push(units - &doubtful);
         excused = &excused | &doubtful;
     }

@@ -2,11 +2,11 @@
 //!
 //! Their decisions are *overruled*. A unit of the site's slice may then be sold twice in two ways, and in no other:
 //!
-//! - One of the sales is on an overruled grant.
-//! - The old voters gave the unit back, and the root lent it or dealt it on, while the forced seam lent it too.
+//! - Two epochs of the site lent it, and one of those grants is overruled.
+//! - One epoch gave the unit back, and the root lent it or dealt it on, while another epoch lent it too.
 //!
 //! Either must raise the alarm on every host of the site. A refund that only the old voters acted on may also be lost
-//! on the forced seam, which leaves its units unsold for good.
+//! on the forced seam, which leaves its units unsold for good. That cannot befall a grant of the forced seam's own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,8 +30,8 @@ pub(crate) struct Forcings {
 pub(super) struct Dispute {
     pub item: String,
     pub units: Units,
-    /// The lenders whose grant is overruled.
-    pub overruled: Vec<Scope>,
+    /// The lender of both grants, if it made them in different epochs and one is overruled.
+    pub overruled: Option<Scope>,
     /// The forced sites among two different lenders. One excuses it only if it has given the units back.
     pub forced: Vec<Scope>,
 }
@@ -46,12 +46,29 @@ impl Forcings {
 
     /// Whether a grant is neither of the latest forced epoch, nor one that was known when that began.
     pub(super) fn is_overruled(&self, grant: &Grant) -> bool {
-        let sequence = grant.number >> u16::BITS;
+        let sequence = sequence_of(grant);
         let leads_up_to = |last: u64| (last.saturating_sub(DECISIONS_MAX)..=last).contains(&sequence);
         self.charters.get(&grant.lender).is_some_and(|charter| {
-            sequence + DECISIONS_MAX < charter.epoch.0
-                && !charter.overruled.iter().any(|last| leads_up_to(last.sequence))
+            self.is_before_forcing(grant) && !charter.overruled.iter().any(|last| leads_up_to(last.sequence))
         })
+    }
+
+    /// Whether a grant is of an epoch before the latest forced one, so that overruled voters may know of it.
+    fn is_before_forcing(&self, grant: &Grant) -> bool {
+        let charter = self.charters.get(&grant.lender);
+        charter.is_some_and(|charter| sequence_of(grant) + DECISIONS_MAX < charter.epoch.0)
+    }
+
+    /// Whether one lender made two grants in different epochs, of which the first is overruled.
+    pub(super) fn is_overruled_beside(&self, grant: &Grant, other: &Grant) -> bool {
+        grant.lender == other.lender
+            && sequence_of(grant).abs_diff(sequence_of(other)) > DECISIONS_MAX
+            && self.is_overruled(grant)
+    }
+
+    /// Whether a refund on a grant may be one that only overruled voters acted on.
+    pub(super) fn may_lose_refund(&self, grant: &Grant) -> bool {
+        self.is_of_alarmed_slice(grant) && self.is_before_forcing(grant)
     }
 
     /// What may excuse two grants for having these units in common, if anything can.
@@ -60,10 +77,11 @@ impl Forcings {
         let is_of_forced_slice = |grant: &&Grant| {
             is_apart && grant.lender != grant.scope && self.charters.contains_key(&grant.lender)
         };
-        let overruled: Vec<_> =
-            grants.iter().filter(|it| self.is_overruled(it)).map(|it| it.lender).collect();
+        let [one, other] = grants;
+        let are_rivals = self.is_overruled_beside(one, other) || self.is_overruled_beside(other, one);
+        let overruled = are_rivals.then_some(one.lender);
         let forced: Vec<_> = grants.into_iter().filter(is_of_forced_slice).map(|it| it.lender).collect();
-        let may_be_excused = !overruled.is_empty() || !forced.is_empty();
+        let may_be_excused = are_rivals || !forced.is_empty();
         may_be_excused.then(|| Dispute {
             item: grants[0].item.clone(),
             units: units.clone(),
@@ -78,4 +96,9 @@ impl Forcings {
             && self.charters.contains_key(&grant.lender)
             && self.alarmed.contains(&grant.lender)
     }
+}
+
+/// The decision that made a grant.
+fn sequence_of(grant: &Grant) -> u64 {
+    grant.number >> u16::BITS
 }
