@@ -17,7 +17,7 @@ Nobody gossiped with a removed server, so it took itself for isolated and would 
 
 ## What a forced site may do
 
-The oracle (`oracle/forcing.rs`) allows a double sale only if every host of the site shows the alarm, and either one of the grants is overruled, or one is the forced site's and the site has given that unit back.
+The oracle (`oracle/forcing.rs`) allows a double sale only if every host of the site shows the alarm, and either the grants are of two epochs of the site and one is overruled, or one is the forced site's and the site has given that unit back.
 The second is needed because the old voters may give a unit to the root while the forced seam lends it.
 
 Under that oracle, 67 of the theme's first 500 seeds failed. We had believed that the audit after a force was right, on the strength of two unit tests. These were found by reading the audit with those failures in hand, and
@@ -34,9 +34,15 @@ fixed together, so we cannot say which seed met which.
 
 The oracle was wrong three times too. A unit that is in two places may be withdrawn at the root, one basket may hold the same unit from both epochs, and when both lenders were forced either may be the excuse.
 
+## The root went on selling
+
+A review found that the oracle excused too much, and that this hid a real fault in 25 of 2,500 seeds. Long after the alarm, the root sold a unit that the old voters had given back and the forced seam had sold.
+Now the site's audit tells the root which units it has both lent and given back. The root withholds those for as long as they are lent, and gathers any slice to which it has dealt them on. Freezing them
+instead was only reasoned about: a unit that came back unsold would have needed an operator. The simulator allows no double sale once the cluster is at rest.
+
 ## What is left
 
-- A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only.
+- A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only, and not for the forced seam's own grants.
 - The theme seldom or never has both epochs answer one claim: a mutant of that fix was still alive when we stopped it after 18 minutes of CPU. A unit test guards it instead. Nothing guards the alarm for a rival.
 - The oracle cannot tell which epoch gave a unit back.
 - Seams with items of their own are still never forced rashly in the simulator. They share the audit, but may lose changes to stock, for which there is no oracle.

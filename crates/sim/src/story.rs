@@ -272,6 +272,7 @@ fn close(world: &mut World) -> Verdict {
 
 fn sell_off(world: &mut World) -> Verdict {
     tracing::warn!("selling off");
+    let disputes = world.oracle.sales.disputes();
     let topology = world.plan.topology.clone();
     let rows = |&scope| Ok((scope, world.inspect(topology.hosts(scope)[0], scope)?));
     let scopes = topology.scopes.keys().map(rows).collect::<Verdict<_>>()?;
@@ -291,7 +292,10 @@ fn sell_off(world: &mut World) -> Verdict {
             })?;
         }
     }
-    Ok(())
+    // Every overruled decision has turned up by now, so no forcing excuses another double sale.
+    Rule::NoOversell.require(world.oracle.sales.disputes() == disputes, || {
+        "a unit that a forced site had sold was still on sale at rest".into()
+    })
 }
 
 /// Waits until nothing is left to do, and no server has sealed a batch for a good while.

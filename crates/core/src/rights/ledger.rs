@@ -25,6 +25,8 @@ pub struct Item {
     pub free: Units,
     /// The units that may have been sold after the backup that the cluster was restored from.
     pub frozen: Units,
+    /// The units that would be free, but that a forced site has [lent too](Slice::lent_too). They count as the site's.
+    pub withheld: Units,
     /// Whether the item has a [`SeatMap`].
     pub seated: bool,
     /// How many of its loans are open.

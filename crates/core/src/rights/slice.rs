@@ -50,6 +50,8 @@ pub struct Slice {
     pub call: Call,
     /// The site's latest word.
     pub reply: Reply,
+    /// Part of that word: the units that are given back and yet out on the site's loans. Only forcing a seam leaves any.
+    pub lent_too: Units,
 }
 
 /// What the root wants a site to do with its slice.
@@ -106,6 +108,14 @@ impl Default for Deal {
 }
 
 impl Deal {
+    /// The units that some site has [lent too](Slice::lent_too).
+    pub fn lent_too(&self) -> Units {
+        match self {
+            Self::Listed(slices) => slices.values().flat_map(|slice| slice.lent_too.ranges()).collect(),
+            Self::Even { .. } => Units::default(),
+        }
+    }
+
     /// The sites that were ever dealt anything.
     pub fn sites(&self) -> Vec<Scope> {
         match self {
@@ -193,7 +203,9 @@ impl Slice {
         self.dealt = &self.dealt | &other.dealt;
         self.given_back = &self.given_back | &other.given_back;
         self.call = std::cmp::max_by_key(other.call, self.call, |call| call.sequence);
-        self.reply = std::cmp::max_by_key(other.reply, self.reply, |reply| reply.sequence);
+        if other.reply.sequence > self.reply.sequence {
+            (self.reply, self.lent_too) = (other.reply, other.lent_too.clone());
+        }
     }
 }
 

@@ -6,10 +6,11 @@
 //! to a site or gave back to the root stands too, since the other seam may have lent it.
 //!
 //! A unit that is out twice is noted, so that its return from one place does not free it while it is in the other.
+//! If a site has both lent it and given it back, the root is told, and keeps it off sale for as long as it is lent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::rights::{Grant, Item, Lent, Loan, Terms};
+use seamline_core::rights::{Grant, Item, Lent, Loan, Slice, Terms};
 use seamline_core::{Units, codec};
 
 use super::claims::count_in;
@@ -46,6 +47,7 @@ impl Draft<'_> {
             return self.cut.reject(&Item::key(name));
         }
         item.recalling &= Outlook::of(item).is_owed();
+        self.report_lent_too(name, item, &loans);
 
         let slices = item.deal.sites().into_iter().map(|site| item.deal.slice(site).units());
         let given_back = item.slice.iter().map(|slice| slice.given_back.clone());
@@ -57,7 +59,18 @@ impl Draft<'_> {
         // Nothing is withdrawn from a slice, so there whatever is not out is free, whichever epoch freed it.
         let unlent = item.slice.as_ref().map_or(&item.free, |slice| &slice.dealt);
         (item.free, item.frozen) = (unlent - &out, &item.frozen - &out);
+        item.withheld = &item.withheld - &out;
         self.note_twice(name, &twice);
+    }
+
+    /// Tells the root which of the units that a slice has given back are out on its loans, if that has changed.
+    fn report_lent_too(&mut self, name: &str, item: &mut Item, loans: &[Entry]) {
+        let (Some(slice), Some((owner, item))) = (&mut item.slice, Slice::parse_name(name)) else { return };
+        let lent_too = &slice.given_back & &loans.iter().flat_map(|(loan, _)| loan.out.ranges()).collect();
+        if lent_too != slice.lent_too {
+            (slice.lent_too, slice.reply.sequence) = (lent_too, self.sequence());
+            self.notify(owner, item.to_owned(), Slice::clone(slice));
+        }
     }
 
     /// Must follow the freeing of units. Takes back any that are still out somewhere else.

@@ -78,7 +78,22 @@ pub(super) fn take_back(item: &mut Item, site: Scope, copy: &Slice) {
     let slice = item.deal.slice_mut(site);
     item.free = &item.free | &(&copy.given_back - &slice.given_back);
     slice.merge(copy);
+    withhold(item);
     item.recalling &= Outlook::of(item).is_owed();
+}
+
+/// Must follow the freeing of units. Keeps off sale just those that a forced site has lent too.
+pub(super) fn withhold(item: &mut Item) {
+    let lent_too = item.deal.lent_too();
+    if !lent_too.is_empty() || !item.withheld.is_empty() {
+        let unlent = &item.free | &item.withheld;
+        (item.free, item.withheld) = (&unlent - &lent_too, &unlent & &lent_too);
+    }
+}
+
+/// Whether a site was dealt units that another, which was forced, has lent too.
+fn has_doubtful_units(item: &Item, site: Scope) -> bool {
+    !(&item.deal.slice(site).units() & &item.deal.lent_too()).is_empty()
 }
 
 impl Draft<'_> {
@@ -87,7 +102,7 @@ impl Draft<'_> {
         let (sites, sequence) = (self.cut.sites(), self.sequence());
         let Some(item) = self.item(name).filter(|_| sites.contains(&site)) else { return };
         let (slice, count) = (item.deal.slice(site), policy::slice_units(item, sites.len()));
-        if count == 0 || !slice.has_reply() {
+        if count == 0 || !slice.has_reply() || has_doubtful_units(item, site) {
             return;
         }
         // What the site has given back it will never lend again, so that would be lost to both seams.
@@ -126,6 +141,18 @@ impl Draft<'_> {
             self.notify_site(name, site);
         }
         !calls.is_empty()
+    }
+
+    /// Gathers the slices to which units were dealt on before it was known that a forced site had lent them too.
+    pub(super) fn gather_doubtful(&mut self, name: &str) {
+        let call = Call { sequence: self.sequence(), low_units: None, recall_units: 0 };
+        let Some(item) = self.item(name).filter(|item| !item.deal.lent_too().is_empty()) else { return };
+        let mut sites = item.deal.sites();
+        sites.retain(|&site| !item.deal.slice(site).is_gathered() && has_doubtful_units(item, site));
+        for site in sites {
+            self.item_mut(name).deal.slice_mut(site).call = call;
+            self.notify_site(name, site);
+        }
     }
 
     fn notify_site(&mut self, name: &str, site: Scope) {

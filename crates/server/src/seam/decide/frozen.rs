@@ -60,7 +60,7 @@ impl Draft<'_> {
             self.end_slice(name, owner);
             return Ok(());
         }
-        let away = item.deal.away();
+        let away = &item.deal.away() | &item.withheld;
         if !away.is_empty() {
             let sold = self.read_all::<Loan>(&Loan::closed_prefix(&Slice::name(self.scope(), name)));
             frozen = &frozen | &(&away - &sold.iter().flat_map(|loan| loan.out.ranges()).collect());

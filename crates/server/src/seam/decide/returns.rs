@@ -8,7 +8,7 @@ use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, R
 use seamline_core::{Op, codec};
 
 use super::claims::{count_in, count_out};
-use super::dealing::Outlook;
+use super::dealing::{Outlook, withhold};
 use super::stock::is_item_name;
 use super::{Booked, Draft};
 
@@ -72,6 +72,7 @@ impl Draft<'_> {
         loan.out = &loan.out - &freed;
         let shelf = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
         *shelf = &*shelf | &freed;
+        withhold(item);
         let is_open = was_open && !notice.closes && !loan.out.is_empty();
         if is_open {
             count_in(item, &loan);

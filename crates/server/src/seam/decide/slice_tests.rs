@@ -144,6 +144,28 @@ fn what_an_overruled_site_gave_back_is_not_free_at_the_site() {
 }
 
 #[test]
+fn what_a_forced_site_lent_and_its_old_voters_gave_back_is_not_free_at_the_root() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
+    let (lent, before) = (seams.free(north).lowest(5), seams.rows[&north].clone());
+    assert_eq!(seams.claim(root, north, 600), Outcome::Waiting);
+    seams.decide(north, |_| ());
+    assert!(lent.is_subset(&seams.free(root)));
+    let overruled = seams.rows.insert(north, before).unwrap();
+
+    let sequence = 1 << 36;
+    seams.books.insert(north, Book::new(north, sequence).kept_by(WriterId::of_forced_seam(north, sequence)));
+    // The forced seam has yet to hear of the gathering, and takes its slice to be as it was first dealt.
+    let at_root = seams.rows.insert(root, Seams::with(1000).rows.remove(&root).unwrap()).unwrap();
+    assert_eq!(seams.claim(north, north, 5), Outcome::Granted);
+    seams.rows.insert(root, at_root);
+    for (key, row) in overruled {
+        seams.rows.get_mut(&north).unwrap().entry(key).or_default().versions.extend(row.versions);
+    }
+    assert_eq!(seams.free(north), Units::default());
+    assert_eq!(&seams.free(root) & &lent, Units::default());
+}
+
+#[test]
 fn a_claim_that_both_epochs_answered_keeps_the_units_of_both_out() {
     let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
     let (all, before) = (seams.free(north), seams.rows.clone());

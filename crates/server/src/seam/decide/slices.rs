@@ -65,6 +65,7 @@ impl Draft<'_> {
                 if item.deal.lets_lend(from) {
                     self.top_up(&name, from);
                 }
+                self.gather_doubtful(&name);
             }
             Some(slice) => {
                 let is_unanswered = slice.reply.call_sequence < copy.call.sequence;

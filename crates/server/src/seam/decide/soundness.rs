@@ -44,7 +44,8 @@ impl Booked for Item {
             }
             Deal::Listed(slices) => are_slices_sound(slices.values()),
         };
-        let counts = [self.stock, self.added, self.next_unit, self.free.len(), self.frozen.len()];
+        let counts =
+            [self.stock, self.added, self.next_unit, self.free.len(), self.frozen.len(), self.withheld.len()];
         is_deal_sound
             && are_slices_sound(self.slice.as_deref().into_iter())
             && counts.into_iter().chain(counts_of(self.totals())).all(|count| count <= COUNT_MAX)
