@@ -250,6 +250,10 @@ impl Server {
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
+        if let Some(scope) = applied.forged.first() {
+            tracing::error!(%scope, "alarm: a device has given one name to two groups");
+            self.output.counters.digests_differed += 1;
+        }
         self.keeping.on_cut(&applied, self.atlas.topology().root, &self.lanes, now)?;
         self.seams.on_cut(&applied, now);
         self.sessions.on_cut(&applied, context!(self, now))?;
@@ -278,9 +282,9 @@ impl Server {
         }
         self.sessions.tick(context!(self, now))?;
         self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;
-        let context = context!(self, now);
-        if let Some(edit) = self.keeping.mend(&self.lanes, context)? {
-            self.sessions.clerk().note = Some(edit);
+        if self.sessions.clerk().note.is_none() {
+            let context = context!(self, now);
+            self.sessions.clerk().note = self.keeping.mend(&self.lanes, context)?;
         }
         self.govern(now)
     }

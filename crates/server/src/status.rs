@@ -147,7 +147,7 @@ pub struct Counters {
     pub overruled_decisions: u64,
     /// Times that a scope was compared with another host's after merging the same groups.
     pub digests_compared: u64,
-    /// Times that the two differed. Each is an alarm: a device has forged a group, or there is a bug.
+    /// Times that the two differed, or that two groups had one dot. Each is an alarm: a device has forged a group, or there is a bug.
     pub digests_differed: u64,
     /// Scopes copied from another host.
     pub scopes_copied: u64,

@@ -1,8 +1,7 @@
 //! The phases that a run with a forger adds. Every promise to the honest devices holds meanwhile, as in any other.
 //!
-//! Hosts must come to agree whatever else goes wrong. Devices are held to the forged rows only in a second round, in
-//! which no server is rebuilt for another reason: one that loses its copy before it is outvoted leaves no sign
-//! of what it has shown.
+//! Hosts and devices must come to agree on the forged rows whatever else goes wrong. They must do so again after a
+//! second round, in which devices are chased from host to host.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +27,7 @@ pub(crate) fn turmoil(world: &mut World) -> Verdict {
 }
 
 pub(crate) fn require_mending(world: &mut World) -> Verdict {
-    await_agreement(world)?;
+    require_agreement(world, FIRST_PREFIX)?;
     tracing::warn!("forging again");
     (world.plan.faults, world.plan.changes) = (vec![Fault::Chase], Vec::new());
     world.is_ambush_set = false;
@@ -36,10 +35,14 @@ pub(crate) fn require_mending(world: &mut World) -> Verdict {
     world.forge(SECOND_PREFIX);
     world.run_for(SECOND_ROUND_TIME)?;
     world.has_faults = false;
+    require_agreement(world, SECOND_PREFIX)
+}
+
+/// Hosts, and then devices, must come to have the same forged rows.
+fn require_agreement(world: &mut World, prefix: &str) -> Verdict {
     let scopes = await_agreement(world)?;
     let mut devices = world.running_devices().into_iter();
-    devices
-        .try_for_each(|device| world.with_app(device, |app| app.check_prefix_is_of(SECOND_PREFIX, &scopes)))
+    devices.try_for_each(|device| world.with_app(device, |app| app.check_prefix_is_of(prefix, &scopes)))
 }
 
 /// With no help, the hosts of each scope must come to have the same rows. Returns those.

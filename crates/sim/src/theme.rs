@@ -4,8 +4,6 @@
 
 use std::num::NonZeroUsize;
 
-use seamline_server::Tuning;
-
 use crate::dice::Dice;
 use crate::plan::Plan;
 use crate::workload::Action;
@@ -47,12 +45,7 @@ impl Theme {
             Self::Access => add_access_changes(&mut plan),
             Self::Chase => add_chase(&mut plan, dice),
             Self::Ousting => plan = plan.in_two_regions(),
-            Self::Forgery => {
-                // A host that is copying a scope afresh cannot serve it if all the others fail just then.
-                plan.has_standoff = false;
-                // Nor may the floor leave one behind in the second round.
-                plan.tuning.log_bytes_max = Tuning::default().log_bytes_max;
-            }
+            Self::Forgery => {}
         }
         plan
     }

@@ -13,6 +13,7 @@
 //! It forgets by making its state durable now and then, and deleting the log below both that and the [`floor`].
 
 mod copy;
+mod doubt;
 mod floor;
 mod mend;
 mod scrub;
@@ -26,6 +27,7 @@ pub(crate) use floor::{Checkpoint, FLOOR_KEY, Floor};
 use seamline_core::{Edit, Moment, Scope, ServerId};
 
 use self::copy::{Ask, Copier};
+use self::doubt::Doubts;
 use self::mend::Mender;
 use self::scrub::Scrub;
 use self::source::Source;
@@ -52,6 +54,7 @@ pub(crate) struct Keeping {
     copier: Copier,
     source: Source,
     mender: Mender,
+    doubts: Doubts,
     scrub: Scrub,
     tuning: Tuning,
 }
@@ -78,6 +81,7 @@ impl Keeping {
             copier: Copier::new(tuning.copy_bytes_per_s),
             source: Source::default(),
             mender: Mender::default(),
+            doubts: Doubts::default(),
             scrub: Scrub::Resting { until: now + tuning.scrub_pause },
             tuning,
         })
@@ -193,6 +197,7 @@ impl Keeping {
     }
 
     pub fn on_cut(&mut self, applied: &Applied, root: Scope, lanes: &Lanes, now: Moment) -> Result<()> {
+        self.doubts.unwritten.extend(&applied.forged);
         self.mender.on_cut(applied, lanes, now);
         self.floor.on_cut(applied, root)
     }
@@ -227,10 +232,11 @@ impl Keeping {
         Ok(())
     }
 
-    /// The edit that begins a [`mend`], if a scope here needs one.
+    /// The edit that begins a [`mend`], or raises or lifts a [`doubt`], if a scope here needs one.
     pub fn mend(&mut self, lanes: &Lanes, context: &Context) -> Result<Option<Edit>> {
-        if context.output.counters.digests_differed == 0 {
-            return Ok(None);
+        let edit = self.doubts.tick(lanes, context)?;
+        if edit.is_some() || context.output.counters.digests_differed == 0 {
+            return Ok(edit);
         }
         self.mender.tick(lanes, &self.checkpoints(lanes, context), context)
     }

@@ -12,7 +12,7 @@ use seamline_core::protocol::KeyedRow;
 use seamline_core::{Dot, Edit, Group, Row, Scope, WriterId, codec};
 
 use super::layout::{self, Changes};
-use super::{MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, uses};
+use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, uses};
 use crate::disk::Result;
 
 const CACHED_MARKS_MAX: usize = 1 << 18;
@@ -26,6 +26,8 @@ pub(crate) struct Applied {
     pub marks: Vec<Dot>,
     /// The scopes whose devices must be sent their shapes afresh.
     pub mended: Vec<Scope>,
+    /// The scopes that met a second, different group under some dot.
+    pub forged: Vec<Scope>,
     pub groups: u64,
     pub double_spends: u64,
 }
@@ -34,13 +36,22 @@ pub(crate) struct Applied {
 pub(super) type Marks = BTreeMap<(Scope, WriterId), (u64, u64)>;
 pub(super) type Rows = BTreeMap<(Scope, String), Row>;
 
+/// Whether these changed rows of one scope call for its devices to be sent their shapes afresh.
+fn voids_what_was_shown(rows: &[(Scope, KeyedRow)]) -> bool {
+    let find = |key| rows.binary_search_by_key(&key, |(_, keyed)| keyed.0.as_str());
+    find(MENDED_KEY).is_ok() || find(DOUBTED_KEY).is_ok_and(|index| rows[index].1.1.is_empty())
+}
+
 impl State {
     /// Merges groups into `scopes`, and returns the changes that the caller must write.
     pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
         let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::new(), Marks::new());
         for mut group in groups {
-            let mut fresh = Vec::new();
+            let (mut fresh, mut is_forged) = (Vec::new(), None);
             for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
+                if *is_forged.get_or_insert_with(|| self.namesakes.meet(&group)) {
+                    applied.forged.push(scope);
+                }
                 if self.advance_mark(scope, group.dot, &mut marks)? {
                     fresh.push(scope);
                 }
@@ -61,7 +72,7 @@ impl State {
         let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
         for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
             self.change_rows(rows, &mut changes)?;
-            if rows.binary_search_by_key(&MENDED_KEY, |(_, keyed)| &keyed.0).is_ok() {
+            if voids_what_was_shown(rows) {
                 self.kept_mut(rows[0].0).graveyard.horizon = self.history.stamp;
                 applied.mended.push(rows[0].0);
             }

@@ -8,6 +8,7 @@ mod history;
 mod kept;
 mod layout;
 mod merge;
+mod namesakes;
 mod orphans;
 mod uses;
 
@@ -26,6 +27,7 @@ use serde::de::DeserializeOwned;
 
 use self::history::History;
 use self::kept::Kept;
+use self::namesakes::Namesakes;
 use crate::disk::{DiskError, Result, Store, Volume};
 use crate::lanes::{Frontier, Step};
 use crate::placement::Atlas;
@@ -35,6 +37,8 @@ pub(crate) const UNWATCHABLE_PREFIXES: [&str; 4] = [OPEN_PREFIX, CLOSED_PREFIX, 
 
 /// A cut that changes this row of a scope voids what any device was shown of it before. See `keeping::mend`.
 pub(crate) const MENDED_KEY: &str = "$mended";
+/// So does a cut that removes this row. See `keeping::doubt`.
+pub(crate) const DOUBTED_KEY: &str = "$doubted";
 
 pub(crate) struct State {
     store: Box<dyn Store>,
@@ -44,6 +48,7 @@ pub(crate) struct State {
     /// None until the first batch of this run's lane is applied.
     position: Option<Position>,
     cached_marks: HashMap<(Scope, WriterId), u64>,
+    namesakes: Namesakes,
     tombstones: u64,
     incarnation: Incarnation,
 }
@@ -77,6 +82,7 @@ impl State {
             frontier,
             position: None,
             cached_marks: HashMap::default(),
+            namesakes: Namesakes::new(),
             tombstones,
             incarnation: Incarnation::FIRST,
         })
