@@ -1,5 +1,6 @@
 """Handhelds and gateways through all their runs: their faults, and the record of all that they are sent and say."""
 
+import base64
 import hashlib
 import http.client
 import itertools
@@ -20,7 +21,7 @@ HEADERS = {"Authorization": f"Bearer {BEARER}", "Content-Type": "application/jso
 
 def bulk_value(number):
     """32 KB that does not compress well."""
-    return f"{number}:" + hashlib.shake_128(str(number).encode()).hexdigest(16_000)
+    return f"{number}:" + base64.b64encode(hashlib.shake_128(str(number).encode()).digest(24_000)).decode()
 
 
 def digest(rows):

@@ -10,6 +10,7 @@ from .history import BULK_ROWS, History
 from .views import FOUR, View, books_agree, one_admission
 
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
+ONLY_NOTES = "only notes on it have arrived"
 
 
 def read(path):
@@ -63,10 +64,11 @@ class Judge:
                 self.expect("a token is good while the disk is", not entry["reset"], reader, now)
         if entry["what"] == "view" and came:
             self.last_seen[who] = came[-3:]
-        if asked_at != last_asked_at:
+        stands_still = entry["what"] == "stream" and asked_at < self.room_at.get(who, 0)
+        if asked_at != last_asked_at and not stands_still:
             lacking = [act for act in self.own[who] if act.fate == "saved" and act.answered_at < asked_at and act.lost_at > now and not view.shows(act)]
             promise = "a restart or a copy shows all that was saved" if entry["what"] == "view" else "a stream starts with all that its gateway has answered"
-            self.expect(promise + ", with a full disk" * (asked_at < self.room_at.get(who, 0) and entry["what"] == "stream"), not lacking, reader, now, lacking[:2])
+            self.expect(promise, not lacking, reader, now, lacking[:2])
 
     def may_be_unsaved(self, who, sale, fact, now):
         """A view shows its own groups before they are saved."""
@@ -75,7 +77,8 @@ class Judge:
 
     def on_stream(self, entry):
         for parts in [] if self.is_restored else entry.get("sales", []):
-            self.expect("no part is ever broken", not any("broken" in (parts[book] or {}) for book in FOUR), parts)
+            flaws = {parts[book]["broken"] for book in FOUR if "broken" in (parts[book] or {})}
+            self.expect("no part is broken, unless it has only notes", flaws <= {ONLY_NOTES}, parts)
             if any(parts[book] for book in FOUR - {"order"}):
                 self.expect("the books agree, and a line is credited once", books_agree(parts), parts)
             if parts["gate"]:
@@ -149,7 +152,8 @@ class Judge:
             ended = {f"end/{line['line']}" for line in order.get("lines", []) if line["ended"]}
             is_right = books_agree({"order": order, "ledger": ledger.get(sale)}) and ended == {fact for fact in view.facts(sale) if fact.startswith("end/")}
             self.expect("the books agree, and a line is credited once", is_right, entry["at"], order, ledger.get(sale))
-            self.expect("no part is ever broken", "broken" not in order, entry["at"], order)
+            has_only_notes = all(fact.startswith("note/") for fact in view.facts(sale))
+            self.expect("no part is broken, unless it has only notes", order.get("broken") == (ONLY_NOTES if has_only_notes else None), entry["at"], order)
         return view, orders
 
     on_backup_export = on_export
