@@ -34,5 +34,5 @@ checking devices only in a round with no such fault. That was wrong, as a review
 - One version of the forged group is dropped, with any sale in it, and different scopes may keep different versions. The alarm does not name the device.
 - The table of recent groups is in memory. If every host forgets the first version before it meets the second, and the odd host also loses its copy before any lull, nobody knows of the forgery, and a device
   may keep the forged rows until they next change. That breaks the promise that replicas converge. The simulator does not excuse it.
-- **Not fixed:** seed 4000001640, the only one of the theme's first 2,500 that fails. An outvoted host drops a scope, its other hosts fail in the standoff, and devices wait for them. That breaks the promise that work
+- **Not fixed:** seed 4000001640, the only one of the theme's first 2,500 that failed. It passes now only because unrelated changes moved its timing. An outvoted host drops a scope, its other hosts fail in the standoff, and devices wait for them. That breaks the promise that work
   goes on wherever two servers meet. The cure is to keep the old copy until the new one is whole, and the store has room for only one copy of a scope.
