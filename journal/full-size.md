@@ -17,7 +17,7 @@ Every server's main thread was at 60 to 99% of a core. Its profile was flat: app
 2. **A storm of retries.** The root's leader fell behind. Every desk then sent each waiting claim again every 400 ms, to all three voters: six messages to a claim. Desks now back off (`351efec`).
 3. **The root's books are applied by all 30 servers.** Each was applying about 3,200 groups a second, of which we estimate that its own sites' made 1,300. The root grew to 106 MB in 200 s.
 
-Only the third is still there, and we have not run at this size since.
+Only the third is still there. [The next run](full-size-again.md) came to a verdict.
 
 ## The three failures of scale
 

@@ -26,6 +26,8 @@
 | edits a second | 12,468 | 16,539 |
 | refused as held by others | 96,636 | 3,711 |
 
+With option 5 the same workload had 0.92%, and 0 on another seed. The policy's [model](grant-policy.md) gives the same fill within a point, and a tenth as many waits for a recall.
+
 **What it costs.** Such a refusal takes as long as the slowest of those sales, instead of no time. If a holder goes silent between its grant and its sale, desks give up after a second and say "held by others".
 Seats are left out, since a rush's losers must hear within 100 ms.
 

@@ -33,13 +33,26 @@ Asking only two peers to acknowledge came with the bundles, and is in both colum
 We expected the layer to remove most of the store's cost. But four of a sale's rows are new, and each still pays for a place in the order, a
 look in every file's filter, a flush and its compactions. What is left is flat: the kernel 16 to 30%, allocation 10%, encoding 6%.
 
+## Against PostgreSQL
+With a batch every 10 ms and sets of units in arrays (`e823150`), `saturate --cores 0-3 --against postgres` gave 2.19 and 1.60 times its sales for each CPU-second, on two quiet virtual machines:
+180 against 394 us, and 319 against 509. A sale is cheaper the fuller the batches, so the ratio follows the rate that a machine sustains. About 30% of the profile is waking threads.
+
+Having a server's seams decide together, every 8 ms, to share syncs, gave 278 and 309 us against 290 and 310 (means of three, alternately, at 9,000 sales/s). That is noise, so we dropped it.
+
 ## Large data
-We could try only a small case: 0.88 GB of live data on each of three servers (0.29 GB on disk), each in a cgroup of 700 MB. It was filled at 11,900 sales/s
-with no write stall, and then held 2,000 sales/s with a p99 of 47 ms. A server peaked at 518 MB. A restart after SIGKILL served in 1.1 s, and a rebuild from
-empty took 21 s, or 42 MB/s, with nothing else going on. The files fitted the page cache, so this says nothing of cold reads. The rest is reasoned:
+Three servers on machines of their own, each in a cgroup of 4 GB with its page cache, were filled by `saturate --cluster DIR --preload-sales 20000000`, and then held at `--rate 2000`.
+Each had 20.1 GB of live data, 6.7 GB on disk, and peaked at 950 MB. The disks were virtual, and fast.
+
+| | |
+| --- | --- |
+| tap to gate, p99 | 88 ms |
+| serving again after SIGKILL, with a cold page cache | 1.8 to 2.8 s, four times |
+| rebuild from empty, with one answer in flight | not done after 794 s; p99 114 ms meanwhile |
+| the same with eight pages in flight | 405 s; p99 199 ms meanwhile |
+
+Both servers' main threads were mostly idle in the slow rebuild, so it was waiting for round trips. The first kill under load also failed: a gate's live query was given a sale twice, since a staged catch-up
+may repeat rows. It now leaves those out. The rest is reasoned:
 
 - Filters and indexes are held outside the cache, so a new row reads the disk only on a false positive. That takes about 1% of the live data in memory,
   with no upper bound, and an open file for every 64 MB. [Partitioning them](server-storage.md) would bound it, at a third of the speed.
 - An old row that is not cached is still read on the state machine's thread, as are the pages of a copy and of the scrub. At 2 MiB/s, a scrub of 20 GB takes three hours.
-- A copy has one answer in flight. At 42 MB/s, 20 GB takes 8 minutes, and a round trip of 2 ms would make that 10.5. So an answer is now two pages.
-  A copy from another region wants a larger `page_bytes`.

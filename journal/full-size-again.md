@@ -1,0 +1,60 @@
+# Full size, to a verdict
+
+**It kept the promises and the rate, and missed five of its eleven targets.** [The first run](full-size.md) had to be stopped.
+
+`workloads/brightwater.toml`, unreduced, at `56a832f`, once. It ran on 38 virtual machines of 8 cores, with 474 devices on each and a server on 30 of them. Set-up took 241 s, the final reads 215 s, and
+`seamline-lab merge` 9.5 minutes and 10 GB. From outside, the median machine was at 67% of its CPU and 13 to 16% of its 32 GB, and the busiest at 74% of its CPU. Each server used about one core.
+
+| | measured | target |
+| --- | ---: | ---: |
+| violations; leaked units | 0; 0 | 0 |
+| edits a second | 61,819 | 60,000 |
+| flash: sold; winners' p99 | all; 393 ms | all; 500 ms |
+| metadata for a group | 17.9 bytes | 32 |
+| tap to gate, p50; p99, at the worst site | 217 ms; **2.0 s** | 250 ms |
+| the same while a server fails | **2.7 s** | 2 s |
+| flash: losers' p99 | **141 ms** | 100 ms |
+| false refusals: in trade; in the flash sale | **5.0%; 12.6%** | 1% |
+| offline fill | **65%** | 95% |
+
+The rise in bystanders' p99 was negative, and so says nothing: the slow minutes came later.
+
+## What made the difference
+
+We expected to have to keep the root's loans on its voters. The profile did not ask for it: applying all batches was 16% of a server's CPU. These changes were made instead, and not measured one by one.
+
+- **A set of units is one array.** A recall leaves a best-seller's free units in thousands of ranges, and each grant rebuilt them as a tree.
+- **["Sold out" is said](selling-out.md),** so tills stop asking.
+- **One late batch no longer starts 29 pulls,** each answered with the same batches. Decoding those was 6% of a server's CPU.
+
+## The misses
+
+- **The worst site.** Its servers' machines lost several times as much CPU to the hypervisor as most, and fell behind in the last 100 s. A typical site had a p50 of 70 ms and a p99 of 320 to 550 ms.
+  That is still a miss. A claim on the root takes 250 ms from a far region, and once an item's slices are gathered all its claims go there. We reasoned about dealing such an item to the end,
+  and estimated that over 1% of sales would still reach the root. It was not built.
+- **Every server stopped for 120 ms about every 15 s,** to move a [layer's](../crates/server/src/storage/layer.rs) heap. That is fixed, and not yet measured at this size.
+- **Losers.** Each refunded seat parked every claim for a round trip. A desk now parks no more than there are seats. Not yet measured at this size either.
+- **False refusals.** Nine in ten of those in trade came while two sites were cut off with best-sellers' last units, which were then rightly "held by others". We think that the lab misses a grant
+  that was on its way to such a till, since it asks the till what it holds. One such unit makes every refusal of the item false. We did not prove that, or change the lab.
+- **Offline fill.** Not analysed. We suspect items that last less than the three minutes that tills prepare for, and those that tills drew in place of sold-out ones and never prepared for.
+
+## A later run failed in its set-up
+
+One with those two fixes ended after 75 s of making past sales. A loader was told 20 times that a seat of the root, which nobody else wanted, was held by others. Past sales had all but stopped
+for half a minute, as they also had in the run above. We think that the root's seam fell more than 5 s behind, granted the seat after the loader had given up, and that the return
+then waited behind the loader's paced backlog. A leader still does not drop a claim that is older than its customer's patience. That is the next thing to build.
+
+## Smaller runs on several machines
+
+One run each, at `b97a9ea`.
+
+| | machines | tap to gate, p99 | false refusals | flash: winners; losers; rise | verdict |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `peak.toml` | 8 | 226 ms | 0.92% | | **12 units leaked** |
+| `peak.toml`, seed 6 | 8 | 291 ms | 0 | | passed |
+| `flash.toml` | 19 | 189 ms | 0.39% | 281; 138; 42 ms | passed |
+
+The leaked units were three top-ups, granted by the root to a loader that had ended its shift and gone. The likely cause is a slow slice: the desk passed each claim on to the root, and both granted it.
+A top-up is no longer passed on for slowness. A customer's claim still is, so the same could happen to a device that is put away just after a sale. No test reproduces either.
+
+At one server's share of a flash sale, 8,350 requests a second, its main thread used 22% of a core.
