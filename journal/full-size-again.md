@@ -36,7 +36,18 @@ We expected to have to keep the root's loans on its voters. The profile did not 
 - **Losers.** Each refunded seat parked every claim for a round trip. A desk now parks no more than there are seats. Not yet measured at this size either.
 - **False refusals.** Nine in ten of those in trade came while two sites were cut off with best-sellers' last units, which were then rightly "held by others". We think that the lab misses a grant
   that was on its way to such a till, since it asks the till what it holds. One such unit makes every refusal of the item false. We did not prove that, or change the lab.
-- **Offline fill.** Not analysed. We suspect items that last less than the three minutes that tills prepare for, and those that tills drew in place of sold-out ones and never prepared for.
+- **Offline fill.** That record was not kept, so we ran a tenth of it on one machine: a tenth of the devices, rate and stock, at the same 40 sites. Fill was 81%. Sorting each offline sale by its scarcest line, as of the
+  moment that the sites were cut off:
+
+  | the item | sales | filled |
+  | --- | ---: | ---: |
+  | would last the fleet over 6 minutes | 1,935 | 100% |
+  | would last 90 s to 6 minutes | 655 | 93% |
+  | had replaced a sold-out one, and was never prepared for | 376 | 67% |
+  | would sell out during the 90 s outage | 672 | 20% |
+
+  So most of the miss is items in their last minute and a half, whose rights the policy recalls, or never lends, so that connected customers are not refused. It is the trade between this figure and false
+  refusals, and we have tried [other policies](grant-policy.md) only at a small size.
 
 ## A later run failed in its set-up
 
