@@ -37,6 +37,21 @@ across restarts; and a set of barred dots in every row, which all clusters would
 A restored cluster also trusts devices a little more, for good. A run's first upload on a connection may skip numbers, and a spend may name a right that is
 unknown. Neither lets anyone be granted a unit twice, but a dishonest device could use the first to make hosts differ, which their digests would show.
 
+## An honest device can do that too: not fixed
+
+Seed 52235, one in 100,000, showed that it takes no dishonesty. After a restore, a device uploaded group 43 of a run whose groups 5 to 42 were lost. It was then itself rolled back, to a copy that still had those, and uploaded
+them to a host that had been cut off and knew nothing of 43. That host merged them and then 43. The first had its mark at 43, and skipped them. Equal marks, different rows: **this breaks promise 3.**
+
+The hosts raise the alarm, and at the next lull the outvoted one [copies the scope afresh](../crates/server/src/keeping/mend.rs), which in that seed took 7 s for three scopes. If the majority skipped those groups, they are lost
+although they had a receipt. They are groups that the restore had already lost once.
+
+We reasoned about three cures, and have built none.
+
+- *Marks with holes.* A late group would then be merged after its writer's later ones, and replace them.
+- *The witness remembers the skip,* so that an old copy drops those groups. One witness cannot name every run that several rollbacks may have skipped in.
+- *A fence.* Before taking a skip, a host writes that the gap is closed, and waits until every host of that home has applied it and it has applied all that they had sealed. Whatever got into the gap then comes before the skip
+  everywhere. This looks right. Its price is that, just after a restore, a dead host delays those uploads until it is replaced.
+
 ## A wrong guess
 
 The test on real processes found that `Device::holder` was read once, at opening, so it went on naming the old holder after a restore.
