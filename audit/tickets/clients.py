@@ -128,8 +128,8 @@ class Client:
         self.start()
 
     def full_disk(self):
-        """Sometimes it dies before there is room again."""
-        self.is_hurried, dies = False, self.draw.random() < 0.3
+        """It goes on flat out, to use up any room that its files have in hand. Sometimes it dies before there is more."""
+        dies = self.draw.random() < 0.3
         self.note("disk full")
         with self.disk.full():
             time.sleep(self.draw.uniform(1, 5))
