@@ -38,7 +38,7 @@ of other work, p99 went from 1,028 to 543 ms, and writes from 404 to 343 MB/s. W
 
 We also tried sending gates a cut every 50 ms instead of 25. That run was swamped by other work and does not count, so the question is open.
 
-**We trusted one machine too much.** Those runs were on a Xeon. On an idle EPYC, `a20ae74` had a p99 of 6 to 12 s in [three runs](../docs/benchmarks.md#today), not 1 s.
+**We trusted one machine too much.** Those runs were on a Xeon. On an idle EPYC, `a20ae74` had a p99 of 6 to 12 s in three runs, not 1 s.
 We don't know why, and have not tried the drawn limit there.
 
 ## What was left
