@@ -10,3 +10,8 @@
 | `ed9ecbb`: no rash force of a site that may have a slice | Seed 21478 sold units twice, which the runbook says that forcing may do. | Kept at first, since the test was wrong. But over 35% of plans then never forced rashly. [Its replacement](forcing-a-site.md) found that this had hidden real bugs. |
 
 **Wrong guess.** We took "as good as sold" for sold, because it cured a figure.
+
+## Once more: the gateway's first event
+
+The audit saw a stream's first event lack a refund that had just been answered, once in some 700. We reworded the promise, and `4352782` let the check allow 250 ms. A reviewer found that less strict, and it was.
+That commit is reverted. A new stream now asks the recorder to take in what is pending, and waits for it, which costs it some 20 ms at most on a sound disk.

@@ -99,17 +99,14 @@ class Client:
         self.kill()
 
     def pause(self):
-        self.note("frozen")
         with frozen(self.process):
             self.is_hurried = False
             time.sleep(self.draw.uniform(0.5, 4))
-        self.note("thawed")
 
     def copy(self):
-        self.copied_at = self.note("frozen")
+        self.copied_at = self.note("copy")
         with frozen(self.process):
             replace_contents(self.backup, self.data)
-        self.note("thawed")
 
     def old_disk(self):
         """The witness is left alone: rolling both back is outside the promises."""

@@ -94,12 +94,6 @@ def skip_a_sale_in_the_stream(record):
         forget(entry, sale)
 
 
-@breaks("a stream starts with what its gateway has answered")
-def leave_the_gateways_sales_out(record):
-    for entry in entries(record, "stream", of="rows"):
-        entry["keys"] = [key for key in entry["keys"] if "-web/" not in key]
-
-
 @breaks("confirmed sales never exceed stock")
 def sell_a_seat_twice(record):
     lines = [line for order in entries(record, "final export")[0]["orders"] for line in order.get("lines", []) if line["seats"] and not line["ended"]]

@@ -11,8 +11,6 @@ from .views import FOUR, View, books_agree, one_admission
 
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
 ONLY_NOTES = "only notes on it have arrived"
-# The documents say "some 20 ms". The audit runs on busy machines.
-STREAM_LAG_S = 0.25
 
 
 def read(path):
@@ -29,7 +27,7 @@ class Judge:
         self.views, self.causes, self.last_seen, self.last_saved = {}, {}, {}, {}
         self.orders, self.digests, self.reports, self.verdicts, self.scans = {}, {}, [], {}, {}
         self.bulk_heads, self.room_at, self.started_at, self.ready_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}, {}
-        self.own, self.stalls = collections.defaultdict(list), collections.defaultdict(list)
+        self.own = collections.defaultdict(list)
         for act in self.history.all:
             if act.sale.startswith(self.home(act.who)):
                 self.own[act.who].append(act)
@@ -66,18 +64,11 @@ class Judge:
                 self.expect("a token is good while the disk is", not entry["reset"], reader, now)
         if entry["what"] == "view" and came:
             self.last_seen[who] = came[-3:]
-        if asked_at != last_asked_at:
-            due_at = asked_at if entry["what"] == "view" else self.streamed_by(who, asked_at)
-            lacking = [act for act in self.own[who] if act.fate == "saved" and act.answered_at < due_at and act.lost_at > now and not view.shows(act)]
-            promise = "a restart or a copy shows all that was saved" if entry["what"] == "view" else "a stream starts with what its gateway has answered"
+        stands_still = entry["what"] == "stream" and asked_at < self.room_at.get(who, 0)
+        if asked_at != last_asked_at and not stands_still:
+            lacking = [act for act in self.own[who] if act.fate == "saved" and act.answered_at < asked_at and act.lost_at > now and not view.shows(act)]
+            promise = "a restart or a copy shows all that was saved" if entry["what"] == "view" else "a stream starts with all that its gateway has answered"
             self.expect(promise, not lacking, reader, now, lacking[:2])
-
-    def streamed_by(self, who, at):
-        """Answers before the time that this returns must be in the stream, which stands still while frozen or out of room."""
-        for began, ended in reversed(self.stalls[who]):
-            if ended > at - STREAM_LAG_S:
-                at = min(at, began)
-        return at - STREAM_LAG_S
 
     def may_be_unsaved(self, who, sale, fact, now):
         """A view shows its own groups before they are saved."""
@@ -107,17 +98,9 @@ class Judge:
 
     def on_disk_full(self, entry):
         self.room_at[entry["who"]] = float("inf")
-        self.on_frozen(entry)
 
     def on_disk_has_room(self, entry):
-        """A gateway's log shows that it looks for room once a second."""
-        self.room_at[entry["who"]], self.stalls[entry["who"]][-1][1] = entry["at"], entry["at"] + 1
-
-    def on_frozen(self, entry):
-        self.stalls[entry["who"]].append([entry["at"], float("inf")])
-
-    def on_thawed(self, entry):
-        self.stalls[entry["who"]][-1][1] = entry["at"]
+        self.room_at[entry["who"]] = entry["at"]
 
     def on_exit(self, entry):
         """Enrolling needs a network, and opening needs room."""

@@ -18,7 +18,7 @@ use futures::stream::try_unfold;
 use seamline_device::{Device, Entry, Error, LiveQuery, Shape};
 use seamline_tickets::{Books, Parts, SaleName, Sample};
 use serde::Deserialize;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -32,11 +32,15 @@ const STREAMS_MAX: usize = 32;
 const RECORD_INTERVAL: Duration = Duration::from_millis(20);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Asks the recorder to say when the feed has all that the view does now.
+type CatchUp = mpsc::Sender<oneshot::Sender<()>>;
+
 /// What streams are read from.
 pub struct Changes {
     feed: Arc<Mutex<Feed>>,
     recorded: watch::Receiver<()>,
     followed: Arc<[Shape]>,
+    catch_up: CatchUp,
     places: Arc<Semaphore>,
 }
 
@@ -46,6 +50,7 @@ pub struct Recorder {
     query: LiveQuery,
     feed: Arc<Mutex<Feed>>,
     recorded: watch::Sender<()>,
+    catch_ups: mpsc::Receiver<oneshot::Sender<()>>,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +73,7 @@ struct Follower {
     feed: Arc<Mutex<Feed>>,
     recorded: watch::Receiver<()>,
     followed: Arc<[Shape]>,
+    catch_up: CatchUp,
     subject: Subject,
     position: Option<Position>,
     has_begun: bool,
@@ -81,10 +87,15 @@ impl Changes {
         let feed = Arc::new(Mutex::new(Feed::open(path, device.home()).with_context(advice)?));
         let (sender, recorded) = watch::channel(());
         let (followed, query) = (shapes.as_slice().into(), device.live(shapes)?);
+        let (catch_up, catch_ups) = mpsc::channel(STREAMS_MAX);
         let mut recorder =
-            Recorder { device: device.clone(), query, feed: Arc::clone(&feed), recorded: sender };
-        recorder.record_next().await?;
-        Ok((Self { feed, recorded, followed, places: Arc::new(Semaphore::new(STREAMS_MAX)) }, recorder))
+            Recorder { device: device.clone(), query, feed: Arc::clone(&feed), recorded: sender, catch_ups };
+        let first = recorder.query.next().await?;
+        recorder.record(first).await?;
+        Ok((
+            Self { feed, recorded, followed, catch_up, places: Arc::new(Semaphore::new(STREAMS_MAX)) },
+            recorder,
+        ))
     }
 }
 
@@ -92,13 +103,22 @@ impl Recorder {
     /// Ends only if the device fails.
     pub async fn run(mut self) -> Result<()> {
         loop {
-            self.record_next().await?;
-            sleep(RECORD_INTERVAL).await;
+            tokio::select! {
+                changes = self.query.next() => {
+                    self.record(changes?).await?;
+                    sleep(RECORD_INTERVAL).await;
+                }
+                Some(stream) = self.catch_ups.recv() => {
+                    if let Some(changes) = self.query.next_if_changed().await? {
+                        self.record(changes).await?;
+                    }
+                    stream.send(()).ok();
+                }
+            }
         }
     }
 
-    async fn record_next(&mut self) -> Result<()> {
-        let changes = self.query.next().await?;
+    async fn record(&mut self, changes: seamline_device::Changes) -> Result<()> {
         // The view shows the gateway's own groups before they are saved, and a power cut could still undo those.
         self.device.transact(|_| Ok::<_, Error>(())).await?;
         while let Err(error) = with_feed(&self.feed, |feed| feed.record(&changes)).await {
@@ -121,12 +141,13 @@ pub async fn stream(
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
     let position =
         last_event.or(after).map(|token| token.parse()).transpose().map_err(Problem::bad_request)?;
-    let Changes { feed, recorded, followed, places } = &gateway.changes;
+    let Changes { feed, recorded, followed, catch_up, places } = &gateway.changes;
     let _place = Arc::clone(places).try_acquire_owned().map_err(|_| Problem::Busy("streams"))?;
     let follower = Follower {
         feed: Arc::clone(feed),
         recorded: recorded.clone(),
         followed: Arc::clone(followed),
+        catch_up: catch_up.clone(),
         subject,
         position,
         has_begun: false,
@@ -137,7 +158,13 @@ pub async fn stream(
 
 impl Follower {
     /// The first event comes at once, even if it is empty, so that a client can tell when it has caught up.
+    /// It has all that the gateway had answered by then.
     async fn next(mut self) -> Result<Option<(Event, Self)>> {
+        if !self.has_begun {
+            let (done, is_done) = oneshot::channel();
+            self.catch_up.send(done).await?;
+            is_done.await?;
+        }
         loop {
             self.recorded.mark_unchanged();
             let reading =

@@ -50,6 +50,17 @@ impl LiveQuery {
             }
         }
     }
+
+    /// Like [`Self::next`], but none if nothing has changed since the last delivery.
+    pub async fn next_if_changed(&mut self) -> Result<Option<Changes>, Error> {
+        loop {
+            match self.device.shared().call(|replica, _| replica.step_query(self.id))? {
+                QueryStep::Ready(changes) => return Ok(Some(changes)),
+                QueryStep::Idle => return Ok(None),
+                QueryStep::Gathering => yield_now().await,
+            }
+        }
+    }
 }
 
 impl Drop for LiveQuery {
