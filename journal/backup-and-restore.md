@@ -34,23 +34,27 @@ nothing orders them. We considered renaming the backup's versions so that late g
 across restarts; and a set of barred dots in every row, which all clusters would pay for. Instead a restored cluster keeps
 [notes](../crates/server/src/state/orphans.rs) of versions that were replaced before they came. That costs it one more read for each group and scope, for good.
 
-A restored cluster also trusts devices a little more, for good. A run's first upload on a connection may skip numbers, and a spend may name a right that is
-unknown. Neither lets anyone be granted a unit twice, but a dishonest device could use the first to make hosts differ, which their digests would show.
+A restored cluster also trusts devices a little more, for good: a spend may name a right that is unknown. That lets nobody be granted a unit twice.
 
-## An honest device can do that too: not fixed
+## One writer's groups, out of order
 
-Seed 52235, one in 100,000, showed that it takes no dishonesty. After a restore, a device uploaded group 43 of a run whose groups 5 to 42 were lost. It was then itself rolled back, to a copy that still had those, and uploaded
-them to a host that had been cut off and knew nothing of 43. That host merged them and then 43. The first had its mark at 43, and skipped them. Equal marks, different rows: **this breaks promise 3.**
+At first a run's first upload after a restore could simply skip numbers, and we thought that only a dishonest device could make hosts differ that way. Seed 52235, one in 100,000, needed no dishonesty. A device uploaded
+group 43 of a run whose groups 5 to 42 were lost. It was then itself rolled back, to a copy that still had those, and uploaded them to a host that had been cut off and knew nothing of 43. That host merged them and then 43.
+The first had its mark at 43, and skipped them. Equal marks, different rows: promise 3 was broken.
 
-The hosts raise the alarm, and at the next lull the outvoted one [copies the scope afresh](../crates/server/src/keeping/mend.rs), which in that seed took 7 s for three scopes. If the majority skipped those groups, they are lost
-although they had a receipt. They are groups that the restore had already lost once.
+Either the two uploads are put in order, or they commute. Only the last of these was built.
 
-We reasoned about three cures, and have built none.
+- *The witness remembers the skip,* so that an old copy drops those groups. It cannot tell which of them the later copy had yet to upload, and a witness can be lost.
+- *A fence.* Before taking a skip, a host writes that the gap is closed, and waits for every host of that home. We wrote here that this looked right. It is not: the gap's groups may be in a dead lane
+  that only some other server holds, or on a host that was since removed. So it must wait for every server, and one dead server would hold up every outbox.
+- *The seam allots each copy its numbers.* Then edits with no stock limit wait for consensus.
+- **[Late groups](../crates/server/src/state/late.rs) commute.** We had dismissed this, because group 5 would replace what 43 wrote. That takes only one more number for each key that a late group writes, and one for each group in place
+  of the writer's mark. Both fit in the table of marks, so copying, backups and digests needed no change.
 
-- *Marks with holes.* A late group would then be merged after its writer's later ones, and replace them.
-- *The witness remembers the skip,* so that an old copy drops those groups. One witness cannot name every run that several rollbacks may have skipped in.
-- *A fence.* Before taking a skip, a host writes that the gap is closed, and waits until every host of that home has applied it and it has applied all that they had sealed. Whatever got into the gap then comes before the skip
-  everywhere. This looks right. Its price is that, just after a restore, a dead host delays those uploads until it is replaced.
+The cost is a mark for each late group and key, for good: some 2 million for a site that was four hours offline at the restore. It would grow without end for a gateway that ran on through the restore, so a device that hears of one
+begins a new run. As after a restart, it then no longer replaces its own earlier writes to keys that it does not watch.
+
+Any change moves a seed's timing, so seed 52235 passing proves nothing. The simulator has a theme for this (from 5000000000), whose first seed fails if either number is left out.
 
 ## A wrong guess
 

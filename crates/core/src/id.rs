@@ -53,6 +53,11 @@ impl WriterId {
     pub fn of_forced_seam(scope: Scope, sequence: u64) -> Self {
         Self(fingerprint(&[b"forced", &sequence.to_le_bytes(), scope.as_str().as_bytes()]))
     }
+
+    /// A name that belongs to no writer, under which to keep a further mark about this one.
+    pub fn derive(self, kind: &str, subject: &[u8]) -> Self {
+        Self(fingerprint(&[b"derived", &self.0, kind.as_bytes(), b"/", subject]))
+    }
 }
 
 impl HolderId {

@@ -108,6 +108,8 @@ pub struct Hello {
     pub shapes: Vec<Watched>,
     /// The runs that it will upload on this connection. Cuts report their marks.
     pub runs: Vec<RunId>,
+    /// How many of those, from the first, began before the cluster was last restored. Only they may skip groups.
+    pub late_runs: usize,
     /// Names the holder that its claims are for.
     pub life: LifeId,
     /// The incarnation of the cluster that all the above is about. Only a server of that one welcomes it.

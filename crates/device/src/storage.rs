@@ -81,6 +81,7 @@ pub(crate) enum Table {
     Bookmark = b'h',
     Life = b'i',
     Outbox = b'j',
+    LateRuns = b'k',
     Memos = b'm',
     Certificate = b'z',
 }

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use crate::oracle::Past;
 use crate::story::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, unfit_server, wait};
+use crate::theme::Theme;
+use crate::twins;
 use crate::violation::{Rule, Verdict};
 use crate::workload::Action;
 use crate::world::World;
@@ -32,6 +34,10 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     world.clear_weather();
     wait(world, RECOVERY_TIME_MAX, |world| world.backup.is_none().then(|| "no backup is ever whole".into()))?;
 
+    let has_twins = world.plan.theme == Theme::Twins;
+    if has_twins {
+        twins::copy_devices(world, act_time)?;
+    }
     let seen = lose_a_future(world, act_time)?;
     let backup = world.backup.take().expect("it was waited for");
     world.restore_cluster(backup)?;
@@ -40,6 +46,9 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     world.oracle.on_restored(restored)?;
 
     tracing::warn!("the devices come back");
+    if has_twins {
+        twins::upload_twice(world)?;
+    }
     for handheld in &mut world.handhelds {
         handheld.offline_until = world.now + world.dice.up_to(act_time);
     }

@@ -25,6 +25,7 @@ mod relapse;
 mod schism;
 mod story;
 mod theme;
+mod twins;
 mod violation;
 mod workload;
 mod world;

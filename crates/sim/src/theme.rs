@@ -24,10 +24,13 @@ pub enum Theme {
     Ousting,
     /// A dishonest device uploads different groups under one name. The hosts must come to agree by themselves.
     Forgery,
+    /// The cluster is restored, and then every device is, from a copy that has groups which the cluster lost.
+    Twins,
 }
 
 impl Theme {
-    const ALL: [Self; 5] = [Self::General, Self::Access, Self::Chase, Self::Ousting, Self::Forgery];
+    const ALL: [Self; 6] =
+        [Self::General, Self::Access, Self::Chase, Self::Ousting, Self::Forgery, Self::Twins];
 
     /// The first of its seeds.
     pub fn first_seed(self) -> u64 {
@@ -46,6 +49,7 @@ impl Theme {
             Self::Chase => add_chase(&mut plan, dice),
             Self::Ousting => plan = plan.in_two_regions(),
             Self::Forgery => {}
+            Self::Twins => plan = Plan { has_disaster: true, ..plan.in_two_regions() },
         }
         plan
     }

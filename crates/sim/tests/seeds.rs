@@ -84,6 +84,11 @@ fn hosts_and_devices_agree_again_after_one_name_is_given_to_two_groups() {
 }
 
 #[test]
+fn hosts_agree_when_an_old_copy_of_a_device_brings_what_a_restore_lost() {
+    assert_theme(Theme::Twins, 40, &["device: restored after the cluster was"]);
+}
+
+#[test]
 fn the_seeds_that_once_failed_are_clean() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     assert_clean(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());

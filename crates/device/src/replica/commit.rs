@@ -182,7 +182,7 @@ impl<S: Storage> Replica<S> {
             batch.put(Table::Life.key(), &life);
         }
         let group =
-            Queued { run: life.run(), dot: self.next_dot(), committed_unix_ms: self.unix_ms(now), edits };
+            Queued { run: self.run, dot: self.next_dot(), committed_unix_ms: self.unix_ms(now), edits };
         batch.put(Queued::key(self.outbox.next()), &group);
         self.write(&batch)?;
 

@@ -31,11 +31,12 @@ impl<S: Storage> Replica<S> {
         }
         let mut session = Session::new(now, connection, server);
         let runs;
-        (runs, session.last_named) = self.outbox.runs_for_hello(self.life.run());
+        (runs, session.last_named) = self.outbox.runs_for_hello(self.run);
         session.announced = self.shapes.iter().map(|(id, stack)| (id, stack.interval)).collect();
         let hello = Hello {
             shown: self.shown.clone(),
             shapes: self.shapes.for_hello(),
+            late_runs: runs.iter().take_while(|run| self.late_runs.contains(run)).count(),
             runs,
             life: self.life.id,
             incarnation: self.topology.incarnation,

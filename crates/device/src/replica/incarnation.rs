@@ -3,13 +3,16 @@
 //! The device has seen a future that the cluster has lost. Its bookmark names a cut that will never come, and its
 //! rights are to units that are now frozen. So it gives up both, in one write, and takes a new holder id. It goes on
 //! showing its old view until the first cut replaces that, and it keeps its outbox, every group of which is uploaded.
+//!
+//! Those groups are *late*: earlier ones of their runs may be lost, so servers merge them with more care and at more
+//! cost. To put an end to that, the device begins a new run.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use seamline_core::rights::{RETURN_PREFIX, Return, Right};
-use seamline_core::{Edit, HolderId, LifeId, Moment, Op, Shape, Topology, Units, codec};
+use seamline_core::{Edit, HolderId, LifeId, Moment, Op, RunId, Shape, Topology, Units, WriterId, codec};
 
 use super::outbox::{Outbox, Queued};
 use super::{Replica, Signal};
@@ -36,13 +39,17 @@ impl<S: Storage> Replica<S> {
         batch.delete(Table::Bookmark.key());
         batch.put(Table::Life.key(), &life);
         batch.put(Table::Topology.key(), &topology);
+        let late_runs: Vec<_> = self.outbox.runs().collect();
+        batch.put(Table::LateRuns.key(), &late_runs);
         let (_, overlay) = Outbox::load(&self.storage, &shapes)?;
         self.write(&batch)?;
 
         (self.life, self.holder, self.shapes, self.overlay) = (life, holder, shapes, overlay);
+        (self.run, self.sequence, self.late_runs) = (RunId(self.random.random()), 0, late_runs);
+        self.writer = WriterId::of_run(self.identity.device, self.run);
         // Receipts were for disks that are gone.
         (self.shown, self.received) = (None, self.outbox.covered);
-        // Uploads may now skip groups that a cut has covered. No power cut must bring those back to be sent later.
+        // No power cut must undo this once a server has heard of the new holder.
         self.durability.begin_again(life.witness);
         self.dialer.set_hosts(&self.identity, &topology);
         self.topology = topology;

@@ -59,10 +59,6 @@ impl Life {
         self
     }
 
-    pub fn run(&self) -> RunId {
-        self.witness.run
-    }
-
     /// Above every id that an earlier run can have used.
     pub fn first_claim(&self) -> ClaimId {
         ClaimId(self.earlier_runs << CLAIM_BITS_PER_RUN)

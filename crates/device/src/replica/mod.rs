@@ -92,9 +92,13 @@ pub struct Replica<S> {
     topology: Topology,
     life: Life,
     holder: HolderId,
+    /// A run begins at every open, and on hearing that the cluster was restored.
+    run: RunId,
     writer: WriterId,
     /// How many groups this run has committed.
     sequence: u64,
+    /// The runs that were in the outbox when it last heard of a restore.
+    late_runs: Vec<RunId>,
     restored: bool,
 
     shapes: Shapes,
@@ -134,7 +138,8 @@ impl<S: Storage> Replica<S> {
         let Setup { identity, topology, witness, seed, unix_time, tidy_step_rows } = setup;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let stored_life: Option<Life> = storage::load(&storage, &Table::Life.key())?;
-        let life = Life::resume(stored_life, witness, RunId(random.random()), LifeId(random.random()));
+        let run = RunId(random.random());
+        let life = Life::resume(stored_life, witness, run, LifeId(random.random()));
         let stored_topology: Option<Topology> = storage::load(&storage, &Table::Topology.key())?;
         let topology = stored_topology.filter(|stored| stored.supersedes(&topology)).unwrap_or(topology);
         let shown = storage::load(&storage, &Table::Bookmark.key())?;
@@ -145,8 +150,10 @@ impl<S: Storage> Replica<S> {
 
         let mut replica = Self {
             holder: HolderId::of_life(identity.device, life.id),
-            writer: WriterId::of_run(identity.device, life.run()),
+            run,
+            writer: WriterId::of_run(identity.device, run),
             sequence: 0,
+            late_runs: storage::load(&storage, &Table::LateRuns.key())?.unwrap_or_default(),
             restored: has_past && stored_life.is_some_and(|stored| stored.id != life.id),
             queries: Queries::default(),
             durability: Durability::new(outbox.covered),

@@ -112,9 +112,13 @@ impl Outbox {
         dots
     }
 
+    pub fn runs(&self) -> impl Iterator<Item = RunId> {
+        self.runs.iter().map(|run| run.id)
+    }
+
     /// The runs to name in `Hello`, and the last group that they reach if some had to be left out.
     pub fn runs_for_hello(&self, current: RunId) -> (Vec<RunId>, Option<GroupNumber>) {
-        let mut runs: Vec<_> = self.runs.iter().map(|run| run.id).filter(|run| *run != current).collect();
+        let mut runs: Vec<_> = self.runs().filter(|run| *run != current).collect();
         runs.push(current);
         let last_named = (runs.len() > RUNS_MAX).then(|| self.runs[RUNS_MAX - 1].last);
         runs.truncate(RUNS_MAX);

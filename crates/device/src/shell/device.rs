@@ -31,7 +31,7 @@ struct Handle {
     identity: Identity,
     root: Scope,
     first_holder: HolderId,
-    writer: WriterId,
+    first_writer: WriterId,
     requests: Semaphore,
     /// Dropping the sender ends the driver.
     driver: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
@@ -67,7 +67,7 @@ impl RowSource for Device {
 impl Device {
     pub(super) fn start(replica: Replica<Store>, started: Instant, dialer: Dialer, disk: Disk) -> Self {
         let (identity, root) = (replica.identity().clone(), replica.topology().root);
-        let (first_holder, writer) = (replica.holder(), replica.writer());
+        let (first_holder, first_writer) = (replica.holder(), replica.writer());
         let shared = Arc::new(Shared::new(replica, started));
         let (close, closing) = oneshot::channel();
         let driver =
@@ -77,7 +77,7 @@ impl Device {
             identity,
             root,
             first_holder,
-            writer,
+            first_writer,
             requests: Semaphore::new(REQUESTS_MAX),
             driver,
         }))
@@ -103,9 +103,9 @@ impl Device {
         self.shared().lock().replica.as_ref().map_or(self.0.first_holder, Replica::holder)
     }
 
-    /// The writer of the groups that it commits until it is closed.
+    /// The writer of the groups that it commits until it is closed, or hears that the cluster was restored.
     pub fn writer(&self) -> WriterId {
-        self.0.writer
+        self.shared().lock().replica.as_ref().map_or(self.0.first_writer, Replica::writer)
     }
 
     /// The cluster's layout, as last heard.

@@ -75,7 +75,7 @@ fn roster(home: Scope, context: &Context) -> Result<Vec<Identity>> {
 }
 
 fn accept(home: Scope, through: Dot, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
-    let merged = Dot { sequence: context.state.mark(home, through.writer)?, ..through };
+    let merged = Dot { sequence: context.state.last_merged(home, through.writer)?, ..through };
     if merged.sequence >= through.sequence {
         return Ok(DeviceAnswer::Accept(Progress::Agreed));
     }

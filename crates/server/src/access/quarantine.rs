@@ -65,7 +65,7 @@ impl Custody {
     /// The edits that put a group into quarantine; none if it is there already, or merged.
     pub fn wrap(&self, identity: &Identity, dot: Dot, edits: &[Edit], state: &State) -> Result<Vec<Edit>> {
         let (home, writer) = (identity.home, dot.writer);
-        if dot.sequence <= state.mark(home, writer)? || is_kept(state, home, dot)? {
+        if dot.sequence <= state.last_merged(home, writer)? || is_kept(state, home, dot)? {
             return Ok(Vec::new());
         }
         let follows = self.writers.iter().copied().take_while(|&earlier| earlier != writer).last();
@@ -108,7 +108,7 @@ pub(crate) fn runs(state: &State, home: Scope) -> Result<Vec<QuarantinedRun>> {
     let mut runs = Vec::new();
     for value in stored {
         let Run { identity, writer, follows } = codec::decode(&value).map_err(Volume::State.damaged())?;
-        let merged = Dot { writer, sequence: state.mark(home, writer)? };
+        let merged = Dot { writer, sequence: state.last_merged(home, writer)? };
         if let Some(first) = groups(state, home, merged, 0)?.first().map(|group| group.dot) {
             let last = last_kept(state, home, first)?;
             runs.push(QuarantinedRun { identity, writer, follows, first: first.sequence, last });

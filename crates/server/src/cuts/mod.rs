@@ -77,9 +77,8 @@ impl Cuts {
         let mut feed = Feed::new(session, home, writers, context.now);
         for &writer in &feed.writers {
             self.listeners.entry(writer).or_default().push(session);
-            feed.marks.extend(
-                Some(context.state.mark(home, writer)?).filter(|&mark| mark > 0).map(|mark| (writer, mark)),
-            );
+            let mark = context.state.last_merged(home, writer)?;
+            feed.marks.extend((mark > 0).then_some((writer, mark)));
         }
         self.feeds.insert(session, feed);
         self.serve_by(session, context.now);

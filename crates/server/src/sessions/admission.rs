@@ -53,7 +53,7 @@ impl Sessions {
             session.phase = Phase::Barred;
             context.tell_device(id, ToDevice::Barred(bar));
             let custody = (bar == Bar::Revoked).then(|| Custody { writers: writers.clone() });
-            self.uploads.open(id, &writers, custody);
+            self.uploads.open(id, &writers, hello.late_runs, custody);
             return Ok(None);
         }
         let permit = context.topology.permit(&session.identity);
@@ -67,7 +67,7 @@ impl Sessions {
             verdict => verdict?,
         }
         context.tell_device(id, ToDevice::Welcome);
-        self.uploads.open(id, &writers, None);
+        self.uploads.open(id, &writers, hello.late_runs, None);
         Ok(Some(writers))
     }
 }

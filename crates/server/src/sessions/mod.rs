@@ -287,6 +287,9 @@ impl Sessions {
         if hello.runs.len() > RUNS_MAX {
             return Err(format!("a device may upload {RUNS_MAX} runs on one connection").into());
         }
+        if hello.late_runs > 0 && !context.topology.incarnation.is_restored() {
+            return Err("no run is late in a cluster that was never restored".into());
+        }
         context.output.counters.uploaded_metadata_bytes +=
             codec::encoded_len(&(&hello.shown, &hello.runs)) as u64;
         if hello.topology_version < context.topology.version {

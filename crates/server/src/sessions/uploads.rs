@@ -3,7 +3,7 @@
 //! Each device has its own short queue, and batches are filled from the queues in turn. A device that has just
 //! made one sale goes first, so a site that drains hours of backlog delays it by one batch at most.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
@@ -14,6 +14,7 @@ use super::Trouble;
 use super::backlogs::{Backlogs, GROUPS_PER_TURN};
 use crate::access::{Clerk, Custody, Terms};
 use crate::event::Context;
+use crate::state::late_marker;
 use crate::{SessionId, Tuning};
 
 pub(super) struct Uploads {
@@ -32,6 +33,8 @@ struct Queue {
     groups: VecDeque<(Group, usize)>,
     /// For each of the device's runs, the last group known to be in this lane or its past.
     admitted: BTreeMap<WriterId, u64>,
+    /// The runs that began before the cluster was restored.
+    late: BTreeSet<WriterId>,
     /// Uploaded and not yet given a receipt.
     window_groups: usize,
     window_bytes: usize,
@@ -53,9 +56,16 @@ impl Uploads {
         Self { clerk, queues, fresh, backlogs: Backlogs::new(tuning), taken, sealed }
     }
 
-    pub fn open(&mut self, session: SessionId, writers: &[WriterId], custody: Option<Custody>) {
+    pub fn open(
+        &mut self,
+        session: SessionId,
+        writers: &[WriterId],
+        late_runs: usize,
+        custody: Option<Custody>,
+    ) {
         let admitted = writers.iter().map(|&writer| (writer, 0)).collect();
-        self.queues.insert(session, Queue { admitted, custody, ..Queue::default() });
+        let late = writers.iter().copied().take(late_runs).collect();
+        self.queues.insert(session, Queue { admitted, late, custody, ..Queue::default() });
     }
 
     /// Drops what is not yet sealed. The device still has it.
@@ -75,9 +85,9 @@ impl Uploads {
         let admitted = queue.admitted.get_mut(&writer).ok_or("the run was not named in the greeting")?;
         let mark = context.state.mark(home, writer)?;
         // Marks only work if no group can overtake an earlier one of its writer.
-        // After a restore, though, a run's first groups may be lost for good: its device saw them in a cut.
-        let may_skip = context.topology.incarnation.is_restored() && *admitted == 0;
-        let first_max = if may_skip { u32::MAX.into() } else { mark.max(*admitted) + 1 };
+        // A late run may, since a restore has lost groups that its device saw in a cut. It is merged without marks.
+        let is_late = queue.late.contains(&writer);
+        let first_max = if is_late { u32::MAX.into() } else { mark.max(*admitted) + 1 };
         if !(1..=first_max).contains(&upload.first) {
             return Err(
                 format!("group {} of run {writer} came before the one it follows", upload.first).into()
@@ -100,6 +110,7 @@ impl Uploads {
             }
             *admitted = sequence.max(*admitted);
             let dot = Dot { writer, sequence };
+            edits.extend(is_late.then(|| late_marker(home)));
             if let Some(custody) = &queue.custody {
                 edits = custody.wrap(identity, dot, &edits, context.state)?;
                 context.output.counters.quarantined_groups += u64::from(!edits.is_empty());

@@ -2,7 +2,7 @@
 //!
 //! A group may come by twice: its device may upload it through two servers, and a copied scope replays part of the
 //! log that the copy already had. Each scope keeps a *mark* for each writer and skips what is at or below it,
-//! which works because a writer's groups always arrive in order.
+//! which works because a writer's groups arrive in order. Only a restore breaks that: see [`late`].
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -12,7 +12,7 @@ use seamline_core::protocol::KeyedRow;
 use seamline_core::{Dot, Edit, Group, Row, Scope, WriterId, codec};
 
 use super::layout::{self, Changes};
-use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, uses};
+use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, late, uses};
 use crate::disk::Result;
 
 const CACHED_MARKS_MAX: usize = 1 << 18;
@@ -47,24 +47,14 @@ impl State {
     pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
         let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::new(), Marks::new());
         for mut group in groups {
-            let (mut fresh, mut is_forged) = (Vec::new(), None);
-            for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
-                if *is_forged.get_or_insert_with(|| self.namesakes.meet(&group)) {
-                    applied.forged.push(scope);
-                }
-                if self.advance_mark(scope, group.dot, &mut marks)? {
-                    fresh.push(scope);
-                }
-            }
-            if fresh.contains(&group.home) {
-                applied.marks.push(group.dot);
-            }
-            applied.groups += u64::from(!fresh.is_empty());
+            let (dot, is_late) = (group.dot, late::is_late(&group));
+            let fresh = self.note_group(&group, scopes, &mut marks, &mut applied)?;
             if self.incarnation.is_restored() {
-                self.adopt((group.dot, &mut group.edits), &fresh, &marks, &mut rows)?;
+                self.adopt(&mut group, &fresh, &marks, &mut rows)?;
             }
-            for edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
-                applied.double_spends += u64::from(self.merge_edit(group.dot, edit, &mut rows)?);
+            for mut edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
+                let dot = if is_late { self.put_in_order(dot, &mut edit, &mut marks)? } else { dot };
+                applied.double_spends += u64::from(self.merge_edit(dot, edit, &mut rows)?);
             }
         }
         applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
@@ -81,8 +71,39 @@ impl State {
         Ok((applied, changes))
     }
 
+    /// Advances the marks for a group, and returns those of `scopes` that it is new to.
+    fn note_group(
+        &mut self,
+        group: &Group,
+        scopes: &[Scope],
+        marks: &mut Marks,
+        applied: &mut Applied,
+    ) -> Result<Vec<Scope>> {
+        let (dot, is_late) = (group.dot, late::is_late(group));
+        let (mut fresh, mut is_forged) = (Vec::new(), None);
+        for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
+            if *is_forged.get_or_insert_with(|| self.namesakes.meet(group)) {
+                applied.forged.push(scope);
+            }
+            let note = if is_late { Self::note_late } else { Self::advance_mark };
+            if note(self, scope, dot, marks)? {
+                fresh.push(scope);
+            }
+        }
+        if fresh.contains(&group.home) && (!is_late || self.note_latest(group.home, dot, marks)?) {
+            applied.marks.push(dot);
+        }
+        applied.groups += u64::from(!fresh.is_empty());
+        Ok(fresh)
+    }
+
+    /// A mark as it will be once `marks` are written.
+    pub(super) fn coming_mark(&self, scope: Scope, writer: WriterId, marks: &Marks) -> Result<u64> {
+        marks.get(&(scope, writer)).map_or_else(|| self.mark(scope, writer), |&(_, mark)| Ok(mark))
+    }
+
     /// Returns whether the group is new to the scope.
-    fn advance_mark(&self, scope: Scope, dot: Dot, marks: &mut Marks) -> Result<bool> {
+    pub(super) fn advance_mark(&self, scope: Scope, dot: Dot, marks: &mut Marks) -> Result<bool> {
         match marks.entry((scope, dot.writer)) {
             Entry::Occupied(mut entry) if dot.sequence > entry.get().1 => entry.get_mut().1 = dot.sequence,
             Entry::Occupied(_) => return Ok(false),

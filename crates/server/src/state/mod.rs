@@ -6,6 +6,7 @@ mod digest;
 mod graveyard;
 mod history;
 mod kept;
+mod late;
 mod layout;
 mod merge;
 mod namesakes;
@@ -19,6 +20,7 @@ pub(crate) use digest::Digest;
 use foldhash::HashMap;
 pub(crate) use history::Stamp;
 pub(crate) use kept::{Entries, Recount, ScopeSnapshot, Stage};
+pub(crate) use late::late_marker;
 pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
@@ -88,7 +90,7 @@ impl State {
         })
     }
 
-    /// Must be called before anything is merged, if the cluster was ever restored. See [`orphans`] and [`uses`].
+    /// Must be called before anything is merged, if the cluster was ever restored. See [`late`], [`orphans`] and [`uses`].
     pub fn expect_orphans(&mut self, incarnation: Incarnation) {
         self.incarnation = incarnation;
     }

@@ -5,13 +5,13 @@
 //! device comes back. Hosts that got them in different orders would differ for good.
 //!
 //! So in a restored cluster, an edit that replaces a version which has not arrived leaves a note, and that version
-//! is dropped when it comes. A note goes once its writer's mark has passed it. Which notes there are thus depends on
-//! which groups were merged and not on their order, so they can be ordinary rows, copied and compared like the rest.
+//! is dropped when it comes. A note goes when its group comes, or its writer's mark passes it. Which notes there are thus
+//! depends on which groups were merged and not on their order, so they can be ordinary rows, copied and compared.
 
-use seamline_core::{Bytes, Dot, Edit, Op, Scope, Version, WriterId};
+use seamline_core::{Bytes, Group, Op, Scope, Version, WriterId};
 
-use super::State;
 use super::merge::{Marks, Rows};
+use super::{State, late};
 use crate::disk::Result;
 
 /// Each version in this row is one of the writer's that was replaced before it came. Its value is the key.
@@ -24,21 +24,17 @@ impl State {
     /// `marks` must include the group itself, and `scopes` are those that it is new to.
     pub(super) fn adopt(
         &mut self,
-        (dot, edits): (Dot, &mut [Edit]),
+        group: &mut Group,
         scopes: &[Scope],
         marks: &Marks,
         rows: &mut Rows,
     ) -> Result<()> {
         for &scope in scopes {
-            let replaced_keys = self.take_notes(scope, dot, rows)?;
-            for edit in edits.iter_mut().filter(|edit| edit.scope == scope) {
+            let replaced_keys = self.take_notes(scope, group, rows)?;
+            for edit in group.edits.iter_mut().filter(|edit| edit.scope == scope) {
                 let (Op::Write { replaces, .. } | Op::Remove { replaces }) = &mut edit.op else { continue };
                 for &early in replaces.iter() {
-                    let mark = match marks.get(&(scope, early.writer)) {
-                        Some(&(_, mark)) => mark,
-                        None => self.mark(scope, early.writer)?,
-                    };
-                    if early.sequence > mark {
+                    if !self.has_merged(scope, early, marks)? {
                         self.leave_note(scope, Version { dot: early, value: edit.key.clone().into() }, rows)?;
                     }
                 }
@@ -58,14 +54,15 @@ impl State {
         Ok(())
     }
 
-    /// Removes the notes up to a group, and returns the keys of those that were for the group itself.
-    fn take_notes(&mut self, scope: Scope, dot: Dot, rows: &mut Rows) -> Result<Vec<Bytes>> {
-        let place = (scope, notes_key(dot.writer));
+    /// Removes the notes for a group and for any that can no longer come, and returns the keys of the former.
+    fn take_notes(&mut self, scope: Scope, group: &Group, rows: &mut Rows) -> Result<Vec<Bytes>> {
+        let (dot, place) = (group.dot, (scope, notes_key(group.dot.writer)));
         if !rows.contains_key(&place) && self.row(scope, &place.1)?.is_empty() {
             return Ok(Vec::new());
         }
         let notes = &mut self.changing_row(scope, place.1, rows)?.versions;
-        let passed = notes.drain(..notes.partition_point(|note| note.dot <= dot));
+        let first = if late::is_late(group) { notes.partition_point(|note| note.dot < dot) } else { 0 };
+        let passed = notes.drain(first..notes.partition_point(|note| note.dot <= dot));
         Ok(passed.filter(|note| note.dot == dot).map(|note| note.value).collect())
     }
 }
@@ -73,7 +70,7 @@ impl State {
 #[cfg(test)]
 #[cfg(feature = "shell")]
 mod tests {
-    use seamline_core::{Group, Incarnation};
+    use seamline_core::{Dot, Edit, Incarnation};
 
     use super::*;
     use crate::lanes::Frontier;

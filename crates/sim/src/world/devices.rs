@@ -276,7 +276,11 @@ fn take_input(app: &mut App<'_>, input: Input) -> Verdict {
     let (replica, now) = (&mut app.run.replica, app.now);
     match input {
         Input::Connected(connection) => replica.connected(now, connection),
-        Input::Message(connection, message) => replica.receive(now, connection, message),
+        Input::Message(connection, message) => {
+            replica.receive(now, connection, message);
+            // News of a restore begins a new run.
+            app.memory.writers.insert(replica.writer());
+        }
         Input::Disconnected(connection) => replica.disconnected(now, connection, "the connection ended"),
         Input::Synced(outcome) => replica.synced(now, outcome),
         Input::Action(action) if replica.check_running().is_ok() => app.act(action)?,

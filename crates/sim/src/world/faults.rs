@@ -332,20 +332,33 @@ impl World {
         Some("fault: server rolled back")
     }
 
-    /// Either backs a database up, or restores it. A backup is taken only while no sale awaits its confirmation:
-    /// a copy cannot tell such a sale from one that was confirmed, which is a documented limit.
+    /// Either backs a database up, or restores it.
     fn restore(&mut self, device: usize, down_time: Duration) -> Option<&'static str> {
-        let handheld = &mut self.handhelds[device];
-        if handheld.memory.has_backup() && self.dice.percent(60) {
-            self.cut_device_power(device, down_time);
-            self.handhelds[device].memory.restore();
-            return Some("fault: device restored");
+        if self.handhelds[device].memory.has_backup() && self.dice.percent(60) {
+            return self.restore_device(device, down_time).then_some("fault: device restored");
         }
-        let has_begun = handheld.status(self.now)?.waiting_for != Some(WaitingFor::Disk);
-        if has_begun && handheld.run.as_ref()?.has_saved_all() {
+        self.back_up_device(device);
+        None
+    }
+
+    /// A backup is taken only while no sale awaits its confirmation: a copy cannot tell such a sale from one that
+    /// was confirmed, which is a documented limit.
+    pub fn back_up_device(&mut self, device: usize) {
+        let handheld = &mut self.handhelds[device];
+        let has_begun = handheld.status(self.now).is_some_and(|it| it.waiting_for != Some(WaitingFor::Disk));
+        if has_begun && handheld.run.as_ref().is_some_and(|run| run.has_saved_all()) {
             handheld.memory.back_up();
         }
-        None
+    }
+
+    /// Returns whether the device had a backup to go back to.
+    pub fn restore_device(&mut self, device: usize, down_time: Duration) -> bool {
+        let has_backup = self.handhelds[device].memory.has_backup();
+        if has_backup {
+            self.cut_device_power(device, down_time);
+            self.handhelds[device].memory.restore();
+        }
+        has_backup
     }
 
     fn replace_disk(&mut self, server: ServerId, volumes: Volumes, down_time: Duration) {

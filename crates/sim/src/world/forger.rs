@@ -32,6 +32,7 @@ impl World {
                 shown: None,
                 shapes: Vec::new(),
                 runs: vec![run],
+                late_runs: 0,
                 life: LifeId(0),
                 incarnation: topology.incarnation,
                 topology_version: 0,

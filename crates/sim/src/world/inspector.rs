@@ -33,6 +33,7 @@ impl World {
             shown: None,
             shapes: Vec::new(),
             runs: Vec::new(),
+            late_runs: 0,
             life: LifeId(0),
             incarnation: self.plan.topology.incarnation,
             topology_version: self.plan.topology.version,

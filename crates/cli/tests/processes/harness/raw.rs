@@ -68,6 +68,7 @@ impl RawDevice {
             shown: None,
             shapes: Vec::new(),
             runs: vec![RUN],
+            late_runs: 0,
             life: LifeId(1),
             incarnation: Incarnation::FIRST,
             topology_version: 1,
