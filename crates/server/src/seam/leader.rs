@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use seamline_core::rights::{ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal};
-use seamline_core::{Group, Moment, Row, Scope, ServerId, codec};
+use seamline_core::{Group, Moment, Row, Scope, ServerId};
 
 use super::charter::{CHARTER_KEY, Charter};
 use super::decide::{Book, Draft, Outcome, Rows, Shelf};
-use super::message::{Answer, Answers, Epoch, Request, Ticket};
+use super::message::{Answer, Answers, Epoch, Request};
+use super::queue::{Queue, Sender};
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
@@ -20,15 +21,10 @@ const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
 const LEISURELY_INTERVAL: Duration = Duration::from_millis(40);
 /// How long customers wait for recalled rights before they are refused.
 const RECALL_WAIT: Duration = Duration::from_millis(1500);
-/// Requests beyond this, in each of the two queues, are dropped. Their desks send them again.
-const QUEUED_BYTES_MAX: usize = 16 << 20;
 /// How many claims may wait for recalls.
 const WAITING_CLAIMS_MAX: usize = 10_000;
 /// Bounds the time that one decision takes, even if it only refuses.
 const REQUESTS_PER_DECISION_MAX: usize = 4096;
-
-/// The desk that a request came from, and its ticket there.
-type Sender = (ServerId, Ticket);
 
 /// One spell of leadership.
 pub(super) struct Leader {
@@ -62,12 +58,6 @@ struct Requests {
     /// For each desk, the items of which the decision being drafted refused it something.
     refused_items: BTreeMap<ServerId, BTreeSet<String>>,
     outbox: BTreeMap<ServerId, Answers>,
-}
-
-#[derive(Default)]
-struct Queue {
-    requests: VecDeque<(Sender, Request)>,
-    bytes: usize,
 }
 
 /// The customers, and any withdrawals, that are waiting for one item's recall, or for its last sales to settle.
@@ -112,14 +102,13 @@ impl Leader {
         self.requests.settled
     }
 
-    pub fn take_request(&mut self, desk: ServerId, ticket: Ticket, request: Request) {
+    pub fn take_request(&mut self, now: Moment, sender: Sender, request: Request) {
         let requests = &mut self.requests;
         let queue =
             if matches!(request, Request::Stock(..)) { &mut requests.stock } else { &mut requests.others };
-        if queue.bytes < QUEUED_BYTES_MAX && requests.unanswered.insert((desk, ticket)) {
+        if queue.has_room() && requests.unanswered.insert(sender) {
             requests.is_anyone_waiting |= !matches!(&request, Request::Claim(_, claim) if claim.for_later);
-            queue.bytes += codec::encoded_len(&request);
-            queue.requests.push_back(((desk, ticket), request));
+            queue.push(now, sender, request);
         }
     }
 
@@ -167,14 +156,18 @@ impl Leader {
         if let Some(item) = requests.contested.pop_first() {
             draft.item(&item);
         }
-        // Returns come first, then those who have waited for them, then newcomers.
+        // Returns come first, then those who have waited for them, then newcomers. A flood of returns must not
+        // leave those no room.
         for _ in 0..REQUESTS_PER_DECISION_MAX / 2 {
+            if draft.is_half_full() {
+                break;
+            }
             let Some(key) = requests.returns.pop_first() else { break };
             draft.take_returns(&key);
         }
         requests.review_recalls(now, &mut draft);
         for _ in 0..REQUESTS_PER_DECISION_MAX {
-            let Some((sender, request)) = requests.next(&draft) else { break };
+            let Some((sender, request)) = requests.next(now, &draft) else { break };
             let asked = Asked { sender, request, sequence, until: now + RECALL_WAIT };
             requests.decide(now, &mut draft, asked);
         }
@@ -218,18 +211,15 @@ pub(super) fn contested_item<'a>(key: &'a str, row: &Row) -> Option<&'a str> {
 
 impl Requests {
     fn has_work(&self) -> bool {
-        let has_requests = !self.others.requests.is_empty() || !self.stock.requests.is_empty();
+        let has_requests = !self.others.is_empty() || !self.stock.is_empty();
         has_requests || !self.returns.is_empty() || !self.contested.is_empty()
     }
 
-    fn next(&mut self, draft: &Draft<'_>) -> Option<(Sender, Request)> {
+    fn next(&mut self, now: Moment, draft: &Draft<'_>) -> Option<(Sender, Request)> {
         if draft.is_full() {
             return None;
         }
-        let queue = if self.others.requests.is_empty() { &mut self.stock } else { &mut self.others };
-        let (sender, request) = queue.requests.pop_front()?;
-        queue.bytes -= codec::encoded_len(&request);
-        Some((sender, request))
+        self.others.pop(now, &mut self.unanswered).or_else(|| self.stock.pop(now, &mut self.unanswered))
     }
 
     fn decide(&mut self, now: Moment, draft: &mut Draft<'_>, asked: Asked) {

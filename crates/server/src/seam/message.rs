@@ -1,11 +1,19 @@
 //! What servers say to each other about a seam. Any of it may be lost, repeated or reordered.
 
-use seamline_core::rights::{Claim, Enrolment, Refusal, StockError, StockRequest};
+use std::time::Duration;
+
+use seamline_core::rights::{Claim, Enrolment, Refusal, Slice, StockError, StockRequest};
 use seamline_core::{DeviceId, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::decide::{Claimant, Decree, Shelf};
 use super::raft::{RaftMessage, Recollection, StartId};
+
+/// How long a claim is pursued. It outlasts an election and a recall.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for a claim on a slice, which then goes on to the root.
+const SLICE_PATIENCE: Duration = Duration::from_millis(600);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Names one of a seam's sets of voters, later ones being greater. Each has a Raft group of its own, and ignores the others' messages.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,4 +78,15 @@ pub(super) struct Answers {
     pub decided: u64,
     /// Items of which claims were refused, so that the desk can refuse the next ones itself.
     pub shelves: Vec<(String, Shelf)>,
+}
+
+impl Request {
+    /// How long a desk pursues it.
+    pub fn patience(&self) -> Duration {
+        match self {
+            Self::Claim(_, claim) if Slice::parse_name(&claim.item).is_some() => SLICE_PATIENCE,
+            Self::Claim(..) => CLAIM_PATIENCE,
+            Self::Stock(..) | Self::Enrol(_) | Self::Decree(_) => PATIENCE,
+        }
+    }
 }

@@ -16,6 +16,7 @@ pub mod decide;
 mod desk;
 mod leader;
 mod message;
+mod queue;
 mod raft;
 mod status;
 mod storage;
@@ -202,9 +203,9 @@ impl Seams {
             }
             Body::Requests(requests) => {
                 if let Some(leader) = voter.and_then(|voter| voter.leader.as_mut()) {
-                    requests
-                        .into_iter()
-                        .for_each(|(ticket, request)| leader.take_request(from, ticket, request));
+                    for (ticket, request) in requests {
+                        leader.take_request(context.now, (from, ticket), request);
+                    }
                 }
             }
             Body::Answers(answers) => {

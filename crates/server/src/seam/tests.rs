@@ -37,6 +37,8 @@ struct Fleet {
     answers: VecDeque<(u64, ServerId, Answers)>,
     decisions: VecDeque<(u64, Group)>,
     forwarded: usize,
+    /// The leader decides only once in so many milliseconds, as when its window is full.
+    turn_ms: u64,
     customers: Vec<Customer>,
 }
 
@@ -73,11 +75,16 @@ impl Fleet {
             answers: VecDeque::new(),
             decisions: VecDeque::new(),
             forwarded: 0,
+            turn_ms: 1,
             customers: Vec::new(),
         };
         let changes = vec![(ITEM.into(), StockChange::Create(supply))];
         let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
-        fleet.leader.take_request(ServerId(0), Ticket(u64::MAX), Request::Stock(DeviceId(0), request));
+        fleet.leader.take_request(
+            fleet.now(),
+            (ServerId(0), Ticket(u64::MAX)),
+            Request::Stock(DeviceId(0), request),
+        );
         fleet.announce_leader();
         fleet.run(500);
         fleet
@@ -147,11 +154,11 @@ impl Fleet {
         }
         while let Some((_, desk, batch)) = due(&mut self.requests, |first| first.0 <= ms) {
             for (ticket, request) in batch {
-                self.leader.take_request(ServerId(desk as u16), ticket, request);
+                self.leader.take_request(now, (ServerId(desk as u16), ticket), request);
             }
         }
         self.leader.settle(self.mark);
-        if self.leader.due_at().is_some_and(|at| at <= now) {
+        if ms.is_multiple_of(self.turn_ms) && self.leader.due_at().is_some_and(|at| at <= now) {
             self.decisions.extend(self.leader.decide(now, &self.rows).map(|group| (ms + SETTLE_MS, group)));
         }
         self.answers
@@ -165,6 +172,10 @@ impl Fleet {
 
     fn granted(&self) -> u64 {
         self.answers().iter().filter(|(_, answer)| *answer == Answer::Granted).count() as u64
+    }
+
+    fn rights(&self) -> u64 {
+        self.rows.keys().filter(|key| key.starts_with(RIGHT_PREFIX)).count() as u64
     }
 
     /// How a customer has been answered so far.
@@ -313,10 +324,7 @@ fn a_new_leader_is_sent_all_that_the_old_one_left_unanswered_and_grants_it_once(
     fleet.leader = Leader::new(scope(), &Charter::first(scope(), Vec::new(), 1), 2, fleet.mark, &fleet.rows);
     fleet.announce_leader();
     fleet.run(3 * ONE_WAY_MS + SETTLE_MS + 10);
-    assert_eq!(
-        (fleet.granted(), fleet.rows.keys().filter(|key| key.starts_with(RIGHT_PREFIX)).count()),
-        (200, 200)
-    );
+    assert_eq!((fleet.granted(), fleet.rights()), (200, 200));
 }
 
 #[test]
@@ -326,4 +334,26 @@ fn a_rush_for_one_seat_is_not_all_kept_waiting() {
     fleet.run(500);
     let waiters = fleet.answers().iter().filter(|(waited_ms, _)| *waited_ms > 0).count();
     assert_eq!((fleet.granted(), waiters), (1, 3 * DESKS));
+}
+
+#[test]
+fn a_claim_that_its_desk_has_given_up_is_not_granted() {
+    let mut fleet = Fleet::with_seats(1, DESKS);
+    fleet.turn_ms = 6000;
+    fleet.claim(seat(0), false);
+    fleet.run(7000);
+    assert_eq!((fleet.told(0), fleet.rights()), (None, 0));
+}
+
+#[test]
+fn a_leader_with_twice_the_claims_that_it_can_decide_still_grants_only_to_customers_who_are_waiting() {
+    let mut fleet = Fleet::with(Supply::Count(1 << 30), DESKS);
+    fleet.turn_ms = 1000;
+    for _ in 0..14_000 {
+        (0..8).for_each(|_| fleet.claim(Want::Count(1), false));
+        fleet.run(1);
+    }
+    let is_served = |customer: &&Customer| matches!(customer.answer, Some((..4000, Some(Answer::Granted))));
+    let served = fleet.customers.iter().filter(is_served).count() as u64;
+    assert!(served > 50_000 && served == fleet.rights(), "{served} of {}", fleet.rights());
 }

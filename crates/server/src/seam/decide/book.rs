@@ -124,6 +124,11 @@ impl Draft<'_> {
         self.bytes >= DECISION_BYTES_MAX
     }
 
+    /// Whether it has used half its room.
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.bytes >= DECISION_BYTES_MAX / 2
+    }
+
     /// Closes the decision. If it changes nothing, there is none, and nothing to write to any disk.
     pub fn finish(mut self) -> Option<Group> {
         self.make_recalls();

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::limits::CLAIMS_MAX;
-use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Slice, Want};
+use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Want};
 use seamline_core::{HolderId, Moment, ServerId, codec};
 
 pub(super) use self::counter::Hosted;
@@ -24,11 +24,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
 /// Stock requests are large, and nobody is waiting at a till for them.
 const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a claim is pursued. It outlasts an election and a recall.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
-/// The same for a claim on a slice, which then goes on to the root.
-const SLICE_PATIENCE: Duration = Duration::from_millis(600);
-const PATIENCE: Duration = Duration::from_secs(60);
 /// How long an item's counter outlives its last claim.
 const COUNTER_LINGER: Duration = Duration::from_secs(1);
 /// Bounds the requests that one desk holds. Stock requests may take only half of it.
@@ -280,13 +275,8 @@ impl<Client> Desk<Client> {
 
     fn sweep(&mut self, now: Moment) {
         (self.swept_at, self.reviewed_mark) = (now, None);
-        let patience = |request: &Request| match request {
-            Request::Claim(_, claim) if Slice::parse_name(&claim.item).is_some() => SLICE_PATIENCE,
-            Request::Claim(..) => CLAIM_PATIENCE,
-            _ => PATIENCE,
-        };
         let expired =
-            self.pending.iter().filter(|(_, pending)| now - pending.taken_at >= patience(&pending.request));
+            self.pending.iter().filter(|(_, pending)| now - pending.taken_at >= pending.request.patience());
         for ticket in expired.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
             let released = self.release(ticket);
             self.replies.extend(released.map(|pending| (pending.client, None)));
