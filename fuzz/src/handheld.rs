@@ -78,7 +78,7 @@ impl Handheld {
         self.replica.view().scan(home(), "").ok();
         self.replica.status(now);
         self.replica.holdings();
-        self.replica.hand_back(now, None).ok();
+        self.replica.end_shift(now).ok();
     }
 
     fn create_stock(&mut self, now: Moment) -> Result<(), Error> {

@@ -46,6 +46,8 @@ pub enum ToServer {
     Stock(StockRequest),
     /// Nothing to say.
     Heartbeat,
+    /// Asks a scope's seam to grant none of the device's claims before this one. Sending it again is harmless.
+    Cancel(Scope, ClaimId),
 }
 
 /// A message from a server.

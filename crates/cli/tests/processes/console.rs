@@ -219,7 +219,7 @@ async fn selling_a_right_that_has_been_retired_raises_an_alarm() {
     let mut till = Staff::join(&cluster, "cheat", north()).await;
     till.hold("2A").await;
     till = till.restart(&cluster, || copy_with_witness(&cluster, "cheat", "earlier")).await;
-    till.ask(json!({ "op": "hand_back" })).await;
+    till.ask(json!({ "op": "hand_back", "item": line("2A", 100)["item"] })).await;
     let rights = json!({ "op": "fetch", "prefixes": ["$right/"], "digest": true });
     eventually("the retirement", async || office.ask(rights.clone()).await["count"] == 0).await;
 

@@ -82,6 +82,12 @@ impl Grant {
     /// A grant's number is the sequence number of its decision, and then so many bits for its place in that.
     pub const PLACE_BITS: u32 = u16::BITS;
 
+    /// The grant of no units by which a seam says that it will grant none of a holder's claims before this one.
+    /// No other has its number, so each replaces the last.
+    pub fn of_cancellation(lender: Scope, holder: HolderId, before: ClaimId) -> Self {
+        Self { scope: lender, item: String::new(), lender, number: 0, holder, claim: before }
+    }
+
     /// The key of this grant's [`Right`], in its holder's home.
     pub fn right_key(&self) -> String {
         format!("{RIGHT_PREFIX}{}/{}/{:x}", self.holder, self.lender, self.number)

@@ -145,8 +145,10 @@ impl<S: Storage> Replica<S> {
             }
             let Some(stack) = switched.as_ref().unwrap_or(&self.shapes).get(*id) else { continue };
             for (key, row) in rows.iter().map(|keyed| &**keyed) {
-                let is_used_up =
-                    stack.shape == rights && Right::from_row(row).is_none_or(|(_, left)| left.is_empty());
+                // A right that never had units answers a cancellation, and is still needed.
+                let is_used_up = stack.shape == rights
+                    && Right::from_row(row)
+                        .is_none_or(|(right, left)| left.is_empty() && !right.units.is_empty());
                 if is_used_up { stack.put(key, &Row::default(), batch) } else { stack.put(key, row, batch) }
             }
         }

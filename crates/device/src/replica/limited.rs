@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use seamline_core::limits::GROUP_BYTES_MAX;
 use seamline_core::protocol::Cut;
-use seamline_core::rights::{Refusal, Right, Want};
+use seamline_core::rights::{ClaimId, Refusal, Right, Want};
 use seamline_core::{Edit, Moment, Scope, codec};
 
 use super::{Committed, Replica, Signal};
@@ -91,25 +91,27 @@ impl<S: Storage> Replica<S> {
         self.till.is_restocking(&(scope, item.to_owned()))
     }
 
-    /// The same for any item at all.
-    pub fn is_restocking_any(&self) -> bool {
-        self.till.is_restocking_any()
-    }
-
     /// What the device can sell with no network.
     pub fn holdings(&self) -> Vec<Holding> {
         self.till.holdings.list()
     }
 
-    /// Gives up one item's unsold units, and its forecast. With no item it ends the shift: everything goes
-    /// back, also what is granted later for the claims now under way. Returns the last group that it took.
-    pub fn hand_back(&mut self, now: Moment, item: Option<(Scope, &str)>) -> Result<Committed<()>, Error> {
-        let is_chosen = |scope: Scope, name: &str| item.is_none_or(|item| item == (scope, name));
+    /// Gives up one item's unsold units, and its forecast. Returns the last group that it took.
+    pub fn hand_back(&mut self, now: Moment, scope: Scope, item: &str) -> Result<Committed<()>, Error> {
+        let shift_began = ClaimId(self.till.holdings.shift_began);
+        self.give_up(now, shift_began, |other_scope, other| (other_scope, other) == (scope, item))
+    }
+
+    /// Does that for some items. Whatever is granted later for a claim before `shift_began` goes back too.
+    pub(super) fn give_up(
+        &mut self,
+        now: Moment,
+        ClaimId(shift_began): ClaimId,
+        is_chosen: impl Fn(Scope, &str) -> bool,
+    ) -> Result<Committed<()>, Error> {
         let mut batch = WriteBatch::default();
         let planned = self.till.demand.planned().filter(|(scope, name)| is_chosen(*scope, name));
         planned.for_each(|item| batch.delete(plan_key(item)));
-        let shift_began =
-            if item.is_none() { self.till.next_claim().0 } else { self.till.holdings.shift_began };
         batch.put(Table::ShiftEnd.key(), &shift_began);
         self.write(&batch)?;
         self.durability.want_sync();

@@ -14,6 +14,7 @@
 //! | `limited` | transactions that need rights, and getting and returning those |
 //! | `pending` | such transactions that could not be answered yet |
 //! | `permission` | keeping within its role, and being revoked or expired |
+//! | `shift` | ending a shift with no right left on its way |
 //! | `status` | why it isn't synced |
 
 mod commit;
@@ -27,6 +28,7 @@ mod outbox;
 mod output;
 mod pending;
 mod permission;
+mod shift;
 mod status;
 
 use std::mem;
@@ -49,6 +51,7 @@ use outbox::Outbox;
 pub use output::{Event, Output, Signal, SyncFailure};
 use pending::Pendings;
 pub use pending::{Pending, PendingRow, PendingState};
+use shift::Cancellation;
 pub use status::{Status, WaitingFor};
 
 use crate::rights::Till;
@@ -118,6 +121,7 @@ pub struct Replica<S> {
 
     till: Till,
     pendings: Pendings,
+    cancellation: Option<Cancellation>,
 
     /// Handing back and tidying wait until then.
     chores_at: Moment,
@@ -165,6 +169,7 @@ impl<S: Storage> Replica<S> {
             requests: Requests::default(),
             till: Till::new(life.first_claim()),
             pendings: Pendings::load(&storage)?,
+            cancellation: None,
             chores_at: now,
             tidy_step_rows,
             was_offline: false,
@@ -202,6 +207,7 @@ impl<S: Storage> Replica<S> {
             self.announce_decisions(now);
             self.do_chores(now);
             self.speak(now);
+            self.pursue_cancellation(now);
             self.ask_for_sync(now);
         }
         let news = self.queries.take_news();
@@ -220,6 +226,7 @@ impl<S: Storage> Replica<S> {
             self.requests.wake_at(self.is_welcome()),
             self.till.wake_at(self.is_up_to_date()),
             self.pendings.wake_at().filter(|_| self.is_up_to_date()),
+            self.cancellation.as_ref().filter(|_| self.is_welcome()).map(|cancellation| cancellation.send_at),
             self.durability.wake_at(),
             has_chores.then_some(self.chores_at),
         ];

@@ -60,6 +60,8 @@ pub enum Signal {
     Settlement,
     /// See [`crate::Replica::is_restocking`].
     Restocked,
+    /// See [`crate::Replica::is_ending_shift`].
+    ShiftEnded,
     /// See [`crate::Replica::check_running`].
     Stopped,
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::Moment;
 use seamline_core::limits::CLAIMS_MAX;
 use seamline_core::rights::{Claim, ClaimId};
+use seamline_core::{Moment, Scope};
 
 use super::BasketId;
 
@@ -20,6 +20,8 @@ pub(super) struct Claims {
     unsent: VecDeque<ClaimId>,
     sent: BTreeSet<(Moment, ClaimId)>,
     next: ClaimId,
+    /// Those of the claims that have ended too.
+    pub scopes: BTreeSet<Scope>,
 }
 
 #[derive(Debug)]
@@ -33,7 +35,8 @@ pub(super) struct Open {
 
 impl Claims {
     pub fn new(first: ClaimId) -> Self {
-        Self { open: BTreeMap::new(), unsent: VecDeque::new(), sent: BTreeSet::new(), next: first }
+        let (open, unsent, sent, scopes) = Default::default();
+        Self { open, unsent, sent, next: first, scopes }
     }
 
     pub fn len(&self) -> usize {
@@ -52,6 +55,7 @@ impl Claims {
     pub fn add(&mut self, claim: Claim, owner: Option<(BasketId, usize)>) {
         assert_eq!(claim.id, self.next, "claim ids are used once each, in order");
         self.next.0 += 1;
+        self.scopes.insert(claim.scope);
         if self.unsent.len() > 2 * self.open.len() + CLAIMS_MAX {
             self.unsent.retain(|id| self.open.contains_key(id));
         }

@@ -9,7 +9,7 @@ use std::mem;
 
 use seamline_core::limits::CLAIMS_MAX;
 use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Spend, Want};
-use seamline_core::{Moment, Units};
+use seamline_core::{Moment, Scope, Units};
 
 use super::claims::{Claims, Open};
 use super::holdings::{Holdings, item_of};
@@ -196,10 +196,6 @@ impl Till {
         self.to_restock.contains(item) || self.restocking.contains_key(item)
     }
 
-    pub fn is_restocking_any(&self) -> bool {
-        !self.restocking.is_empty() || !self.to_restock.is_empty()
-    }
-
     /// Stops stocking up on some items.
     pub fn forget_demand(&mut self, is_chosen: impl Fn(&ItemId) -> bool) {
         self.demand.forget(&is_chosen);
@@ -210,6 +206,11 @@ impl Till {
 
     pub fn next_claim(&self) -> ClaimId {
         self.claims.next_id()
+    }
+
+    /// The scopes of all the items that this run has claimed.
+    pub fn claimed_scopes(&self) -> impl Iterator<Item = Scope> {
+        self.claims.scopes.iter().copied()
     }
 
     pub fn take_claims(&mut self, now: Moment) -> Vec<Claim> {

@@ -44,6 +44,7 @@ pub struct Commit<T = ()> {
     pub value: T,
     dot: Option<Dot>,
     number: GroupNumber,
+    ends_shift: bool,
     shared: Arc<Shared>,
 }
 
@@ -259,7 +260,7 @@ impl Device {
     /// Waits, however long it takes, until all that has been committed so far is back in a cut, and the view
     /// has all that the server had when this was called.
     pub async fn sync(&self) -> Result<(), Error> {
-        let last = self.shared().look(|replica| Ok::<_, Error>(replica.committed_through()))?;
+        let last = self.shared().last_group_after_shift().await?;
         self.shared().passed(Signal::Covered(last)).await?;
         loop {
             self.shared().until(Signal::Shapes, |replica, _| replica.is_caught_up().then_some(())).await?;
@@ -295,7 +296,7 @@ impl Device {
     }
 
     pub(super) fn track<T>(&self, Committed { value, dot, number }: Committed<T>) -> Commit<T> {
-        Commit { value, dot, number, shared: self.0.shared.clone() }
+        Commit { value, dot, number, ends_shift: false, shared: self.0.shared.clone() }
     }
 
     pub(super) async fn request(
@@ -317,17 +318,21 @@ impl<T> Commit<T> {
 
     /// Waits until the group is on this device's disk.
     pub fn saved(&self) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
-        self.passed(Signal::Saved(self.number))
+        let (shared, number) = (self.shared.clone(), self.number);
+        async move { shared.passed(Signal::Saved(number)).await }
     }
 
     /// Waits until the group is on two servers, and would survive the loss of this device and either of them.
     pub fn received(&self) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
-        self.passed(Signal::Received(self.number))
+        let (shared, number, ends_shift) = (self.shared.clone(), self.number, self.ends_shift);
+        async move {
+            let number = if ends_shift { shared.last_group_after_shift().await? } else { number };
+            shared.passed(Signal::Received(number)).await
+        }
     }
 
-    fn passed(&self, signal: Signal) -> impl Future<Output = Result<(), Error>> + Send + use<T> {
-        let shared = self.shared.clone();
-        async move { shared.passed(signal).await }
+    pub(super) fn ending_shift(self) -> Self {
+        Self { ends_shift: true, ..self }
     }
 }
 

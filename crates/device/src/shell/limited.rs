@@ -167,20 +167,16 @@ impl Device {
 
     /// Puts this device's unsold units of an item back on sale, and stops topping it up.
     pub async fn hand_back(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
-        self.saved(self.shared().call(|replica, now| replica.hand_back(now, Some((scope, item))))?).await
+        self.saved(self.shared().call(|replica, now| replica.hand_back(now, scope, item))?).await
     }
 
     /// Hands back everything. Await [`Commit::received`] before putting the device away: no timeout ever frees
     /// a right, so until then the units are stranded.
     ///
-    /// If it is online, it first waits for the top-ups that it has asked for, which would otherwise arrive
-    /// after it has been put away.
+    /// That receipt, like [`Self::sync`], also waits until the seams have said that no more rights are on their
+    /// way, and any that were have gone back. A basket that is still waiting may be refused as unavailable.
     pub async fn end_shift(&self) -> Result<Commit, Error> {
-        let answered = self.shared().until(Signal::Restocked, |replica, now| {
-            (!replica.is_restocking_any() || replica.is_offline(now)).then_some(())
-        });
-        timeout(PREPARE_TIME, answered).await.unwrap_or(Ok(()))?;
-        self.saved(self.shared().call(|replica, now| replica.hand_back(now, None))?).await
+        Ok(self.saved(self.shared().call(Replica::end_shift)?).await?.ending_shift())
     }
 
     /// Opens a basket, and calls `finish` under the same lock that finds it decided.

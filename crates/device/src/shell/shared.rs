@@ -98,6 +98,14 @@ impl Shared {
         .await
     }
 
+    /// The last group that has been committed, once no end of a shift is under way that could add to them.
+    pub async fn last_group_after_shift(&self) -> Result<GroupNumber, Error> {
+        let last = |replica: &mut Replica<Store>, _| {
+            (!replica.is_ending_shift()).then(|| replica.committed_through())
+        };
+        self.until(Signal::ShiftEnded, last).await
+    }
+
     /// Waits until a group is saved, received or covered, as `signal` says.
     pub async fn passed(&self, signal: Signal) -> Result<(), Error> {
         let has_passed = |saved, received, covered| match signal {

@@ -1,6 +1,6 @@
 //! Baskets, claims, prefetching and handing back.
 
-use seamline_core::protocol::ToDevice;
+use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::Return;
 use seamline_core::{Edit, Op, codec};
 use seamline_device::*;
@@ -177,7 +177,7 @@ fn a_forecast_has_headroom_survives_a_restart_and_ends_with_the_shift() {
     let top_up = bench.claim();
     assert_eq!(top_up.extra, 100);
     bench.receipt();
-    bench.replica.hand_back(bench.now, None).unwrap();
+    bench.replica.end_shift(bench.now).unwrap();
     bench.grant(&top_up, 500..600);
     assert_eq!(returns(&bench.receipt()).len(), 2);
     assert_eq!((bench.replica.holdings(), bench.claims()), (Vec::new(), Vec::new()));
@@ -205,7 +205,7 @@ fn a_right_that_arrives_under_two_keys_is_handed_back_once() {
     let right = bench.stock_up("cap", 0..10);
     let twin = register(&format!("{}0", right.grant.right_key()), codec::encode(&right));
     bench.cut(&[], vec![(RIGHTS, vec![twin])]);
-    bench.replica.hand_back(bench.now, None).unwrap();
+    bench.replica.end_shift(bench.now).unwrap();
     bench.poll();
     assert_eq!(returns(&bench.receipt()), [((0..10).collect(), true)]);
 }
@@ -218,4 +218,33 @@ fn a_right_under_another_key_than_its_own_is_not_held() {
     right.grant.number += 1;
     bench.cut(&[], vec![(RIGHTS, vec![register(&key, codec::encode(&right))])]);
     assert!(bench.replica.holdings().is_empty());
+}
+
+#[test]
+fn a_shift_ends_only_when_no_second_grant_can_be_on_its_way() {
+    let mut bench = Bench::online();
+    let basket = bench.reserve(&[Need::count(root(), "cap", 1)]);
+    let claim = bench.claim();
+    let mut answer = bench.grant(&claim, 0..1);
+    bench.confirm(basket).unwrap();
+    bench.replica.end_shift(bench.now).unwrap();
+    bench.receipt();
+    let cancellation =
+        |message| if let &ToServer::Cancel(lender, id) = message { Some((lender, id)) } else { None };
+    let [(first, before), (second, _)] = Vec::from_iter(bench.sent.iter().filter_map(cancellation))[..]
+    else {
+        panic!("both the site and the root may have the claim")
+    };
+    assert!(before > claim.id);
+
+    (answer.grant, answer.units) =
+        (Grant::of_cancellation(first, answer.grant.holder, before), Units::default());
+    bench.deliver(&answer);
+    bench.grant(&claim, 7..8);
+    assert_eq!(returns(&bench.receipt()), [(vec![7], true)]);
+    assert!(bench.replica.is_ending_shift());
+    answer.grant = Grant::of_cancellation(second, answer.grant.holder, before);
+    bench.deliver(&answer);
+    bench.poll();
+    assert!(!bench.replica.is_ending_shift());
 }

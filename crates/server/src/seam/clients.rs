@@ -17,6 +17,8 @@ pub(super) enum Client {
     Slice(SessionId, Claimant, Claim),
     Stock(SessionId, RequestId),
     Enrol(SessionId),
+    /// A cancellation, which is answered by a right, like a grant.
+    Nobody,
 }
 
 /// Tells clients their answers, and returns the claims that slices did not meet.
@@ -35,8 +37,7 @@ pub(super) fn reply(
             (Client::Claim(session, id), None) => {
                 refusals.entry(session).or_default().push((id, Refusal::Unavailable));
             }
-            // A slice that is only slow will still grant it. A second grant from the root could find the device
-            // put away, with its shift ended. Nobody is waiting for a top-up, and the device will ask again.
+            // A slice that is only slow may still grant it. Nobody is waiting, and the device will ask again.
             (Client::Slice(_, _, claim), None) if claim.want.count() == 0 => {}
             (Client::Slice(session, claimant, claim), Some(Answer::Refused(_)) | None)
                 if is_open(session) =>

@@ -260,6 +260,10 @@ impl Requests {
                 }
                 Answer::Stock(draft.change_stock(operator, &request))
             }
+            Request::Cancel(claimant, before) => {
+                draft.cancel_claims(claimant, before);
+                Answer::Granted
+            }
             Request::Enrol(enrolment) => Answer::Enrolled(draft.enrol(&enrolment)),
             Request::Decree(decree) => {
                 self.unanswered.remove(&sender);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seamline_core::rights::{Claim, Enrolment, Refusal, Slice, StockError, StockRequest};
+use seamline_core::rights::{Claim, ClaimId, Enrolment, Refusal, Slice, StockError, StockRequest};
 use seamline_core::{DeviceId, Scope};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,8 @@ pub(super) enum Request {
     Enrol(Enrolment),
     /// Never answered.
     Decree(Decree),
+    /// Of all the claimant's claims before this one.
+    Cancel(Claimant, ClaimId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl Request {
     pub fn patience(&self) -> Duration {
         match self {
             Self::Claim(_, claim) if Slice::parse_name(&claim.item).is_some() => SLICE_PATIENCE,
-            Self::Claim(..) => CLAIM_PATIENCE,
+            Self::Claim(..) | Self::Cancel(..) => CLAIM_PATIENCE,
             Self::Stock(..) | Self::Enrol(_) | Self::Decree(_) => PATIENCE,
         }
     }

@@ -32,7 +32,8 @@ pub use message::Epoch;
 pub(crate) use message::SeamMessage;
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
-    Claim, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError, StockRequest,
+    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError,
+    StockRequest,
 };
 use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
@@ -157,6 +158,12 @@ impl Seams {
             }
         }
         Ok(())
+    }
+
+    pub fn on_cancel(&mut self, scope: Scope, claimant: Claimant, before: ClaimId, context: &Context) {
+        if let Some(desk) = self.desk(scope, context) {
+            desk.request(context.now, Client::Nobody, Request::Cancel(claimant, before));
+        }
     }
 
     pub fn on_stock(

@@ -244,6 +244,10 @@ impl Sessions {
                 let claims = self.allowances.screen((id, &session.identity, holder), claims, context)?;
                 seams.on_claims(id, Claimant { device, holder, home }, claims, context)?;
             }
+            (&Phase::Open(holder), ToServer::Cancel(scope, before)) => {
+                let Identity { device, home, .. } = session.identity;
+                seams.on_cancel(scope, Claimant { device, holder, home }, before, context);
+            }
             (Phase::Open(_), ToServer::Stock(request)) => {
                 seams.on_stock(id, &session.identity, request, context)
             }

@@ -165,6 +165,10 @@ pub(super) fn audit(
         Rule::NoOversell
             .require(!row.versions.is_empty(), || format!("{key} is retired, and was used twice"))?;
         let right: Right = decode(key, Some(row))?;
+        if right.units.is_empty() {
+            continue;
+        }
+        require_not_cancelled(&right.grant, scopes, &sales.forcings)?;
         let sold = sold_on(&right.grant, kept.iter().copied());
         let (mut refunded, out) = (refunded_on(&right.grant), out.remove(&right.grant).unwrap_or_default());
         let is_silent = sales.forcings.is_overruled(&right.grant)
@@ -176,6 +180,19 @@ pub(super) fn audit(
         audit_right(&right, row, (&sold, &refunded), &out, holders)?;
     }
     Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
+}
+
+/// A device is put away once a seam has said that its claims are cancelled, so no grant for one may come after that.
+fn require_not_cancelled(grant: &Grant, scopes: &BTreeMap<Scope, Rows>, forcings: &Forcings) -> Verdict {
+    let key = Grant::of_cancellation(grant.lender, grant.holder, grant.claim).right_key();
+    let is_late = |row: &Row| {
+        Right::from_row(row).is_some_and(|(answer, _)| grant.claim < answer.grant.claim)
+            && row.versions[0].dot.sequence < grant.number >> Grant::PLACE_BITS
+    };
+    let is_late = scopes.values().filter_map(|rows| rows.get(&key)).any(is_late);
+    Rule::NoLeak.require(!is_late || forcings.was_forced(grant.lender), || {
+        format!("{} was granted after its holder's shift had ended", grant.right_key())
+    })
 }
 
 /// Each unit is free at exactly one seam, or out on exactly one loan, as far as no [`Forcings`] excuse it.

@@ -44,6 +44,10 @@ impl Forcings {
         }
     }
 
+    pub(super) fn was_forced(&self, scope: Scope) -> bool {
+        self.charters.contains_key(&scope)
+    }
+
     /// Whether a grant is neither of the latest forced epoch, nor one that was known when that began.
     pub(super) fn is_overruled(&self, grant: &Grant) -> bool {
         let sequence = sequence_of(grant);

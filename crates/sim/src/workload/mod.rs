@@ -90,7 +90,7 @@ impl Run {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.baskets.is_empty() || !self.requests.is_empty()
+        !self.baskets.is_empty() || !self.requests.is_empty() || self.replica.is_ending_shift()
     }
 }
 

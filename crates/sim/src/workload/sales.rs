@@ -192,12 +192,12 @@ impl App<'_> {
             return self.end_shift();
         }
         let need = self.draw_needs().swap_remove(0);
-        let outcome = self.run.replica.hand_back(self.now, Some((need.scope, &need.item)));
+        let outcome = self.run.replica.hand_back(self.now, need.scope, &need.item);
         self.tolerate(outcome).map(drop)
     }
 
     pub fn end_shift(&mut self) -> Verdict {
-        let outcome = self.run.replica.hand_back(self.now, None);
+        let outcome = self.run.replica.end_shift(self.now);
         self.tolerate(outcome).map(drop)
     }
 

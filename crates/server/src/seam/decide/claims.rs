@@ -39,6 +39,9 @@ impl Draft<'_> {
         if self.value(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_some() {
             return Outcome::Granted;
         }
+        if self.is_cancelled(claimant.holder, claim.id) {
+            return Outcome::Refused(Refusal::Unavailable);
+        }
         self.ask_ahead(claim);
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");

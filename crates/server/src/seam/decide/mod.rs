@@ -5,6 +5,7 @@
 
 mod audit;
 mod book;
+mod cancellations;
 mod claims;
 mod dealing;
 mod decrees;

@@ -181,3 +181,23 @@ fn a_claim_that_both_epochs_answered_keeps_the_units_of_both_out() {
     }
     assert_eq!(seams.free(north), &all - &all.lowest(5));
 }
+
+#[test]
+fn a_slow_slice_grants_nothing_for_a_shift_that_has_ended_on_the_roots_grant() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
+    let free = seams.free(north);
+    assert_eq!(seams.claim(root, north, 4), Outcome::Granted);
+    let claimant =
+        Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home: north };
+    // The second is a late copy from the shift before.
+    for before in [2, 1] {
+        seams.decide(north, |draft| draft.cancel_claims(claimant, ClaimId(before)));
+    }
+    let answer = Grant::of_cancellation(north, claimant.holder, ClaimId(2));
+    assert_eq!(Right::from_row(&seams.rows[&north].row(&answer.right_key())).unwrap().0.grant, answer);
+
+    seams.claims -= 1;
+    assert_eq!(seams.claim(north, north, 4), Outcome::Refused(Refusal::Unavailable));
+    assert_eq!(seams.free(north), free);
+    assert_eq!(seams.claim(north, north, 4), Outcome::Granted);
+}

@@ -4,7 +4,9 @@
 //! throws away the decision that was being drafted and stops the server. Other hosts have the same row, so this is
 //! not treated as damage, for which a server would set its state aside.
 
-use seamline_core::rights::{Deal, Enrolment, Item, Loan, Notice, SeatMap, Slice, StockError, Totals};
+use seamline_core::rights::{
+    ClaimId, Deal, Enrolment, Item, Loan, Notice, SeatMap, Slice, StockError, Totals,
+};
 use seamline_core::{Bytes, Units, codec};
 use serde::de::DeserializeOwned;
 
@@ -64,6 +66,7 @@ impl Booked for Loan {
     }
 }
 
+impl Booked for ClaimId {}
 impl Booked for Enrolment {}
 impl Booked for Restoration {}
 impl Booked for SeatMap {}

@@ -26,7 +26,7 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(400);
 const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// How long an item's counter outlives its last claim.
 const COUNTER_LINGER: Duration = Duration::from_secs(1);
-/// Bounds the requests that one desk holds. Stock requests may take only half of it.
+/// Bounds the requests that one desk holds. Only claims and enrolments may take more than half of it.
 const PENDING_BYTES_MAX: usize = 32 << 20;
 /// What holding a request costs, besides its encoded size.
 const PENDING_OVERHEAD_BYTES: usize = 256;
@@ -141,10 +141,10 @@ impl<Client> Desk<Client> {
         self.hold(Pending { client, request: Request::Claim(claimant, claim), taken_at: now, sent_at });
     }
 
-    /// Takes a stock request or an enrolment.
+    /// Takes any request but a claim.
     pub fn request(&mut self, now: Moment, client: Client, request: Request) {
         let share =
-            if matches!(request, Request::Stock(..)) { PENDING_BYTES_MAX / 2 } else { PENDING_BYTES_MAX };
+            if matches!(request, Request::Enrol(_)) { PENDING_BYTES_MAX } else { PENDING_BYTES_MAX / 2 };
         if self.pending_bytes >= share {
             return self.replies.push((client, None));
         }
