@@ -3,8 +3,10 @@
 //! The record says what happened, for the checker. This says when it was meant to happen and when it did.
 //! Times are in seconds from the start of traffic, and what never happened did so at infinity.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -32,6 +34,7 @@ pub struct HostTimings {
     pub reductions: Vec<String>,
     /// Each fault's targets on all hosts, by the fault's index.
     pub targets: Vec<Vec<Node>>,
+    pub stranded: Vec<Stranded>,
     pub samples: Vec<HostSample>,
     pub servers: Vec<ServerTimings>,
     pub devices: Vec<DeviceTimings>,
@@ -80,8 +83,8 @@ pub struct Action {
     pub confirmation_received_s: f64,
     pub wanted: Vec<Line>,
     pub source: Source,
-    /// The item of each unit that it was sold.
-    pub taken: Vec<ItemIndex>,
+    /// Each unit that it was sold: its item, and its number.
+    pub taken: Vec<(ItemIndex, u64)>,
     /// Each unit that it gave back: the sale that had it, its item, and its number.
     pub returned: Vec<(ActionId, ItemIndex, u64)>,
     /// The site whose gates a sale is for, or whose order is refunded, if that is not the device's own.
@@ -124,7 +127,20 @@ pub struct Spell {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Holdings {
     pub at_s: f64,
-    pub units: Vec<(ItemIndex, u64)>,
+    pub holder: String,
+    pub units: Vec<ItemUnits>,
+}
+
+/// Units of an item, by their numbers.
+pub type ItemUnits = (ItemIndex, Range<u64>);
+
+/// What the servers had as granted to a device, with no sale or return received, while it was cut off.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stranded {
+    pub device: DeviceIndex,
+    pub cause: Cause,
+    /// For each of its lives.
+    pub holders: BTreeMap<String, Vec<ItemUnits>>,
 }
 
 /// A process ended by itself, and was started again.

@@ -46,6 +46,10 @@ pub enum Op {
         item: Option<String>,
         touched: Option<bool>,
     },
+    HeldBy {
+        scope: Option<Scope>,
+        devices: Vec<String>,
+    },
     Holdings {},
     Prepare {
         items: Vec<Rate>,

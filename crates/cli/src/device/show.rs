@@ -1,7 +1,7 @@
 //! How things look in JSON. Rows are binary everywhere else.
 
-use seamline_core::codec;
-use seamline_device::{Dot, Entry, HolderUnits, ItemReport, Refused, Spend, Spends, Status};
+use seamline_core::{HolderId, codec};
+use seamline_device::{Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Spend, Spends, Status};
 use seamline_tickets::{
     Account, Admission, Answer, Broken, Line, Order, Parts, Purchase, Receipt, Scan, State, Taken, Ticket,
 };
@@ -80,6 +80,11 @@ pub fn spent(dot: impl Into<Option<Dot>>, spends: &Spends) -> Value {
 
 pub fn refused(refused: Refused) -> Value {
     json!({ "outcome": "refused", "reason": refused.reason, "index": refused.need })
+}
+
+pub fn holdings(holder: HolderId, holdings: Vec<Holding>) -> Value {
+    let right = |Holding { scope, item, units, seats }| json!({ "scope": scope, "item": item, "units": units, "seats": seats });
+    json!({ "holder": holder.to_string(), "rights": list(holdings, right) })
 }
 
 pub fn report(report: ItemReport) -> Value {

@@ -4,6 +4,7 @@
 mod device;
 mod disk;
 mod driver;
+mod held;
 mod index;
 mod limited;
 mod live;

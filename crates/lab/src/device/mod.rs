@@ -9,20 +9,22 @@ mod receipts;
 mod terminal;
 mod trade;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::host::Stage;
 use crate::machine::Blow;
-use crate::timings::DeviceTimings;
+use crate::timings::{DeviceTimings, ItemUnits};
 use crate::workload::Cause;
-use crate::world::{DeviceIndex, ItemIndex};
+use crate::world::{Catalog, DeviceIndex, ItemIndex};
 use driver::Driver;
+use output::{HeldBy, Rights, items_in};
 pub use trade::{Noticeable, line_request};
 
 const ORDERS_QUEUED_MAX: usize = 64;
@@ -92,6 +94,18 @@ impl DeviceHandle {
     /// Sends a request for the lab's own purposes, and returns the `ok` of its answer.
     pub async fn call_unrecorded(&self, request: Value) -> Result<Value> {
         Ok(serde_json::from_str(self.call(request, false).await?.get())?)
+    }
+
+    /// What the servers have as unsold with each life of some devices of this one's site.
+    pub async fn held_by(
+        &self,
+        names: &[&str],
+        catalog: &Catalog,
+    ) -> Result<Vec<BTreeMap<String, Vec<ItemUnits>>>> {
+        let answer = self.call(json!({"op": "held_by", "devices": names}), false).await?;
+        let HeldBy { devices } = serde_json::from_str(answer.get())?;
+        let units = |life: Rights| (life.holder, items_in(&life.rights, catalog).collect());
+        Ok(devices.into_iter().map(|lives| lives.into_iter().map(units).collect()).collect())
     }
 
     async fn call(&self, request: Value, is_recorded: bool) -> Result<Box<RawValue>> {

@@ -6,6 +6,9 @@ use seamline_core::rights::Refusal;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::timings::ItemUnits;
+use crate::world::Catalog;
+
 /// An answer or an event.
 #[derive(Deserialize)]
 pub(super) struct Output<'a> {
@@ -51,8 +54,16 @@ pub(super) struct Outcome<'a> {
 /// The answer to `holdings`.
 #[derive(Deserialize)]
 pub(super) struct Rights<'a> {
+    pub holder: String,
     #[serde(borrow)]
     pub rights: Vec<Units<'a>>,
+}
+
+/// The answer to `held_by`: for each device, the rights of each of its lives.
+#[derive(Deserialize)]
+pub(super) struct HeldBy<'a> {
+    #[serde(borrow)]
+    pub devices: Vec<Vec<Rights<'a>>>,
 }
 
 /// Some units of one item: a line of a sale, or a right.
@@ -63,4 +74,16 @@ pub(super) struct Units<'a> {
     pub units: Vec<(u64, u64)>,
     #[serde(default)]
     pub seats: Vec<&'a str>,
+}
+
+/// The catalog's items among some units. A seat is an item of its own, whose one unit has the number 0.
+pub(super) fn items_in<'a>(all: &'a [Units], catalog: &'a Catalog) -> impl Iterator<Item = ItemUnits> + 'a {
+    all.iter().flat_map(|units| {
+        let seats =
+            units.seats.iter().filter_map(|&seat| Some((catalog.identify(units.item, Some(seat))?, 0..1)));
+        let unseated = catalog.identify(units.item, None);
+        seats.chain(
+            units.units.iter().filter_map(move |&(first, count)| Some((unseated?, first..first + count))),
+        )
+    })
 }

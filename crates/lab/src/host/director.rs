@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use futures::channel::mpsc;
+use futures::{FutureExt, StreamExt};
 
 use super::Host;
 use crate::device::{DeviceHandle, Order};
 use crate::machine::Blow;
+use crate::timings::Stranded;
 use crate::workload::{Cause, Harm, Target, Workload};
 use crate::world::{Device, Node, ServerIndex, ServerLoad};
 
@@ -29,8 +32,9 @@ enum Cue {
 }
 
 impl Host {
-    /// Runs until traffic stops and the faults that end have ended. Returns each fault's targets.
-    pub(super) async fn direct(&self, earliest_start_unix_s: f64) -> Result<Vec<Vec<Node>>> {
+    /// Runs until traffic stops and the faults that end have ended. Returns each fault's targets, and
+    /// what was stranded with them.
+    pub(super) async fn direct(&self, earliest_start_unix_s: f64) -> Result<(Vec<Vec<Node>>, Vec<Stranded>)> {
         let (world, clock) = (&self.stage.world, &self.stage.clock);
         let cues = cues(&world.workload);
         let early_s = cues.first().map_or(0.0, |&(at_s, _)| (-at_s).max(0.0));
@@ -49,10 +53,19 @@ impl Host {
             }
             Ok(())
         };
-        Ok(tokio::try_join!(self.follow(cues), traffic)?.0)
+        let (cut_off, absences) = mpsc::unbounded();
+        let finding = absences.map(|(index, nodes)| self.find_stranded(index, nodes));
+        let finding = finding.buffer_unordered(world.workload.faults.len().max(1)).concat().map(Ok);
+        let (targets, stranded, ()) = tokio::try_join!(self.follow(cues, cut_off), finding, traffic)?;
+        Ok((targets, stranded))
     }
 
-    async fn follow(&self, cues: Vec<(f64, Cue)>) -> Result<Vec<Vec<Node>>> {
+    /// Each fault that cuts devices off is sent to `cut_off`, once.
+    async fn follow(
+        &self,
+        cues: Vec<(f64, Cue)>,
+        cut_off: mpsc::UnboundedSender<(usize, Vec<Node>)>,
+    ) -> Result<Vec<Vec<Node>>> {
         let (stage, world) = (&self.stage, &self.stage.world);
         let faults = &world.workload.faults;
         let mut targets = BTreeMap::<usize, Vec<Node>>::new();
@@ -78,6 +91,9 @@ impl Host {
                     stage.network.impair(cause, harm, nodes.iter().copied());
                     self.record_for_servers(nodes, harm, aimed_us[&index], false);
                     self.deal(nodes, Blow::Strike(cause, harm)).await;
+                    if faults[index].braced_at_s().is_some() {
+                        cut_off.unbounded_send((index, nodes.clone()))?;
+                    }
                     stage.say(format_args!("{harm} {}", world.describe(nodes)));
                 }
                 Cue::Heal(cause @ Cause::Fault(index)) | Cue::HealAtOnce(cause @ Cause::Fault(index)) => {

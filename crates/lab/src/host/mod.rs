@@ -8,6 +8,7 @@ mod closing;
 mod director;
 mod progress;
 mod setup;
+mod stranded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -152,7 +153,7 @@ impl Host {
     async fn run(mut self, earliest_start_unix_s: f64) -> Result<HostTimings> {
         self.set_up().await?;
         self.timings.setup_s = self.stage.progress.elapsed_s();
-        self.timings.targets = self.direct(earliest_start_unix_s).await?;
+        (self.timings.targets, self.timings.stranded) = self.direct(earliest_start_unix_s).await?;
         self.close().await?;
 
         let left_over = self.board.measure_offset(&self.stage.clock).await?;

@@ -3,12 +3,13 @@
 use seamline_core::rights::Refusal;
 
 use super::*;
-use crate::timings::{Action, Answer, Holdings, HostTimings, Spell};
+use crate::timings::{Action, Answer, Holdings, HostTimings, ItemUnits, Spell, Stranded};
 use crate::workload::{Cause, Flash, example};
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, SiteIndex, World};
 
 /// In the smoke workload this fault isolates devices. The other kills a server from 9 s to 14 s.
 const ISOLATION: Cause = Cause::Fault(0);
+const HOLDER: &str = "this life";
 
 fn empty_run() -> Run {
     let mut workload = example("smoke");
@@ -44,7 +45,7 @@ impl Run {
         let mut action =
             Action { issued_s: at_s, answer, answered_s, wanted: vec![line], ..Action::new(kind, at_s) };
         if let Some(item) = got {
-            action.taken = vec![item];
+            action.taken = vec![(item, 0)];
             (action.confirmed_s, action.received_s, action.confirmation_received_s) =
                 (answered_s, answered_s, answered_s);
         }
@@ -67,8 +68,8 @@ impl Run {
         self.ask(device, Kind::Sale, at_s, Line::Item(ItemIndex(0)), Some(ItemIndex(0)))
     }
 
-    fn isolate(&mut self, device: DeviceIndex, from_s: f64, until_s: f64, units: Vec<(ItemIndex, u64)>) {
-        let holdings = Some(Holdings { at_s: from_s, units });
+    fn isolate(&mut self, device: DeviceIndex, from_s: f64, until_s: f64, units: Vec<ItemUnits>) {
+        let holdings = Some(Holdings { at_s: from_s, holder: HOLDER.into(), units });
         self.devices[device.0 as usize].spells.push(Spell { cause: ISOLATION, from_s, until_s, holdings });
     }
 }
@@ -134,10 +135,25 @@ fn a_refusal_is_false_only_if_the_unit_stays_unsold_for_five_more_seconds() {
 fn a_refusal_is_not_false_while_the_unit_is_stranded() {
     let mut run = empty_run();
     let (till, seat) = (run.till(0, 0), run.seat());
-    run.isolate(run.till(1, 0), 4.0, 16.0, vec![(seat, 1)]);
+    run.isolate(run.till(1, 0), 4.0, 16.0, vec![(seat, 0..1)]);
     run.ask(till, Kind::Sale, 5.0, Line::Item(seat), None);
     run.ask(till, Kind::Sale, 17.0, Line::Item(seat), None);
     assert_eq!(run.report().false_refusals.0, Some(0.5));
+}
+
+#[test]
+fn what_is_stranded_is_what_was_granted_and_not_what_the_till_knew_of() {
+    for (is_granted, false_refusals) in [(true, 0.0), (false, 1.0)] {
+        let mut run = empty_run();
+        let (till, away, seat) = (run.till(0, 0), run.till(1, 0), run.seat());
+        // Either the grant was still on its way, or the till handed the seat back just in time.
+        let seat_if = |is_held: bool| Vec::from_iter(is_held.then_some((seat, 0..1)));
+        run.isolate(away, 4.0, 16.0, seat_if(!is_granted));
+        let holders = [(HOLDER.into(), seat_if(is_granted))].into();
+        run.hosts[0].stranded.push(Stranded { device: away, cause: ISOLATION, holders });
+        run.ask(till, Kind::Sale, 5.0, Line::Item(seat), None);
+        assert_eq!(run.report().false_refusals.0, Some(false_refusals));
+    }
 }
 
 #[test]

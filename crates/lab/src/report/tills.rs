@@ -42,6 +42,7 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     report.offline_fill = Figure(offline_fill(run, &ordinary));
 
     let stock = StockHistory::new(run, true);
+    report.note("stranded_units_unknown_to_their_tills", stock.unknown_to_tills);
     let in_trade = false_refusals(run, &stock, &ordinary);
     report.note_figure("false_refusals_in_trade", in_trade);
     report.false_refusals = Figure(in_trade);
@@ -156,7 +157,7 @@ fn false_refusals(run: &Run, stock: &StockHistory, actions: &Actions) -> Option<
 fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, report: &mut Report) {
     let mut sold_s = BTreeMap::<ItemIndex, f64>::new();
     for (_, action) in requests {
-        for &seat in &action.taken {
+        for &(seat, _) in &action.taken {
             sold_s
                 .entry(seat)
                 .and_modify(|at_s| *at_s = at_s.min(action.confirmed_s))

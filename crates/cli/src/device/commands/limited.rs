@@ -2,7 +2,7 @@
 
 use seamline_core::codec;
 use seamline_device::{
-    Basket, Error, Expect, Forecast, Holding, Need, Outcome, Pending, Refused, Scope, Spends, Transaction,
+    Basket, Error, Expect, Forecast, Need, Outcome, Pending, Refused, Scope, Spends, Transaction,
 };
 use seamline_tickets::{Name, Settled, Till};
 use serde_json::{Value, json};
@@ -37,10 +37,7 @@ impl Commands {
     }
 
     pub fn holdings(&self) -> Reply {
-        let right = |Holding { scope, item, units, seats }| json!({ "scope": scope, "item": item, "units": units, "seats": seats });
-        Ok(
-            json!({ "holder": self.device.holder().to_string(), "rights": show::list(self.device.holdings()?, right) }),
-        )
+        Ok(show::holdings(self.device.holder(), self.device.holdings()?))
     }
 
     pub async fn prepare(&self, rates: Vec<Rate>, hours: f64) -> Reply {

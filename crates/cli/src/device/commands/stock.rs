@@ -19,6 +19,12 @@ impl Commands {
         Ok(self.device.change_stock(self.scope(scope), changes).await.map(done)?)
     }
 
+    pub async fn held_by(&self, scope: Option<Scope>, names: Vec<String>) -> Reply {
+        let life = |(holder, holdings)| show::holdings(holder, holdings);
+        let devices = self.device.held_by(self.scope(scope), &names).await?;
+        Ok(json!({ "devices": show::list(devices, |lives| show::list(lives, life)) }))
+    }
+
     pub async fn withdraw(&self, units: Units) -> Reply {
         let Need { scope, item, want } = units.need(self.device.home())?;
         Ok(self.device.withdraw_stock(scope, &item, want).await.map(done)?)

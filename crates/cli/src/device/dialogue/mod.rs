@@ -82,6 +82,7 @@ impl Dialogue {
             Op::Stock { scope, item, touched } => {
                 within(timeout, commands.stock(scope, item, touched == Some(true))).await
             }
+            Op::HeldBy { scope, devices } => within(timeout, commands.held_by(scope, devices)).await,
             Op::Holdings {} => commands.holdings(),
             Op::Prepare { items, hours } => commands.prepare(items, hours).await,
             Op::Hold(hold) => commands.hold(hold).await,

@@ -8,11 +8,11 @@ use seamline_core::rights::Refusal;
 use serde_json::value::RawValue;
 
 use super::{Driver, Purpose};
-use crate::device::output::{Failure, Outcome, Output, Rights, Units};
+use crate::device::output::{Failure, Outcome, Output, Rights, items_in};
 use crate::host::Count;
 use crate::timings::{Answer, Holdings};
 use crate::workload::Cause;
-use crate::world::{ActionId, Catalog, ItemIndex, Job, Kind, Line};
+use crate::world::{ActionId, Job, Kind, Line};
 
 /// How much of a line to quote in an error.
 const QUOTED_BYTES_MAX: usize = 400;
@@ -136,11 +136,12 @@ impl Driver {
             } else {
                 (&outcome.lines[..], &outcome.ended)
             };
-            action.taken = items_in(taken, catalog).map(|(item, ..)| item).collect();
-            action.returned = items_in(ended, catalog).map(|(item, unit, _)| (sale, item, unit)).collect();
+            action.taken = items_in(taken, catalog).map(|(item, units)| (item, units.start)).collect();
+            action.returned =
+                items_in(ended, catalog).map(|(item, units)| (sale, item, units.start)).collect();
             // A till knows that a seat is gone when it has sold it itself.
-            let seats = action.taken.iter().filter(|&&item| is_trade && catalog[item].seat.is_some());
-            seats.for_each(|&seat| self.trader.withdraw(seat));
+            let seats = action.taken.iter().filter(|&&(item, _)| is_trade && catalog[item].seat.is_some());
+            seats.for_each(|&(seat, _)| self.trader.withdraw(seat));
         }
         if let (Answer::Refused(refusal), true) = (answer, is_trade) {
             // A pending sale that is declined names no line. With only one, there is no doubt.
@@ -172,21 +173,11 @@ impl Driver {
     }
 
     fn note_holdings(&mut self, cause: Cause, answer: &Rights, at_s: f64) {
-        let units = items_in(&answer.rights, &self.stage.world.catalog).map(|(item, _, count)| (item, count));
-        let holdings = Holdings { at_s, units: units.collect() };
+        let units = items_in(&answer.rights, &self.stage.world.catalog).collect();
+        let holdings = Holdings { at_s, holder: answer.holder.clone(), units };
         match self.timings.spells.iter_mut().find(|spell| spell.cause == cause) {
             Some(spell) => spell.holdings = Some(holdings),
             None => drop(self.braced.insert(cause, holdings)),
         }
     }
-}
-
-/// The catalog's items among some units, each with the number of its first unit and how many there are.
-fn items_in<'a>(all: &'a [Units], catalog: &'a Catalog) -> impl Iterator<Item = (ItemIndex, u64, u64)> + 'a {
-    all.iter().flat_map(|units| {
-        let seats =
-            units.seats.iter().filter_map(|&seat| Some((catalog.identify(units.item, Some(seat))?, 0, 1)));
-        let unseated = catalog.identify(units.item, None);
-        seats.chain(units.units.iter().filter_map(move |&(first, count)| Some((unseated?, first, count))))
-    })
 }
