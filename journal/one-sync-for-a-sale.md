@@ -59,7 +59,7 @@ None comes near the factor of two that it would take. Real handhelds don't share
 
 - The witness file is now 64 kB and holds sales, so it cannot be a counter in a keystore. Lose it between a power cut and the next open, and the last sales are lost with it, unless they were uploaded.
 - A copy that is restored within seconds, in the same run, may be brought up to date by the witness file instead of being found out. It then is no longer a copy, and rightly keeps its rights.
-- A damaged frame in the witness file makes it read as older. That alone is harmless, but with a power cut it loses the sales after it, and with a restore it could sell them again.
+- A damaged witness file strands the device's rights, and so may a write to it that a power cut tears. Damage *and* a power cut also lose the sales after the damage, unless they were uploaded.
 - The journal is 130 lines of our own storage code, where we had wanted none. A property test cuts the power at every step.
 - The database's format has changed several times. Nothing was released with an earlier one, so there is no conversion.
 
@@ -71,5 +71,9 @@ We took SQLite's file for the whole database. A killed device leaves a log besid
 had its old rows, with the log's place in the journal. The journal then supplied the current run, the witness vouched for it, and rights that had been sold were there to sell again.
 A review found it; no test restored that one file after a kill. Emptying the log after each filing (only reasoned about) would have left the kills during one. Each filing now tags the file's header,
 and a log that does not follow the file's tag is deleted.
+
+We read the witness's frames up to the first bad one, as any log is read. But a log that reads short only loses data, where a witness that reads short *vouches*: one flipped bit and a restore, or a power cut,
+and sold rights were there to sell again. Looking for a good frame after the bad one (only reasoned about) misses damage to the last, and a zeroed sector. A checksum for each sector (the same) would
+tell a tear from damage, for a second layer of framing. Each write now ends with eight bytes that say so, and a file whose frames do not lead to them has no witness.
 
 Nothing here helps on a disk that is slow enough. At 5,000 actions a second the fleet needs 15,000 requests a second whatever we do.

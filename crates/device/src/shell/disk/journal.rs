@@ -18,7 +18,7 @@ use super::{open_private, witness};
 
 const FILE_NAMES: [&str; 2] = ["device.journal-0", "device.journal-1"];
 /// A frame begins with its body's length and checksum.
-const HEADER_BYTES: usize = 8;
+pub(super) const HEADER_BYTES: usize = 8;
 
 /// Appends records. It never waits for the disk.
 #[derive(Debug)]

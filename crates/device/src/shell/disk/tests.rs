@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use seamline_core::{RunId, codec};
 use tempfile::TempDir;
 
+use super::witness::Testimony;
 use super::*;
 use crate::{Record, Storage, WriteBatch};
 
@@ -154,21 +155,56 @@ fn the_directory_of_a_witness_is_made_if_it_is_missing() {
     assert_eq!(open().2, None);
 }
 
+/// A sync leaves no trace that a test can read, but one that fails does: `/dev/null` cannot be synced.
 #[test]
-fn a_torn_frame_takes_its_witness_and_its_records_with_it() {
-    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
-    for groups in 0..3 {
-        put(&mut bench, groups);
-        bench.sync(Some(witness(1, groups.into())));
-    }
-    let copy = bench.copy();
-    fs::write(&journal_paths(copy.path())[0], &bench.synced[0]).unwrap();
-    let mut bytes = fs::read(copy.path().join("witness")).unwrap();
-    *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() = 0;
-    fs::write(copy.path().join("witness"), bytes).unwrap();
+fn a_witness_is_synced_before_it_is_believed() {
+    let scratch = TempDir::new().unwrap();
+    let path = scratch.path().join("witness");
+    std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+    assert!(Disk::open(scratch.path(), &path).is_err());
+}
 
-    let (bench, found) = Bench::open(copy);
-    assert_eq!((found, bench.records().len()), (Some(witness(1, 1)), 2));
+/// Makes three sales, of which the first is in the head. Returns the witness file as it was after each.
+fn sell_three(bench: &mut Bench) -> [Vec<u8>; 3] {
+    [0, 1, 2].map(|groups| {
+        put(bench, groups);
+        bench.sync(Some(witness(1, groups.into())));
+        fs::read(bench.directory.path().join("witness")).unwrap()
+    })
+}
+
+#[test]
+fn a_torn_frame_takes_its_records_with_it_and_leaves_the_witness_before_it_or_none() {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    let [_, old, new] = sell_three(&mut bench);
+    let differing: Vec<_> = (0..new.len()).filter(|&at| old[at] != new[at]).collect();
+    let tear = differing[differing.len() / 2];
+    for (front, back, expected) in [(&old, &new, Some(witness(1, 1))), (&new, &old, None)] {
+        let copy = bench.copy();
+        fs::write(&journal_paths(copy.path())[0], &bench.synced[0]).unwrap();
+        fs::write(copy.path().join("witness"), [&front[..tear], &back[tear..]].concat()).unwrap();
+
+        let (bench, found) = Bench::open(copy);
+        assert_eq!((found, bench.records().len()), (expected, 2));
+    }
+}
+
+/// An older witness would vouch for a backup that still has the rights which were sold since.
+#[test]
+fn a_damaged_witness_never_reads_as_an_older_one() {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    let [.., mut intact] = sell_three(&mut bench);
+    intact.truncate(512);
+    let latest = Some(witness(1, 2));
+    assert_eq!(Testimony::parse(&intact).witness, latest);
+    for at in 0..intact.len() {
+        let (before, after) = (&intact[..at], &intact[at + 1..]);
+        let flipped = [before, &[intact[at] ^ 1], after].concat();
+        let zeroed = [before, &vec![0; after.len()]].concat();
+        for damaged in [&flipped, &zeroed, before] {
+            assert!([None, latest].contains(&Testimony::parse(damaged).witness), "at {at}");
+        }
+    }
 }
 
 #[test]

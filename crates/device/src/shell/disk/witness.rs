@@ -5,9 +5,13 @@
 //! only this file is synced. After a power cut, it supplies the records that the journal lost.
 //!
 //! When the file is full the journal is synced after all, and the file starts over with a head: a bare witness. That
-//! is less than a sector, so it needs no new space and is not torn. If it is unreadable all the same, the device takes
-//! itself for a restored copy, which strands units but sells none twice. Frames are salted with their head, so those
-//! from before it are not read.
+//! is less than a sector, so it needs no new space and is not torn. Frames are salted with their head, so those from
+//! before it are not read.
+//!
+//! Damage must never read as an older witness, which would vouch for a database that lacks the latest sales. So every
+//! write ends with an empty frame, which the next one overwrites, and frames that do not lead to it give no witness at
+//! all. The device then takes itself for a restored copy, which strands units but sells none twice. A write that a
+//! power cut tears may cost the same, since it looks just like a damaged one.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -16,7 +20,7 @@ use std::path::Path;
 
 use seamline_core::{Bytes, codec};
 
-use super::journal::{frames, header_of};
+use super::journal::{HEADER_BYTES, frames, header_of};
 use super::open_private;
 use crate::Witness;
 
@@ -46,13 +50,13 @@ pub(super) struct Testimony {
 impl WitnessFile {
     pub fn open(path: &Path) -> io::Result<(Self, Testimony)> {
         let (file, mut bytes) = (open_private(path)?, Vec::new());
+        // A killed run's last word may not be on the disk yet. If a power cut took it back after this run had
+        // inherited it, the device would take itself for a restored copy.
+        file.sync_data()?;
         (&file).take(FILE_BYTES_MAX as u64).read_to_end(&mut bytes)?;
         // In one piece and at its full size, so that a sync has only its own page to write. It works without, too.
         file.write_all_at(&vec![0; FILE_BYTES_MAX - bytes.len()], bytes.len() as u64).ok();
-        // A killed run's last word may not be on the disk yet. If a power cut took it back after this run had
-        // inherited it, the device would take itself for a restored copy.
-        file.sync_data().ok();
-        Ok((Self { file, end: None }, parse(&bytes).unwrap_or_default()))
+        Ok((Self { file, end: None }, Testimony::parse(&bytes)))
     }
 
     /// Makes a witness durable together with some records. If it cannot, the file must start over.
@@ -60,10 +64,7 @@ impl WitnessFile {
         let Some((end, salt)) = self.end.take() else { return false };
         let body = [&codec::encode(&witness), records].concat();
         let frame = [&header_of(&body, salt), &body[..]].concat();
-        if end + frame.len() <= FILE_BYTES_MAX && self.write(&frame, end).is_ok() {
-            self.end = Some((end + frame.len(), salt));
-        }
-        self.end.is_some()
+        end + frame.len() + HEADER_BYTES <= FILE_BYTES_MAX && self.write(&frame, end, salt).is_ok()
     }
 
     /// Makes a witness durable, and drops all records. The journal must have been synced.
@@ -73,29 +74,39 @@ impl WitnessFile {
         head.resize(HEAD_BODY_BYTES, 0);
         let checksum = crc32c::crc32c(&head);
         head.extend(checksum.to_le_bytes());
-        self.write(&head, 0)?;
-        self.end = Some((HEAD_BYTES, checksum));
-        Ok(())
+        self.write(&head, 0, checksum)
     }
 
-    fn write(&self, bytes: &[u8], offset: usize) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset as u64)?;
-        self.file.sync_data()
+    /// Makes some bytes the last in the file.
+    fn write(&mut self, bytes: &[u8], offset: usize, salt: u32) -> io::Result<()> {
+        self.file.write_all_at(&[bytes, &header_of(&[], salt)].concat(), offset as u64)?;
+        self.file.sync_data()?;
+        self.end = Some((offset + bytes.len(), salt));
+        Ok(())
     }
 }
 
-fn parse(bytes: &[u8]) -> Option<Testimony> {
+impl Testimony {
+    /// A damaged file has no witness, but the records before the damage are still good.
+    pub fn parse(bytes: &[u8]) -> Self {
+        let Some((mut latest, salt)) = parse_head(bytes) else { return Self::default() };
+        let mut records = Vec::new();
+        for body in frames(&bytes[HEAD_BYTES..], salt) {
+            if body.is_empty() {
+                return Self { witness: Some(latest), records: records.into() };
+            }
+            let Ok((witness, tail)) = codec::decode_front(body) else { break };
+            latest = witness;
+            records.extend(tail);
+        }
+        Self { witness: None, records: records.into() }
+    }
+}
+
+/// The head's witness, and the salt of the frames that follow it.
+fn parse_head(bytes: &[u8]) -> Option<(Witness, u32)> {
     let (head, rest) = bytes.split_at_checked(HEAD_BODY_BYTES)?;
-    let (checksum, rest) = rest.split_first_chunk().map(|(sum, rest)| (u32::from_le_bytes(*sum), rest))?;
-    let ((version, mut witness), _): ((u8, Witness), _) = codec::decode_front(head).ok()?;
-    if version != FORMAT_VERSION || checksum != crc32c::crc32c(head) {
-        return None;
-    }
-    let mut all_records = Vec::new();
-    for body in frames(rest, checksum) {
-        let records;
-        (witness, records) = codec::decode_front(body).ok()?;
-        all_records.extend(records);
-    }
-    Some(Testimony { witness: Some(witness), records: all_records.into() })
+    let checksum = u32::from_le_bytes(*rest.first_chunk()?);
+    let ((version, witness), _): ((u8, Witness), _) = codec::decode_front(head).ok()?;
+    (version == FORMAT_VERSION && checksum == crc32c::crc32c(head)).then_some((witness, checksum))
 }
