@@ -14,4 +14,5 @@
 ## Once more: the gateway's first event
 
 The audit saw a stream's first event lack a refund that had just been answered, once in some 700. We reworded the promise, and `4352782` let the check allow 250 ms. A reviewer found that less strict, and it was.
-That commit is reverted. A new stream now asks the recorder to take in what is pending, and waits for it, which costs it some 20 ms at most on a sound disk.
+That commit is reverted. A new stream now asks the recorder to take in what is pending, and waits for it, which costs it some 20 ms and two syncs of the feed.
+At first each new stream waited for a turn of its own, and the recorder drew lots between that and its ordinary work. They now go first, and together.

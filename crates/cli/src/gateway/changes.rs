@@ -102,17 +102,22 @@ impl Changes {
 impl Recorder {
     /// Ends only if the device fails.
     pub async fn run(mut self) -> Result<()> {
+        let mut new_streams = Vec::new();
         loop {
             tokio::select! {
-                changes = self.query.next() => {
-                    self.record(changes?).await?;
-                    sleep(RECORD_INTERVAL).await;
-                }
-                Some(stream) = self.catch_ups.recv() => {
+                // New streams go first and all at once, or on a busy gateway each would wait for several intervals.
+                biased;
+                1.. = self.catch_ups.recv_many(&mut new_streams, STREAMS_MAX) => {
                     if let Some(changes) = self.query.next_if_changed().await? {
                         self.record(changes).await?;
                     }
-                    stream.send(()).ok();
+                    for stream in new_streams.drain(..) {
+                        stream.send(()).ok();
+                    }
+                }
+                changes = self.query.next() => {
+                    self.record(changes?).await?;
+                    sleep(RECORD_INTERVAL).await;
                 }
             }
         }
@@ -157,8 +162,8 @@ pub async fn stream(
 }
 
 impl Follower {
-    /// The first event comes at once, even if it is empty, so that a client can tell when it has caught up.
-    /// It has all that the gateway had answered by then.
+    /// The first event comes even if it is empty, so that a client can tell when it has caught up. It waits until the
+    /// feed has all that the gateway had answered.
     async fn next(mut self) -> Result<Option<(Event, Self)>> {
         if !self.has_begun {
             let (done, is_done) = oneshot::channel();

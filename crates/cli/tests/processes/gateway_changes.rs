@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::Duration;
 
 use futures::future::join_all;
 use nix::sys::signal::Signal;
 use reqwest::Method;
 use seamline_device::Error;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::harness::*;
 
@@ -77,6 +79,30 @@ async fn no_event_splits_a_group_and_a_token_outlasts_a_kill() {
     let _gateway = gateway.restart(&cluster, Signal::SIGTERM, lose_the_feed).await;
     let event = shop.follow("rows", Some(&token)).await.next().await.unwrap();
     assert_eq!((&event["reset"], event["rows"].as_array().unwrap().len()), (&json!(true), 201 + 2));
+}
+
+/// A feed trails its gateway by milliseconds. This one cannot be written for a while, which makes that gap wide.
+#[tokio::test]
+async fn a_first_event_has_all_that_was_answered_though_the_feed_is_behind() {
+    let cluster = Cluster::start(3).await;
+    let _manager = Staff::open_shop(&cluster, "manager", north()).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let feed = rusqlite::Connection::open(cluster.path("web").join("changes.db")).unwrap();
+    let jam = "CREATE TRIGGER jam BEFORE INSERT ON runs BEGIN SELECT raise(FAIL, 'no room'); END";
+    feed.execute_batch(jam).unwrap();
+    // The recorder is stuck with the first sale, and has yet to take the second.
+    for (id, seat) in [("s1", "1A"), ("s2", "1B")] {
+        let request = json!({ "sale": sale(id), "lines": [line(seat, 10)] });
+        assert_eq!(shop.post("/v1/sales", id, &request).await.body["outcome"], "confirmed");
+    }
+    let streams = join_all((0..8).map(|_| shop.follow("sales", None))).await;
+    sleep(Duration::from_millis(200)).await;
+    feed.execute_batch("DROP TRIGGER jam").unwrap();
+
+    for mut events in streams {
+        let both = json!({ "sales": [{ "sale": sale("s1") }, { "sale": sale("s2") }] });
+        assert_has(&events.next().await.unwrap(), both);
+    }
 }
 
 #[tokio::test]
