@@ -18,7 +18,8 @@ pub struct Verdict {
     pub gaps: Vec<String>,
     /// What a reader should know in weighing this verdict.
     pub caveats: Vec<String>,
-    /// What was still going on when the final reads were taken. It excuses nothing, but may explain a failure.
+    /// What was still going on when the final reads were taken, and reads that failed. It excuses no violation, and
+    /// rules out a pass: what had yet to arrive was never judged.
     pub unrest: Vec<String>,
     /// Whether all replicas that were compared in the end agreed. `None` if none were compared.
     pub converged: Option<bool>,
@@ -75,7 +76,7 @@ impl Verdict {
 
     /// Whether the record breaks no promise, and has the evidence to say so.
     pub fn passed(&self) -> bool {
-        self.violation_count() == 0 && self.gaps.is_empty()
+        self.violation_count() == 0 && self.gaps.is_empty() && self.unrest.is_empty()
     }
 }
 

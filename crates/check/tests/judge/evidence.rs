@@ -44,6 +44,15 @@ fn hosts_that_differed_fail_although_they_agree_in_the_end() {
 }
 
 #[test]
+fn a_fleet_that_was_not_at_rest_proves_nothing_though_it_breaks_nothing() {
+    let mut story = clean();
+    story.before("quiet").remark("late", json!({"restless": "could not ask whether leeds was mended"}));
+    let verdict = story.judge();
+    assert_eq!((verdict.violation_count(), verdict.passed()), (0, false));
+    assert!(verdict.to_string().contains("NOT PROVEN"), "{verdict}");
+}
+
+#[test]
 fn a_leak_in_a_fleet_that_was_not_at_rest_still_fails_and_says_so() {
     let mut story = clean();
     *story.at("final holdings", "/ok/rights") = json!([]);
