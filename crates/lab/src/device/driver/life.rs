@@ -17,21 +17,19 @@ use crate::world::{Job, Node};
 
 impl Driver {
     pub(super) async fn start(&mut self) -> Result<()> {
-        let token = match self.token.take() {
-            Some(token) => token,
-            None => self.make_token().await?,
-        };
+        if self.admission.needs_token() {
+            self.admission.token = Some(self.make_token().await?);
+        }
         let process = &self.supervisor.process;
         let proxy = self.stage.proxy.url_for(&self.device().name);
-        let mut arguments =
-            ["device", "--json", "--token", &token, "--proxy", &proxy].map(OsString::from).to_vec();
+        let mut arguments = ["device", "--json", "--proxy", &proxy].map(OsString::from).to_vec();
+        arguments.extend(self.admission.token.iter().flat_map(|token| ["--token".into(), token.into()]));
         arguments.extend(["--data".into(), process.path("data").into()]);
         arguments.extend(["--witness".into(), process.path("witness").into()]);
         let terminal = Terminal::new(self.supervisor.process.start(&arguments)?)?;
         // Real handhelds take no CPU from the servers or from the network, which here is the lab.
         self.supervisor.process.lower_priority();
         self.run = Some(Run { terminal, is_ready: false, is_connected: false, open: HashMap::new() });
-        self.token = Some(token);
         Ok(())
     }
 
@@ -50,6 +48,7 @@ impl Driver {
         if let Some(run) = &mut self.run {
             run.is_ready = true;
         }
+        self.admission.on_ready();
         self.trader.forget_sales();
         for watch in self.trader.watches(&self.stage.world) {
             self.send(watch, Purpose::StartUp, self.device().is_watch_recorded);
@@ -94,17 +93,17 @@ impl Driver {
 
     pub(super) async fn suffer(&mut self, blow: Blow) -> Result<()> {
         match blow {
-            Blow::CopyDisk(cause) => drop(self.copied_us.insert(cause, self.stage.clock.unix_us())),
+            Blow::CopyDisk(cause) => {
+                self.copied_us.insert(cause, self.stage.clock.unix_us());
+                self.admission.on_copy(cause);
+            }
             Blow::Strike(cause, harm) => {
                 let (from_s, holdings) = (self.stage.clock.now_s(), self.braced.remove(&cause));
                 self.timings.spells.push(Spell { cause, from_s, until_s: f64::INFINITY, holdings });
                 if harm.kills() {
                     self.kill().await?;
                 }
-                // A rollback may be to a copy from before it enrolled. If not, the new token goes unused.
-                if harm.loses_data() {
-                    self.token = None;
-                }
+                self.admission.on_harm(cause, harm);
                 self.record_fault(cause, harm, false);
             }
             Blow::Heal(cause) => {

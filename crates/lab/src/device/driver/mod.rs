@@ -1,5 +1,6 @@
 //! The task that owns one device: its loop, its orders, and what it sends.
 
+mod admission;
 mod hear;
 mod life;
 
@@ -13,6 +14,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 
+use self::admission::Admission;
 use super::Order;
 use super::receipts::Receipts;
 use super::terminal::Terminal;
@@ -28,8 +30,7 @@ pub(super) struct Driver {
     stage: Arc<Stage>,
     index: DeviceIndex,
     supervisor: Supervisor,
-    /// Made anew after a wipe.
-    token: Option<String>,
+    admission: Admission,
     run: Option<Run>,
     last_request: u64,
     awaiting_idle: Option<oneshot::Sender<Result<()>>>,
@@ -73,7 +74,7 @@ impl Driver {
             trader: Trader::new(&stage.world, index),
             stage,
             index,
-            token: None,
+            admission: Admission::default(),
             run: None,
             last_request: 0,
             awaiting_idle: None,
