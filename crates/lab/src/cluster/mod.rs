@@ -1,7 +1,7 @@
 //! A cluster of real servers, made and driven through the `seamline` command alone.
 
 mod server;
-mod status;
+pub(crate) mod status;
 
 use std::ffi::OsStr;
 use std::fmt::Write;

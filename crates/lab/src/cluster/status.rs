@@ -29,7 +29,7 @@ pub struct Seam {
     pub entries: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
     pub uploaded_groups: u64,
     pub uploaded_metadata_bytes: u64,
@@ -42,7 +42,7 @@ pub struct Counters {
     pub claims: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     pub groups: u64,
     pub header_bytes: u64,

@@ -29,8 +29,9 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     let device_mb = handhelds.filter_map(|timings| Some(timings.proportional_bytes? as f64 / BYTES_PER_MB));
     report.device_pss_mb = Figure(percentile(device_mb.clone(), 0.5));
     report.note_figure("device_pss_max_mb", percentile(device_mb, 1.0));
-    report.flash_seam_entries =
-        Figure(worst((0..run.world.workload.flashes.len()).map(|flash| flash_entries(run, flash))));
+    let flashes = 0..run.world.workload.flashes.len();
+    let entries: Option<Vec<_>> = flashes.map(|flash| flash_entries(run, flash)).collect();
+    report.flash_seam_entries = Figure(entries.and_then(|entries| entries.into_iter().reduce(f64::max)));
     let written = hosts_total(run, |sample| sample.machine_written_bytes, &(0.0..run.duration_s()));
     report.note_figure("disk_written_mb_per_s", written.map(|bytes| bytes / BYTES_PER_MB / run.duration_s()));
     report.note_figure("setup_s", worst(run.hosts.iter().map(|host| Some(host.setup_s))));
@@ -148,28 +149,19 @@ fn add_metadata(run: &Run, report: &mut Report) {
     );
 }
 
-/// The entries of a flash sale's seam while it ran, less what that seam takes for ordinary trade.
+/// All the entries of a flash sale's seam while it ran. One entry can hold both its claims and ordinary ones, so taking
+/// off the usual rate would make a rush on a busy seam look free. None unless the seam was sampled before and after.
 fn flash_entries(run: &Run, flash: usize) -> Option<f64> {
-    let scope = run.world.flash_scope(flash);
+    let (scope, span) = (run.world.flash_scope(flash), &run.flash_spans()[flash]);
     let samples = run.servers.iter().flat_map(|server| &server.samples);
-    let mut entries: Vec<_> = samples
-        .filter_map(|sample| Some((sample.at_s, sample.status.as_ref()?.entries_of(scope)? as f64)))
+    let mut counts: Vec<_> = samples
+        .filter_map(|sample| Some((sample.at_s, sample.status.as_ref()?.entries_of(scope)?)))
         .collect();
-    entries.sort_by(|one, other| one.0.total_cmp(&other.0));
+    counts.sort_by(|one, other| one.0.total_cmp(&other.0));
     // A voter that lags, or is rebuilding, knows of fewer.
-    for index in 1..entries.len() {
-        entries[index].1 = entries[index].1.max(entries[index - 1].1);
-    }
-    let during = |span: &Range<f64>| growth(entries.iter().copied(), span);
-    let spans: Vec<_> =
-        run.flash_spans().into_iter().map(|span| span.start..span.end + FLASH_TAIL_S).collect();
-    let seconds = (0..run.duration_s() as u32).map(|second| f64::from(second)..f64::from(second + 1));
-    let calm = seconds.filter(|second| !spans.iter().any(|span| super::run::overlap(span, second)));
-    let usual_per_s = percentile(calm.filter_map(|second| during(&second)), 0.5).unwrap_or(0.0);
-    let span = &spans[flash];
-    // Samples are half a second apart, and the rush's first moment is its dearest.
-    let widened = span.start - FLASH_TAIL_S..span.end;
-    Some((during(&widened)? - usual_per_s * (widened.end - widened.start.max(0.0))).max(0.0).round())
+    let most_by = |until_s| counts.iter().filter(|(at_s, _)| *at_s <= until_s).map(|(_, count)| *count).max();
+    let (after_s, _) = counts.iter().find(|(at_s, _)| *at_s >= span.end + FLASH_TAIL_S)?;
+    Some((most_by(*after_s)? - most_by(span.start)?) as f64)
 }
 
 fn add_exits(run: &Run, report: &mut Report) {

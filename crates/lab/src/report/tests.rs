@@ -1,8 +1,11 @@
 //! Each figure's definition, tried on a few hand-made timings.
 
 use seamline_core::rights::Refusal;
+use serde_json::json;
 
 use super::*;
+use crate::cluster::ServerTimings;
+use crate::cluster::status::{Counters, Traffic};
 use crate::timings::{Action, Answer, Holdings, HostTimings, ItemUnits, Spell, Stranded};
 use crate::workload::{Cause, Flash, example};
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, SiteIndex, World};
@@ -171,4 +174,27 @@ fn a_flash_loser_is_one_who_asked_well_after_the_seat_had_gone() {
         (Some(400.0), Some(30.0))
     );
     assert_eq!(report.edits_per_s.0, Some(4.0 / 25.0));
+}
+
+/// A server that votes in a seam which takes 100 entries a second, and is sampled each second for so long.
+fn steady_voter(scope: &str, seconds: u64) -> ServerTimings {
+    let sample = |second: u64| {
+        let seams = [json!({ "scope": scope, "condition": "leading", "entries": 100 * second })];
+        let (counters, traffic) = (Counters::default(), Traffic::default());
+        let status = json!({ "serving": true, "sessions": 0, "seams": seams, "counters": counters, "traffic": traffic });
+        json!({ "at_s": second, "cpu_s": 0, "run": 1, "status": status })
+    };
+    let samples: Vec<_> = (0..=seconds).map(sample).collect();
+    let timings =
+        json!({ "server": 0, "samples": samples, "peak_resident_bytes": 0, "disk_bytes": 0, "exits": [] });
+    serde_json::from_value(timings).unwrap()
+}
+
+#[test]
+fn a_rush_on_a_busy_seam_is_not_free_and_one_that_was_not_sampled_to_its_end_has_no_figure() {
+    let mut run = empty_run();
+    for (seconds, entries) in [(25, Some(300.0)), (2, None)] {
+        run.servers = vec![steady_voter(run.world.flash_scope(0), seconds)];
+        assert_eq!(run.report().flash_seam_entries.0, entries);
+    }
 }
