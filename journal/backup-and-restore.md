@@ -18,6 +18,24 @@ everything is frozen, and so is whatever comes back on an old grant. Asking devi
 A late sale from an outbox spends a right in the seller's home, which the item's seam never sees. Its units would stay frozen, and could be released. So a
 device that hears of a restore tells each seam what its outbox sold. It does not report sales that it has dropped: it cannot tell which of those were refunded.
 
+## Two tickets for one seat
+
+A restored cluster shows the backup's sales and the outboxes'. Freezing keeps *new* sales off their units, but two of those can meet. One is always from an outbox, and its rival is:
+
+- an earlier sale of that unit, in the backup or in another outbox, whose refund is lost;
+- the same, while its refund is in an outbox that has yet to arrive;
+- or a new sale, after the operator released the unit too soon.
+
+Both were confirmed, so neither may be revoked. The resale does prove that there was a refund, but the store cannot make that again: its rows are the app's. So this cannot be prevented.
+We had left it at a line in one server's log, and the late sale unbooked. That was worse than it looked: refunding the first sale, which is the obvious cure, froze the seat, and it could then be released and sold
+beside the second with no word at all.
+
+Now the late sale is booked too, and the unit is listed as out twice, in the row that a forced seam already used for that. The list is counted as a double spend, shows in the console and in the stock report, and keeps
+the unit from being freed until both have given it back. Its test also found that refunding a late sale whose right was lost had never freed anything.
+
+What is left. A till that was itself restored no longer has the rights that its outbox spent, so it cannot name their items, and the seam hears nothing of those sales. A unit that was released and dealt to a site stays on sale
+there, under the alarm. And the alarm is false for a sale that was in an outbox although the backup already has it, its refund and a resale; that seat is then never freed.
+
 ## Incarnations
 
 A counter in the operator's directory would repeat if that directory came from a backup too. So an incarnation is the second of the restore. It is in

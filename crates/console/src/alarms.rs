@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::cluster::RollCall;
 use crate::devices::Fleet;
-use crate::survey::DoubleSpend;
+use crate::survey::{DoubleSpend, OutTwice};
 use crate::{Console, Coverage, Error};
 
 const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ pub enum AlarmKind {
     DivergedDigest,
     /// A forced seam's old voters had made decisions that it did not know of.
     OverruledDecision,
-    /// A device used a unit of a right twice.
+    /// A device used a unit of a right twice, or a unit is out on two rights.
     DoubleSpend,
     /// A revoked device's uploads wait for an operator.
     QuarantinedUpload,
@@ -89,8 +89,10 @@ impl Console {
 
         let mut attention = Attention { alarm_count: alarms.len(), alarms, coverage, ..Attention::default() };
         for findings in found {
-            attention.alarm_count += findings.double_spends.count + findings.second_scans.count;
+            attention.alarm_count +=
+                findings.double_spends.count + findings.out_twice.count + findings.second_scans.count;
             attention.alarms.extend(findings.double_spends.first.iter().map(|it| double_spend(it, &fleet)));
+            attention.alarms.extend(findings.out_twice.first.iter().map(out_twice));
             attention.alarms.extend(findings.second_scans.first.iter().map(second_scan));
             attention.pending_count += findings.pending.count;
             attention.pending.extend_from_slice(&findings.pending.first);
@@ -162,6 +164,17 @@ fn double_spend(DoubleSpend { key, right, units }: &DoubleSpend, fleet: &Fleet) 
         kind: AlarmKind::DoubleSpend,
         subject: device.map_or_else(|| key.clone(), |it| it.name.clone()),
         detail: format!("It used {} of {what} twice. Both uses are kept.", counted(*units, "unit")),
+    }
+}
+
+fn out_twice(OutTwice { scope, item, units }: &OutTwice) -> Alarm {
+    Alarm {
+        kind: AlarmKind::DoubleSpend,
+        subject: format!("{scope}:{item}"),
+        detail: format!(
+            "{} may have two buyers, after a restore or a forced seam. Its stock report says which.",
+            counted(*units, "unit")
+        ),
     }
 }
 

@@ -1,4 +1,4 @@
-//! The search for what no index lists: pending sales, second scans, and rights that were used twice.
+//! The search for what no index lists: pending sales, second scans, and units that were used or lent twice.
 //!
 //! A second scan is two rows that were written apart, so no device could have indexed it, and an index kept by servers
 //! would cost every sale something. Instead a *pass* walks a scope's keys in small steps, with a pause after each. A
@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use seamline_core::protocol::{KeyedRow, Read};
-use seamline_core::rights::{RIGHT_PREFIX, Right};
-use seamline_core::{Scope, Shape};
+use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
+use seamline_core::{Scope, Shape, Units, codec};
 use seamline_device::{PendingRow, PendingState, RowSource};
 use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_tickets::{Landmark, Ticket};
@@ -48,6 +48,14 @@ pub(crate) struct Findings {
     pub pending: Examples<PendingSale>,
     pub second_scans: Examples<Ticket>,
     pub double_spends: Examples<DoubleSpend>,
+    pub out_twice: Examples<OutTwice>,
+}
+
+/// Units of an item that are on two grants.
+pub(crate) struct OutTwice {
+    pub scope: Scope,
+    pub item: String,
+    pub units: u64,
 }
 
 pub(crate) struct DoubleSpend {
@@ -129,6 +137,7 @@ impl Pass<'_> {
         Ok(Findings {
             second_scans: self.second_scans().await?,
             double_spends: self.double_spends().await?,
+            out_twice: self.out_twice().await?,
             // Last, because it goes stale first.
             pending: self.pending_sales().await?,
         })
@@ -176,6 +185,21 @@ impl Pass<'_> {
             }
         })
         .await?;
+        Ok(found)
+    }
+
+    async fn out_twice(&mut self) -> Result<Examples<OutTwice>, Error> {
+        let (read_scope, mut found) = (self.scope, Examples::default());
+        let read =
+            Read { scope: read_scope, keys: Vec::new(), prefixes: vec![TWICE_PREFIX.into()], after: None };
+        for entry in self.console.read_all(read).await? {
+            if let Some(name) = entry.key.strip_prefix(TWICE_PREFIX)
+                && let Some(Ok(units)) = entry.value().map(|value| codec::decode::<Units>(value))
+            {
+                let (scope, item) = Slice::parse_name(name).unwrap_or((read_scope, name));
+                found.add(OutTwice { scope, item: item.to_owned(), units: units.len() });
+            }
+        }
         Ok(found)
     }
 

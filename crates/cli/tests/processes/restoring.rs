@@ -120,6 +120,72 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resale_whose_refund_is_lost_raises_the_alarm_and_keeps_its_seat_off_sale() {
+    let mut cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    let mut away = Staff::join(&cluster, "away", north()).await;
+    till.sell("first", &[line("1A", 10)]).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    till.ask(json!({ "op": "refund", "sale": sale("first") })).await;
+    till.sync().await;
+    away.hold("1A").await;
+    away.go_offline(&cluster).await;
+    away.sell("second", &[line("1A", 10)]).await;
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    away.go_online(&cluster, &[1]).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let seat = json!({ "units": [[0, 1]] });
+    office.until_stock("north", "arena", json!({ "sold": 1, "frozen": 7, "alarms": [seat, seat] })).await;
+    let is_counted = async || cluster.report(1).await.unwrap().status.counters.double_spends == 1;
+    eventually("the alarm to be counted", is_counted).await;
+    let listed = output_of(&mut cluster.command("status", "alarms --cluster .")).await;
+    assert!(listed.contains("Double Spend: north:arena. 1 unit may have two buyers"), "{listed}");
+
+    // The operator makes the lost refund again. The seat is still the second customer's.
+    office.ask(json!({ "op": "refund", "sale": sale("first") })).await;
+    office.until_stock("north", "arena", json!({ "sold": 1, "frozen": 7, "alarms": [] })).await;
+    assert_eq!(office.error(release("1A")).await, "rejected");
+    office.ask(json!({ "op": "refund", "sale": sale("second") })).await;
+    office.until_stock("north", "arena", json!({ "sold": 0, "frozen": 8 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_sale_of_stock_that_was_released_and_dealt_again_is_not_freed_when_the_site_gives_it_back() {
+    let mut cluster = Cluster::start(3).await;
+    let mut away = Staff::join(&cluster, "away", north()).await;
+    let create =
+        json!({ "op": "create_items", "scope": "tour", "items": [{ "item": "cap", "count": 1000 }] });
+    let caps = |count| json!({ "scope": "tour", "item": "cap", "count": count, "price": 5 });
+    away.until(create, json!({})).await;
+    back_up(&cluster).await;
+    away.until(
+        json!({ "op": "hold", "scope": "tour", "item": "cap", "count": 3 }),
+        json!({ "outcome": "held" }),
+    )
+    .await;
+    away.go_offline(&cluster).await;
+    away.sell("late", &[caps(3)]).await;
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    office.until(json!({ "op": "release", "scope": "tour", "item": "cap", "count": 1000 }), json!({})).await;
+    office.sell("early", &[caps(1)]).await;
+    away.go_online(&cluster, &[1]).await;
+    let is_counted = async || cluster.report(1).await.unwrap().status.counters.double_spends > 0;
+    eventually("the alarm to be counted", is_counted).await;
+
+    office.ask(json!({ "op": "refund", "sale": sale("early") })).await;
+    office.sell("rest", &[caps(997)]).await;
+    office.until_stock("tour", "cap", json!({ "free": 0, "held": 0, "sold": 1000, "alarms": [] })).await;
+    office.ask(json!({ "op": "refund", "sale": sale("late") })).await;
+    office.until_stock("tour", "cap", json!({ "sold": 997, "frozen": 3 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stock_that_was_dealt_to_sites_is_frozen_too() {
     let mut cluster = Cluster::start(3).await;
     let (mut till, mut away) =

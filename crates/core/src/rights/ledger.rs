@@ -11,6 +11,8 @@ pub const ITEM_PREFIX: &str = "$item/";
 pub const OPEN_PREFIX: &str = "$open/";
 /// What the key of every closed [`Loan`] starts with.
 pub const CLOSED_PREFIX: &str = "$closed/";
+/// What the key of every item's list of units that are out in two places starts with.
+pub const TWICE_PREFIX: &str = "$twice/";
 
 /// An item's stock. Each unit of it is free, frozen, out on exactly one [`Loan`], or in one site's [`Slice`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,11 @@ impl Item {
     /// The key of an item's row.
     pub fn key(item: &str) -> String {
         format!("{ITEM_PREFIX}{item}")
+    }
+
+    /// The key of the [`Units`] of an item that are out in two places, after a restore or a forcing. It is an alarm.
+    pub fn twice_key(item: &str) -> String {
+        format!("{TWICE_PREFIX}{item}")
     }
 
     /// The sums over this seam's own open loans.

@@ -8,6 +8,7 @@
 //! | `$seats/<item>` | the item | the seam | [`SeatMap`] |
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
 //! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
+//! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
@@ -28,7 +29,9 @@ mod stock;
 
 pub use claim::{Claim, ClaimId, Refusal, Want};
 pub use last_units::LastUnits;
-pub use ledger::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, Terms};
+pub use ledger::{
+    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
+};
 pub use right::{Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
 pub use slice::{Call, Deal, NOTICE_PREFIX, Notice, Reply, Slice, Totals};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
-use seamline_core::rights::{CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice};
+use seamline_core::rights::{
+    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice, TWICE_PREFIX,
+};
 use seamline_core::{DeviceId, HolderId, Row, Scope, Units, codec};
 use serde::de::DeserializeOwned;
 
@@ -51,7 +53,8 @@ pub struct ItemReport {
     pub frozen_units: Units,
     /// Who has the held units.
     pub holders: Vec<HolderUnits>,
-    /// Who has used units twice, which only a dishonest or doubly restored device can do.
+    /// Who has used units twice, which only a dishonest or doubly restored device can do. And who has units that
+    /// another has too, which takes a restored cluster or a forced seam.
     pub alarms: Vec<HolderUnits>,
 }
 
@@ -80,6 +83,7 @@ struct Ledger {
     open: BTreeMap<String, Vec<Loan>>,
     /// Needed only for alarms.
     closed: Vec<Loan>,
+    twice: BTreeMap<String, Units>,
 }
 
 impl Ledger {
@@ -100,6 +104,11 @@ impl Ledger {
                 .extend(site.open.remove(&name).unwrap_or_default());
         }
         self.closed.extend(site.closed);
+        for (name, units) in site.twice {
+            let Some((_, whole)) = Slice::parse_name(&name) else { continue };
+            let twice = self.twice.entry(whole.to_owned()).or_default();
+            *twice = &*twice | &units;
+        }
     }
 
     /// Whether an item's own totals disagree with its loans, which must then be from another cut.
@@ -116,8 +125,10 @@ impl Device {
     pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
         let read = |scope, start: &str| {
             let name = format!("{start}{item}");
-            let prefixes = vec![Loan::open_prefix(&name), Loan::closed_prefix(&name)];
-            Read { scope, keys: vec![Item::key(&name)], prefixes, after: None }
+            // A restore moves the loans of an item's slices to its own scope.
+            let moved = Loan::closed_prefix(&Slice::name(scope, item));
+            let prefixes = vec![Loan::open_prefix(&name), Loan::closed_prefix(&name), moved];
+            Read { scope, keys: vec![Item::key(&name), Item::twice_key(&name)], prefixes, after: None }
         };
         Ok(Stocktaking(self).run(scope, &read, &|_| true).await?.pop())
     }
@@ -126,7 +137,8 @@ impl Device {
     /// free. It reads the scope's items and loans in pages.
     pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
         let read = |scope, start: &str| {
-            let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX].map(|prefix| format!("{prefix}{start}"));
+            let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX, TWICE_PREFIX]
+                .map(|prefix| format!("{prefix}{start}"));
             Read { scope, keys: Vec::new(), prefixes: prefixes.into(), after: None }
         };
         Stocktaking(self).run(scope, &read, &|item| !touched_only || item.free.len() != item.stock).await
@@ -134,7 +146,7 @@ impl Device {
 }
 
 /// Reports on those of a few items that exist, in order of name. It reads no closed loans, so its cost does not grow
-/// with what has been sold, and it raises alarms only for open ones.
+/// with what has been sold, and it raises alarms only for a second use of an open one.
 pub async fn report_on_items<S: RowSource>(
     source: &S,
     scope: Scope,
@@ -177,6 +189,8 @@ impl<S: RowSource> Stocktaking<'_, S> {
                     ledger
                         .items
                         .extend(decode::<Item>(&row).filter(keep).map(|item| (name.to_owned(), item)));
+                } else if let Some(name) = key.strip_prefix(TWICE_PREFIX) {
+                    ledger.twice.extend(decode(&row).map(|units| (name.to_owned(), units)));
                 } else if let Some(loan) = decode::<Loan>(&row) {
                     if key.starts_with(OPEN_PREFIX) {
                         ledger.open.entry(loan.grant.name_at_lender()).or_default().push(loan);
@@ -211,7 +225,7 @@ impl<S: RowSource> Stocktaking<'_, S> {
         let open = ledger.open.into_values().flatten().map(|loan| (loan, true));
         let loans = open.chain(ledger.closed.into_iter().map(|loan| (loan, false)));
         let loans: Vec<_> = loans.filter(|(loan, _)| loan.grant.scope == scope).collect();
-        let (mut held, mut alarms) = self.tally(&loans).await?;
+        let (mut held, mut alarms) = self.tally(&loans, &ledger.twice).await?;
         let report = |(name, item): (String, Item)| {
             let take = |tally: &mut Tally| tally.remove(&name).unwrap_or_default().into_values();
             // A later page may show a loan of units that the item's own page still had as free.
@@ -240,8 +254,12 @@ impl<S: RowSource> Stocktaking<'_, S> {
         Ok(ledger.items.into_iter().map(report).collect())
     }
 
-    /// What is unsold, and what was used twice, of loans that are open or not.
-    async fn tally(&self, loans: &[(Loan, bool)]) -> Result<(Tally, Tally), S::Error> {
+    /// What is unsold, and what was used twice or is out twice, of loans that are open or not.
+    async fn tally(
+        &self,
+        loans: &[(Loan, bool)],
+        out_twice: &BTreeMap<String, Units>,
+    ) -> Result<(Tally, Tally), S::Error> {
         let rights = self
             .fetch_keys(loans.iter().map(|(loan, _)| (loan.home, loan.grant.right_key())).collect())
             .await?;
@@ -256,6 +274,11 @@ impl<S: RowSource> Stocktaking<'_, S> {
                 );
             }
             add(&mut alarms, loan, usage.map(|usage| usage.twice.clone()).unwrap_or_default());
+            add(
+                &mut alarms,
+                loan,
+                out_twice.get(&loan.grant.item).map(|it| it & &loan.out).unwrap_or_default(),
+            );
         }
 
         let mut holders: Vec<_> =

@@ -9,6 +9,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use seamline_core::protocol::KeyedRow;
+use seamline_core::rights::TWICE_PREFIX;
 use seamline_core::{Dot, Edit, Group, Row, Scope, WriterId, codec};
 
 use super::layout::{self, Changes};
@@ -115,14 +116,17 @@ impl State {
         Ok(true)
     }
 
-    /// Returns whether the edit used a unit of a right for a second time.
+    /// Returns whether the edit used a unit of a right for a second time, or says that one is out on two rights.
     fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
         let may_be_lost = uses::may_be_lost(&edit.key, self.incarnation);
-        let twice = uses::merge(self.changing_row(edit.scope, edit.key, rows)?, dot, &edit.op, may_be_lost);
+        let is_list = edit.key.starts_with(TWICE_PREFIX);
+        let row = self.changing_row(edit.scope, edit.key, rows)?;
+        let is_out_twice = is_list && uses::lists_more_twice(row, &edit.op);
+        let twice = uses::merge(row, dot, &edit.op, may_be_lost);
         if twice {
             tracing::error!(%dot, scope = %edit.scope, "alarm: a right was used twice; both uses are kept");
         }
-        Ok(twice)
+        Ok(twice || is_out_twice)
     }
 
     /// A row among those that this merge will write.

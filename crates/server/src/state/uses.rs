@@ -9,12 +9,19 @@
 //! from before a restore are therefore never retired, and their uses are always merged as they are.
 
 use seamline_core::rights::{Grant, Right};
-use seamline_core::{Dot, Incarnation, Op, Row};
+use seamline_core::{Dot, Incarnation, Op, Row, Units, codec};
 
 /// Whether a key is that of a right which was granted before the cluster's last restore.
 pub(super) fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
     let is_earlier = |(_, number): (_, u64)| number >> Grant::PLACE_BITS < incarnation.first_sequence();
     incarnation.is_restored() && Right::parse_key(key).is_some_and(is_earlier)
+}
+
+/// Whether an edit adds to a seam's list of the units that are out in two places.
+pub(super) fn lists_more_twice(row: &Row, op: &Op) -> bool {
+    let units = |value: &[u8]| codec::decode::<Units>(value).unwrap_or_default();
+    let listed = || row.value().map(|value| units(value)).unwrap_or_default();
+    matches!(op, Op::Write { value, .. } if !units(value).is_subset(&listed()))
 }
 
 /// Merges any edit, and returns whether it used a unit of a right for a second time.

@@ -98,7 +98,7 @@ fn stock(item: &Value) -> Vec<String> {
     [fill("{scope}:{item}: {stock} = {free} free + {held} held + {sold} sold", item) + &frozen]
         .into_iter()
         .chain(each(item, "holders").map(who("holds")))
-        .chain(each(item, "alarms").map(who("has DOUBLE-SPENT")))
+        .chain(each(item, "alarms").map(who("has a DOUBLE SPEND of")))
         .collect()
 }
 

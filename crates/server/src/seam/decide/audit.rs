@@ -1,4 +1,4 @@
-//! Putting an item's books straight after its seam was forced.
+//! Putting an item's books straight after its seam was forced, or a sale from before a restore met a rival.
 //!
 //! Decisions of the overruled voters may turn up at any time, and each leaves its own version of the items and loans
 //! that it touched. Their loans stand, since the holders may have sold them. So before such an item is used, its totals
@@ -20,11 +20,6 @@ use super::{Booked, Draft};
 
 /// A loan, and whether it is open.
 type Entry = (Loan, bool);
-
-/// The row that lists an item's units which are out in two places.
-fn twice_key(name: &str) -> String {
-    format!("$twice/{name}")
-}
 
 fn loan_key(name: &str, (Loan { grant, .. }, is_open): &Entry) -> String {
     if *is_open { Loan::open_key(name, grant.holder, grant.claim) } else { Loan::closed_key(grant) }
@@ -52,7 +47,8 @@ impl Draft<'_> {
         let slices = item.deal.sites().into_iter().map(|site| item.deal.slice(site).units());
         let given_back = item.slice.iter().map(|slice| slice.given_back.clone());
         let (mut out, mut twice) = (Units::default(), Units::default());
-        for units in loans.into_iter().map(|(loan, _)| loan.out).chain(slices).chain(given_back) {
+        let loans = loans.into_iter().map(|(loan, _)| loan).chain(self.loans_of_ended_slices(name));
+        for units in loans.map(|loan| loan.out).chain(slices).chain(given_back) {
             twice = &twice | &(&out & &units);
             out = &out | &units;
         }
@@ -75,22 +71,27 @@ impl Draft<'_> {
 
     /// Must follow the freeing of units. Takes back any that are still out somewhere else.
     pub(super) fn audit_if_out_twice(&mut self, name: &str, freed: &Units) {
-        let twice = self.was_forced().then(|| self.read::<Units>(&twice_key(name))).flatten();
+        let may_be_twice = self.was_forced() || self.restoration().has_happened();
+        let twice = may_be_twice.then(|| self.read::<Units>(&Item::twice_key(name))).flatten();
         if twice.is_some_and(|twice| !(&twice & freed).is_empty()) {
-            let mut item = self.item_mut(name).clone();
-            self.audit(name, &mut item);
-            self.put_item(name, item);
+            self.audit_now(name);
         }
     }
 
+    pub(super) fn audit_now(&mut self, name: &str) {
+        let mut item = self.item_mut(name).clone();
+        self.audit(name, &mut item);
+        self.put_item(name, item);
+    }
+
     fn note_twice(&mut self, name: &str, twice: &Units) {
-        let noted = self.read::<Units>(&twice_key(name)).unwrap_or_default();
+        let noted = self.read::<Units>(&Item::twice_key(name)).unwrap_or_default();
         if !twice.is_subset(&noted) {
-            tracing::error!(scope = %self.scope(), item = name, ?twice, "alarm: a forced seam granted units twice");
+            tracing::error!(scope = %self.scope(), item = name, ?twice, "alarm: these units are out twice");
         }
         if *twice != noted {
             let value = (!twice.is_empty()).then(|| codec::encode(twice).into());
-            self.put(self.scope(), twice_key(name), value);
+            self.put(self.scope(), Item::twice_key(name), value);
         }
     }
 

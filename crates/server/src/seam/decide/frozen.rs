@@ -6,6 +6,10 @@
 //!
 //! Nor is it known what was dealt or given back since. So a restore ends every slice: the root freezes its units and
 //! takes over its loans, and the site passes on any return of those.
+//!
+//! A sale that was still in an outbox may be of a unit that is out already: its refund was lost or is yet to come, or
+//! it was released too soon. Neither sale may be revoked. So the unit is put on both loans, which raises the alarm, and
+//! keeps it off sale until both have given it back.
 
 use seamline_core::rights::{Grant, Item, Loan, Return, Slice, Terms};
 use seamline_core::{DeviceId, Incarnation, Scope, Units, codec};
@@ -25,6 +29,10 @@ pub(super) struct Restoration {
 }
 
 impl Restoration {
+    pub fn has_happened(&self) -> bool {
+        self.first_grant > 0
+    }
+
     pub fn came_after(&self, grant: &Grant) -> bool {
         grant.number < self.first_grant
     }
@@ -62,7 +70,7 @@ impl Draft<'_> {
         }
         let away = &item.deal.away() | &item.withheld;
         if !away.is_empty() {
-            let sold = self.read_all::<Loan>(&Loan::closed_prefix(&Slice::name(self.scope(), name)));
+            let sold = self.loans_of_ended_slices(name);
             frozen = &frozen | &(&away - &sold.iter().flat_map(|loan| loan.out.ranges()).collect());
         }
         let Item { stock, added, next_unit, seated, .. } = item;
@@ -93,16 +101,35 @@ impl Draft<'_> {
         });
         let Some(item) = self.item(&grant.item).filter(|_| loan.grant == *grant) else { return };
         let taken = sold & &(&item.frozen | &item.free);
-        let doubtful = &(sold - &taken) - &loan.out;
-        if !doubtful.is_empty() {
-            let (scope, item) = (grant.scope, &grant.item);
-            tracing::error!(%scope, item, ?doubtful, "alarm: a sale from before the restore is of units that are gone");
+        let missing = &(sold - &taken) - &loan.out;
+        let twice =
+            if missing.is_empty() { Units::default() } else { &missing & &self.units_out(&grant.item) };
+        if twice != missing {
+            let (scope, item, units) = (grant.scope, &grant.item, &missing - &twice);
+            tracing::error!(%scope, item, ?units, "alarm: a sale from before the restore is of units that are gone");
         }
-        if !taken.is_empty() {
+        let booked = &taken | &twice;
+        if !booked.is_empty() {
             let item = self.item_mut(&grant.item);
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
-            (loan.granted, loan.out) = (&loan.granted | &taken, &loan.out | &taken);
+            (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
             self.write(key, &loan);
         }
+        if !twice.is_empty() {
+            self.audit_now(&grant.item);
+        }
+    }
+
+    /// The units of an item that are on any loan, or with any site.
+    fn units_out(&mut self, name: &str) -> Units {
+        let own = [Loan::open_prefix(name), Loan::closed_prefix(name)].map(|it| self.read_all::<Loan>(&it));
+        let loans: Vec<_> = own.into_iter().flatten().chain(self.loans_of_ended_slices(name)).collect();
+        let away = self.item(name).map(|item| item.deal.away()).unwrap_or_default();
+        loans.iter().flat_map(|loan| loan.out.ranges()).chain(away.ranges()).collect()
+    }
+
+    /// The loans of an item that the root took over from the sites.
+    pub(super) fn loans_of_ended_slices(&self, name: &str) -> Vec<Loan> {
+        self.read_all(&Loan::closed_prefix(&Slice::name(self.scope(), name)))
     }
 }

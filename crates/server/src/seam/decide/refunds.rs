@@ -6,8 +6,8 @@
 //!
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 
-use seamline_core::codec;
 use seamline_core::rights::{Return, Right};
+use seamline_core::{Scope, codec};
 
 use super::Draft;
 
@@ -18,15 +18,24 @@ impl Draft<'_> {
             let sold = row.usage.map(|usage| &refund.units & &usage.spent).unwrap_or_default();
             self.vouch_for(&Return { units: sold, ..refund });
         } else if let Some((loan, is_open)) = self.loan(&refund.grant)
-            && loan.home != self.scope()
             && !(&refund.units & &loan.out).is_empty()
         {
-            if is_open {
-                self.put(loan.home, refund.refund_key(), Some(codec::encode(&refund).into()));
-            } else {
+            if !is_open {
                 self.take_return(&Return::new(refund.grant, refund.units, false));
+            } else if loan.home != self.scope() {
+                self.pass_on(&refund, loan.home);
             }
+        } else if refund.grant.lender == self.scope()
+            && refund.grant.scope != self.scope()
+            && self.restoration().came_after(&refund.grant)
+        {
+            // The restore lost the right, and a late sale of a slice is booked at the root.
+            self.pass_on(&refund, refund.grant.scope);
         }
+    }
+
+    fn pass_on(&mut self, refund: &Return, to: Scope) {
+        self.put(to, refund.refund_key(), Some(codec::encode(refund).into()));
     }
 
     fn vouch_for(&mut self, notice: &Return) {

@@ -62,7 +62,9 @@ impl Draft<'_> {
             None => {
                 let item = self.item_mut(&name);
                 take_back(item, from, &copy);
-                if item.deal.lets_lend(from) {
+                let (free, lets_lend) = (item.free.clone(), item.deal.lets_lend(from));
+                self.audit_if_out_twice(&name, &free);
+                if lets_lend {
                     self.top_up(&name, from);
                 }
                 self.gather_doubtful(&name);
