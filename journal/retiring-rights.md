@@ -34,6 +34,9 @@ Only a property test guards that rule.
 What it costs: an alarm on a retired right names the device and the grant, but no longer the item. A dishonest device can raise an alarm against itself for a right that never
 existed, where it used to be refused. At first any device could. Now the seam keeps one row for each device that has had a right retired, and the others are refused again. And if a right was retired before a backup, and is used again after the restore, the only alarm is the log line for a late sale of units that are gone.
 
+We looked at narrowing that exception further, by reasoning only. A row for each life and lender, or the highest number retired, leaves a forger to pick a key that fits. Only a row for each retired right is exact, and that is the
+growth which this entry removed. Nor does a made-up right take a unit from anyone: no seam reads it, so it gains nothing over an order with no spend at all. We left it.
+
 ## Dead lanes: not collected
 
 A dead lane's last position is in every frontier, not only in its row. It answers the question "do you have this batch?", which a device that was away or a server with an old
