@@ -22,6 +22,8 @@ pub enum Rule {
     Alarm,
     #[error("a sale has one outcome, and it is final")]
     OneOutcome,
+    #[error("only what was sold is refused as sold")]
+    TrueRefusal,
     #[error("every unit is free, held or sold")]
     NoLeak,
     #[error("work goes on wherever two servers meet")]

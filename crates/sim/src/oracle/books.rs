@@ -31,6 +31,8 @@ pub(crate) struct Stock {
     pub created: u64,
     /// The least and the most that its stock can be. A change that got no answer may or may not have been made.
     possible: RangeInclusive<i64>,
+    /// What it was created with, less all that anyone has asked to withdraw. No server can have seen less.
+    pub least: i64,
 }
 
 /// One item's books, over all the seams that have some of it.
@@ -78,6 +80,7 @@ impl Stock {
             is_seated,
             created,
             possible: created as i64..=created as i64,
+            least: created as i64,
         }
     }
 
@@ -117,6 +120,7 @@ impl Stock {
 
     pub fn on_change_asked(&mut self, units: i64) {
         self.possible = self.possible.start() + units.min(0)..=self.possible.end() + units.max(0);
+        self.least += units.min(0);
     }
 
     pub fn on_change_answered(&mut self, units: i64, was_made: bool) {

@@ -17,6 +17,7 @@ pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen};
 pub(crate) use past::{GroupId, Past};
 pub(crate) use sales::Sales;
 use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
+use seamline_device::Need;
 
 use crate::violation::{Rule, Verdict};
 
@@ -82,6 +83,11 @@ impl Oracle {
             return Ok(());
         }
         readings.iter().try_for_each(|reading| self.history.check(reading, past, reader))
+    }
+
+    /// Judges a refusal that says that its need is sold. After a restore, frozen units are refused like that too.
+    pub fn check_sold_out(&self, need: &Need) -> Verdict {
+        if self.has_lost_causes { Ok(()) } else { self.sales.check_gone(need) }
     }
 
     /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.

@@ -91,6 +91,26 @@ impl Sales {
         Ok(is_resale)
     }
 
+    /// Requires that an item which is called sold out, or a seat which is called taken, may have been so at some time.
+    /// A refusal may come from any earlier cut, so neither refunds nor added stock count against it.
+    pub(super) fn check_gone(&self, need: &Need) -> Verdict {
+        let stock = self.stock.iter().find(|stock| stock.item == need.item).expect("only stock is asked for");
+        let spends = self.made.iter().flat_map(|sale| &sale.spends).filter(|it| it.grant.item == need.item);
+        let sold: Units = spends.flat_map(|spend| spend.units.ranges()).collect();
+        let unsold_min = stock.least - sold.len() as i64;
+        let has_withdrawals = stock.least < stock.created as i64;
+        let may_be_gone = match &need.want {
+            Want::Count(count) => unsold_min < *count as i64,
+            Want::Seats(labels) => {
+                has_withdrawals || sold.iter().any(|unit| labels.contains(&seat_label(unit)))
+            }
+            Want::Together(_) => has_withdrawals || !sold.is_empty(),
+        };
+        Rule::TrueRefusal.require(may_be_gone, || {
+            format!("{need:?} was refused as sold, with {unsold_min} units that nobody has ever sold")
+        })
+    }
+
     pub fn next_pending_key(&self) -> String {
         format!("{PENDING_PREFIX}{}", self.pendings.len())
     }

@@ -72,6 +72,11 @@ impl App<'_> {
         if let Some((_, answer)) = insistent {
             *answer = decision.map(|decision| decision.map_err(|refused| refused.reason));
         }
+        if let (Some(needs), Some(Err(refused))) = (&needs, decision)
+            && matches!(refused.reason, Refusal::SoldOut | Refusal::SeatTaken)
+        {
+            self.oracle.check_sold_out(&needs[refused.need])?;
+        }
         match (needs, decision) {
             // Now and then the customer walks away.
             (Some(needs), Some(Ok(()))) if insists || self.dice.percent(95) => {
