@@ -170,6 +170,12 @@ def free_a_unit_twice(record):
     report["sold"], report["free"] = report["sold"] - 1, report["free"] + 1
 
 
+@breaks("a unit has two tickets only after a restore, and then with an alarm")
+def restore_two_tickets_for_a_seat_in_silence(record):
+    lines = [line for order in entries(record, "final export")[-1]["orders"] for line in order.get("lines", []) if line["seats"] and not line["ended"]]
+    lines[0].update({field: lines[1][field] for field in ("scope", "item", "seats", "units")})
+
+
 @breaks("frozen stock does not sell")
 def sell_frozen_stock(record):
     answers(record, outcome="refused")[-1][1]["line"]["ok"] = {"outcome": "confirmed"}

@@ -62,14 +62,15 @@ def judge_refusals(history, orders, expect):
             expect("no other refusal is of stock that exists", reason in ("held_by_others", "offline", "unavailable"), act)
 
 
-def judge_reports(reports, orders, expect):
-    """It counts units, not lines: a restore can lose a refund and keep the resale."""
-    valid = collections.defaultdict(set)
+def judge_reports(reports, orders, expect, is_restored):
+    """A restore can lose a refund and keep the resale. The alarms must then name just those units."""
+    tickets = collections.defaultdict(collections.Counter)
     for order in orders.values():
         for line in order.get("lines", []):
-            valid[line["scope"], line["item"]].update([] if line["ended"] else units_of(line))
+            tickets[line["scope"], line["item"]].update([] if line["ended"] else units_of(line))
     for report in reports:
-        total = sum(report[state] for state in ("free", "held", "sold", "frozen"))
-        sold = len(valid[report["scope"], report["item"]])
-        is_right = total == report["stock"] == stock_of(report["item"]) and report["sold"] == sold
-        expect("a stock report agrees with the orders", is_right and not report["alarms"], report, sold)
+        total, valid = sum(report[state] for state in ("free", "held", "sold", "frozen")), tickets[report["scope"], report["item"]]
+        is_right = total == report["stock"] == stock_of(report["item"]) and report["sold"] == len(valid)
+        expect("a stock report agrees with the orders", is_right, report, len(valid))
+        twice, alarmed = {unit for unit, count in valid.items() if count > 1}, {unit for alarm in report["alarms"] for unit in units_of(alarm)}
+        expect("a unit has two tickets only after a restore, and then with an alarm", twice == alarmed and (is_restored or not twice), report, twice)
