@@ -7,7 +7,7 @@ import copy
 import multiprocessing
 import sys
 
-from .judge import Judge, read
+from .judge import ONLY_NOTES, Judge, read
 
 FORGERIES = []
 
@@ -92,6 +92,20 @@ def skip_a_sale_in_the_stream(record):
     sale = bought_out(record)
     for entry in entries(record, "stream", of="rows"):
         forget(entry, sale)
+
+
+@breaks("a stream starts with all that its gateway has answered")
+def leave_the_gateways_sales_out(record):
+    for entry in entries(record, "stream", of="rows"):
+        entry["keys"] = [key for key in entry["keys"] if "-web/" not in key]
+
+
+@breaks("no part is broken, but by a note on a sale that its writer had not seen")
+def show_a_note_without_the_sale_that_it_was_made_on(record):
+    judge = Judge(record)
+    note = next(act for act in judge.history.all if act.op == "note" and act.fate == "saved" and act.sale not in judge.blind_notes)
+    parts = {"sale": note.sale, "order": {"broken": ONLY_NOTES}, "stock": None, "ledger": None, "gate": None}
+    entries(record, "stream", of="sales")[0]["sales"].append(parts)
 
 
 @breaks("confirmed sales never exceed stock")

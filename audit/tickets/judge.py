@@ -11,6 +11,7 @@ from .views import FOUR, View, books_agree, one_admission
 
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
 ONLY_NOTES = "only notes on it have arrived"
+UNBROKEN = "no part is broken, but by a note on a sale that its writer had not seen"
 
 
 def read(path):
@@ -27,6 +28,8 @@ class Judge:
         self.views, self.causes, self.last_seen, self.last_saved = {}, {}, {}, {}
         self.orders, self.digests, self.reports, self.verdicts, self.scans = {}, {}, [], {}, {}
         self.bulk_heads, self.room_at, self.started_at, self.ready_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}, {}
+        # For each sale, the notes on it whose writers had not seen it.
+        self.blind_notes = collections.defaultdict(set)
         self.own = collections.defaultdict(list)
         for act in self.history.all:
             if act.sale.startswith(self.home(act.who)):
@@ -64,8 +67,7 @@ class Judge:
                 self.expect("a token is good while the disk is", not entry["reset"], reader, now)
         if entry["what"] == "view" and came:
             self.last_seen[who] = came[-3:]
-        stands_still = entry["what"] == "stream" and asked_at < self.room_at.get(who, 0)
-        if asked_at != last_asked_at and not stands_still:
+        if asked_at != last_asked_at:
             lacking = [act for act in self.own[who] if act.fate == "saved" and act.answered_at < asked_at and act.lost_at > now and not view.shows(act)]
             promise = "a restart or a copy shows all that was saved" if entry["what"] == "view" else "a stream starts with all that its gateway has answered"
             self.expect(promise, not lacking, reader, now, lacking[:2])
@@ -77,8 +79,9 @@ class Judge:
 
     def on_stream(self, entry):
         for parts in [] if self.is_restored else entry.get("sales", []):
-            flaws = {parts[book]["broken"] for book in FOUR if "broken" in (parts[book] or {})}
-            self.expect("no part is broken, unless it has only notes", flaws <= {ONLY_NOTES}, parts)
+            flaws = {book: parts[book]["broken"] for book in FOUR if "broken" in (parts[book] or {})}
+            is_excused = parts["sale"] in self.blind_notes and flaws == {"order": ONLY_NOTES} and not any(parts[book] for book in FOUR - {"order"})
+            self.expect(UNBROKEN, not flaws or is_excused, parts)
             if any(parts[book] for book in FOUR - {"order"}):
                 self.expect("the books agree, and a line is credited once", books_agree(parts), parts)
             if parts["gate"]:
@@ -114,8 +117,15 @@ class Judge:
         self.expect("a gate's 32 MB are one state, and no older than before", is_whole and numbers[-1] >= self.bulk_heads.get(who, 0), who, entry["at"])
         self.bulk_heads[who] = numbers[-1]
 
+    def has_seen(self, who, sale):
+        """In this run: an earlier one may have had another disk."""
+        is_current = self.asked_at.get((who, None)) == self.started_at[who]
+        return is_current and "" in self.views[who, None].facts(sale)
+
     def on_sent(self, entry):
         act, view = self.history.acts.get(entry["id"]), self.views.get((entry["who"], None))
+        if act and act.op == "note" and act.fate != "void" and not self.has_seen(act.who, act.sale):
+            self.blind_notes[act.sale].add(act.own_fact)
         if act and view and act.sale.startswith(view.site):
             self.causes[act] = self.last_seen.get(act.who, []) + self.last_saved.get(act.who, [])
             if act.op == "scan":
@@ -152,8 +162,8 @@ class Judge:
             ended = {f"end/{line['line']}" for line in order.get("lines", []) if line["ended"]}
             is_right = books_agree({"order": order, "ledger": ledger.get(sale)}) and ended == {fact for fact in view.facts(sale) if fact.startswith("end/")}
             self.expect("the books agree, and a line is credited once", is_right, entry["at"], order, ledger.get(sale))
-            has_only_notes = all(fact.startswith("note/") for fact in view.facts(sale))
-            self.expect("no part is broken, unless it has only notes", order.get("broken") == (ONLY_NOTES if has_only_notes else None), entry["at"], order)
+            is_excused = view.facts(sale) and view.facts(sale) <= self.blind_notes.get(sale, set())
+            self.expect(UNBROKEN, order.get("broken") == (ONLY_NOTES if is_excused else None), entry["at"], order)
         return view, orders
 
     on_backup_export = on_export
