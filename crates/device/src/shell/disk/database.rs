@@ -25,10 +25,11 @@ const FORMAT_VERSION: u32 = 4;
 const TAG_OFFSET: u64 = 68;
 
 /// The log is copied into the database after each filing, and then reused. The cache is small because the operating
-/// system has the same pages.
+/// system has the same pages. On Apple's systems only a full sync outlasts a power cut.
 const SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
     PRAGMA wal_autocheckpoint = 1;
     PRAGMA journal_size_limit = 16777216;
     PRAGMA cache_size = -512;

@@ -82,8 +82,10 @@ impl Drop for Disk {
 
 /// Creates a directory for its owner alone, unless it exists.
 fn create_private_directory(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().mode(0o700).recursive(true).create(path)?;
-    sync_directory_of(path)
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|it| !it.exists()).count();
+    fs::DirBuilder::new().mode(0o700).recursive(true).create(&path)?;
+    path.ancestors().take(missing.max(1)).try_for_each(sync_directory_of)
 }
 
 /// Opens a file, or creates it for its owner alone.
