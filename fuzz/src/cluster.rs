@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::{
-    DeviceId, Identity, Incarnation, Moment, Pass, Role, Scope, ServerId, ServerInfo, Topology,
+    DeviceId, Identity, Incarnation, Issuance, Moment, Role, Scope, ServerId, ServerInfo, Topology,
 };
 use seamline_device::{Spend, Witness};
 use seamline_server::disk::Result;
@@ -100,7 +100,7 @@ impl Cluster {
     }
 
     pub fn connect(&mut self) -> Result<()> {
-        let presented = Presented { pass: Pass { issued_unix_s: 0, edition: 0 }, unix_s: 0 };
+        let presented = Presented { issuance: Issuance { issued_unix_s: 0, edition: 0 }, unix_s: 0 };
         self.handle(Event::Connected(SESSION, identity(), presented))
     }
 

@@ -114,25 +114,25 @@ impl Console {
 
     async fn run_pass(self: Arc<Self>, scope: Scope) {
         let began_at = Instant::now();
-        let mut pass = Pass { console: &self, scope, steps: 0 };
-        let findings = pass.run().await;
+        let mut surveyor = Surveyor { console: &self, scope, steps: 0 };
+        let findings = surveyor.run().await;
         let mut surveys = lock(&self.surveys.scopes);
         let survey = surveys.entry(scope).or_default();
         (survey.is_running, survey.has_failed) = (false, findings.is_err());
-        survey.due_at = Some(Instant::now() + REST_MIN.max(STEP_PAUSE * pass.steps));
+        survey.due_at = Some(Instant::now() + REST_MIN.max(STEP_PAUSE * surveyor.steps));
         if let Ok(findings) = findings {
             survey.latest = Some((findings.into(), began_at));
         }
     }
 }
 
-struct Pass<'a> {
+struct Surveyor<'a> {
     console: &'a Console,
     scope: Scope,
     steps: u32,
 }
 
-impl Pass<'_> {
+impl Surveyor<'_> {
     async fn run(&mut self) -> Result<Findings, Error> {
         Ok(Findings {
             second_scans: self.second_scans().await?,

@@ -122,7 +122,7 @@ pub struct Identity {
 
 /// What a device's certificate says of itself. Only servers look at it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass {
+pub struct Issuance {
     /// When it was signed, by the clock of the server that did.
     pub issued_unix_s: u64,
     /// The edition of its role that the device enrolled under. It can have known no earlier one.

@@ -22,7 +22,9 @@ mod units;
 
 pub use bytes::Bytes;
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
-pub use id::{DeviceId, Dot, HolderId, Identity, LaneId, LifeId, Pass, Position, RunId, ServerId, WriterId};
+pub use id::{
+    DeviceId, Dot, HolderId, Identity, Issuance, LaneId, LifeId, Position, RunId, ServerId, WriterId,
+};
 pub use incarnation::Incarnation;
 pub use moment::Moment;
 pub use permissions::{Area, Forbidden, InvalidArea, Permissions, Permit};

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{CertificateParams, Issuer, KeyPair, PublicKeyData, SubjectPublicKeyInfo};
-use seamline_core::{DeviceId, Identity, Incarnation, Pass, Role, Scope, ServerId, Topology};
+use seamline_core::{DeviceId, Identity, Incarnation, Issuance, Role, Scope, ServerId, Topology};
 use sha2::{Digest, Sha256};
 
 use crate::credentials::generate_key;
@@ -135,8 +135,8 @@ impl ServerIdentity {
     /// Signs a device's certificate afresh, as of `now`.
     pub fn renew(&self, old: &DeviceCertificate, now: SystemTime) -> Option<Vec<u8>> {
         let key = SubjectPublicKeyInfo::from_der(&old.public_key).ok()?;
-        let pass = Pass { issued_unix_s: unix_seconds(now), ..old.pass };
-        Some(self.device_issuer.sign(&certificate::for_device(&old.identity, pass), &key))
+        let issuance = Issuance { issued_unix_s: unix_seconds(now), ..old.issuance };
+        Some(self.device_issuer.sign(&certificate::for_device(&old.identity, issuance), &key))
     }
 
     /// What it dials its peers with.

@@ -11,7 +11,7 @@ use rcgen::{
     KeyUsagePurpose, NameConstraints, SanType,
 };
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, Incarnation, Pass, ServerId, codec};
+use seamline_core::{Identity, Incarnation, Issuance, ServerId, codec};
 use webpki::EndEntityCert;
 
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
@@ -20,7 +20,7 @@ const DEVICE_DOMAIN: &str = "device.seamline.invalid";
 const OPERATOR_NAME: &str = "operator.seamline.invalid";
 /// The device issuer signs this one, which gives a server nothing new: it could already enrol a device and read.
 const OBSERVER_NAME: &str = "observer.device.seamline.invalid";
-/// A device's certificate carries its encoded [`Identity`] and [`Pass`] in a URI that starts with this.
+/// A device's certificate carries its encoded [`Identity`] and [`Issuance`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
 /// A server's carries its [`Incarnation`] in one that starts with this.
 const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
@@ -46,7 +46,7 @@ pub struct DeviceCertificate {
     /// Who the device is.
     pub identity: Identity,
     /// When the certificate was signed, and under what terms.
-    pub pass: Pass,
+    pub issuance: Issuance,
     pub(crate) public_key: Vec<u8>,
 }
 
@@ -67,9 +67,9 @@ impl Caller {
             return Some(Self::Observer);
         }
         let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(IDENTITY_URI_PREFIX))?;
-        let (identity, pass) = codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?;
+        let (identity, issuance) = codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?;
         let public_key = certificate.subject_public_key_info().to_vec();
-        Some(Self::Device(Box::new(DeviceCertificate { identity, pass, public_key })))
+        Some(Self::Device(Box::new(DeviceCertificate { identity, issuance, public_key })))
     }
 }
 
@@ -114,10 +114,12 @@ pub(crate) fn for_observer() -> CertificateParams {
     for_holder(OBSERVER_NAME.to_owned())
 }
 
-pub(crate) fn for_device(identity: &Identity, pass: Pass) -> CertificateParams {
+pub(crate) fn for_device(identity: &Identity, issuance: Issuance) -> CertificateParams {
     let mut params = for_holder(format!("{}.{DEVICE_DOMAIN}", identity.device));
-    let uri =
-        format!("{IDENTITY_URI_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&(identity, pass))));
+    let uri = format!(
+        "{IDENTITY_URI_PREFIX}{}",
+        BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&(identity, issuance)))
+    );
     params.subject_alt_names.push(SanType::URI(uri.try_into().expect("base64 is ASCII")));
     params
 }

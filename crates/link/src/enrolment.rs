@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::SubjectPublicKeyInfo;
 use seamline_core::rights::Enrolment;
-use seamline_core::{Pass, ServerId, Topology};
+use seamline_core::{Issuance, ServerId, Topology};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
@@ -157,9 +157,11 @@ impl<'a> Application<'a> {
 
     fn chain(&self, topology: &Topology) -> Vec<Vec<u8>> {
         let (identity, issuer) = (&self.enrolment.identity, &self.server.device_issuer);
-        let pass =
-            Pass { issued_unix_s: unix_seconds(self.now), edition: topology.roles.edition(identity.role) };
-        vec![issuer.sign(&certificate::for_device(identity, pass), &self.key), issuer.certificate.clone()]
+        let issuance = Issuance {
+            issued_unix_s: unix_seconds(self.now),
+            edition: topology.roles.edition(identity.role),
+        };
+        vec![issuer.sign(&certificate::for_device(identity, issuance), &self.key), issuer.certificate.clone()]
     }
 }
 

@@ -15,7 +15,7 @@ use seamline_core::{Identity, Role, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
-/// Starts a token's text, and gives its format's version. It is signed with the terms, so that a token's
+/// Starts a token's text, and gives its format's version. It is signed with the contents, so that a token's
 /// signature can never be taken for a certificate's.
 const PREFIX: &str = "seamline1.";
 const NAME_BYTES_MAX: usize = 64;
@@ -23,12 +23,12 @@ const NAME_BYTES_MAX: usize = 64;
 /// Permission for one device to join. Until it is used, it is a secret.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
-    terms: Terms,
+    contents: Contents,
     signature: Vec<u8>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Terms {
+struct Contents {
     identity: Identity,
     expires_unix_seconds: u64,
     root: Vec<u8>,
@@ -73,39 +73,39 @@ impl Token {
         if hosts.is_empty() {
             return Err(InvalidToken::UnknownScope(identity.home));
         }
-        let terms =
-            Terms { identity, expires_unix_seconds: unix_seconds(expires), root: root.to_vec(), hosts };
-        let signature = root_key.sign(&terms.signed_bytes()).expect("a loaded key can sign");
-        Ok(Self { terms, signature })
+        let contents =
+            Contents { identity, expires_unix_seconds: unix_seconds(expires), root: root.to_vec(), hosts };
+        let signature = root_key.sign(&contents.signed_bytes()).expect("a loaded key can sign");
+        Ok(Self { contents, signature })
     }
 
     /// Who the device will be.
     pub fn identity(&self) -> &Identity {
-        &self.terms.identity
+        &self.contents.identity
     }
 
     /// The servers to enrol at, with their addresses.
     pub fn hosts(&self) -> &[(ServerId, String)] {
-        &self.terms.hosts
+        &self.contents.hosts
     }
 
     pub(crate) fn root(&self) -> &[u8] {
-        &self.terms.root
+        &self.contents.root
     }
 
     pub(crate) fn is_signed_by(&self, root: &[u8]) -> bool {
         let algorithm = webpki::ring::ECDSA_P256_SHA256;
         EndEntityCert::try_from(&CertificateDer::from(root))
-            .and_then(|root| root.verify_signature(algorithm, &self.terms.signed_bytes(), &self.signature))
+            .and_then(|root| root.verify_signature(algorithm, &self.contents.signed_bytes(), &self.signature))
             .is_ok()
     }
 
     pub(crate) fn has_expired(&self, now: SystemTime) -> bool {
-        unix_seconds(now) >= self.terms.expires_unix_seconds
+        unix_seconds(now) >= self.contents.expires_unix_seconds
     }
 }
 
-impl Terms {
+impl Contents {
     fn signed_bytes(&self) -> Vec<u8> {
         codec::encode_onto(PREFIX.into(), self)
     }

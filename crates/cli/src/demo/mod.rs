@@ -43,7 +43,7 @@ pub struct Arguments {
 }
 
 /// Everyone in the story. Only the tills are on the Wi-Fi that fails.
-struct Stage {
+struct Cast {
     troupe: Troupe,
     servers: BTreeMap<ServerId, (Process, Option<ChildStdin>)>,
     wifi: Wifi,
@@ -65,10 +65,10 @@ struct Troupe {
 pub async fn run(arguments: &Arguments) -> Result<()> {
     let (stop, directory) = (stop_signal()?, TempDir::with_prefix("seamline-demo-")?);
     let mut stop = pin!(stop);
-    let mut stage = tokio::select! {
+    let mut cast = tokio::select! {
         outcome = timeout(STORY_TIME_MAX, play(directory.path(), arguments.fast)) => {
             match outcome.unwrap_or_else(|_| bail!("it never got further")) {
-                Ok(stage) => stage,
+                Ok(cast) => cast,
                 Err(error) => return Err(error.context(format!("the story went wrong (the logs are in {})", directory.keep().display()))),
             }
         }
@@ -79,31 +79,31 @@ pub async fn run(arguments: &Arguments) -> Result<()> {
             // Ctrl-C reaches the devices too, and their ends are then no failure.
             biased;
             () = stop => println!("Stopped."),
-            Err(error) = keep_trading(&mut stage) => return Err(error),
+            Err(error) = keep_trading(&mut cast) => return Err(error),
         }
     } else {
         println!("To watch it trade in the console, run: scripts/demo --keep");
         println!("To play with it yourself, run: target/release/seamline up");
     }
-    stage.strike().await
+    cast.strike().await
 }
 
-async fn play(directory: &Path, fast: bool) -> Result<Stage> {
+async fn play(directory: &Path, fast: bool) -> Result<Cast> {
     let started = Instant::now();
-    let mut stage = Stage::set(directory, Duration::from_millis(if fast { 0 } else { 1500 })).await?;
-    story::tell(&mut stage).await?;
+    let mut cast = Cast::set(directory, Duration::from_millis(if fast { 0 } else { 1500 })).await?;
+    story::tell(&mut cast).await?;
     println!("\nEvery ✓ was checked. That took {:.1} s.", started.elapsed().as_secs_f64());
-    Ok(stage)
+    Ok(cast)
 }
 
-async fn keep_trading(stage: &mut Stage) -> Result<Infallible> {
-    let directory = stage.troupe.directory.clone();
-    let is_dead = |id: &&ServerId| !stage.servers.contains_key(id);
-    let dead = *stage.troupe.topology.servers.keys().find(is_dead).context("the story kills a server")?;
+async fn keep_trading(cast: &mut Cast) -> Result<Infallible> {
+    let directory = cast.troupe.directory.clone();
+    let is_dead = |id: &&ServerId| !cast.servers.contains_key(id);
+    let dead = *cast.troupe.topology.servers.keys().find(is_dead).context("the story kills a server")?;
     let (mut server, lifeline) = Process::start(&directory, dead)?;
     let announcement = server.until_serving().await?;
-    stage.servers.insert(dead, (server, lifeline));
-    trade::open(stage).await?;
+    cast.servers.insert(dead, (server, lifeline));
+    trade::open(cast).await?;
     println!(
         "
 The dead server is back, and six tills go on selling. The Wi-Fi fails now and then.
@@ -116,7 +116,7 @@ Ctrl-C stops it all, and deletes that directory.",
         password = ClusterDirectory(&directory).secrets()?.password,
         directory = directory.display(),
     );
-    trade::carry_on(stage).await
+    trade::carry_on(cast).await
 }
 
 impl Troupe {
@@ -130,7 +130,7 @@ impl Troupe {
     }
 }
 
-impl Stage {
+impl Cast {
     async fn set(directory: &Path, pause: Duration) -> Result<Self> {
         let cluster = ClusterDirectory(directory);
         cluster.create(&local_config(SERVER_COUNT, &[SITE.parse()?])?)?;

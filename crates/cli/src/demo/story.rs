@@ -8,38 +8,38 @@ use seamline_core::ServerId;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::{Handheld, Stage};
+use super::{Cast, Handheld};
 
 const PRICE: i64 = 4500;
 const CLEO: &str = "leeds/friday/main/cleo";
 const DEV: &str = "leeds/friday/main/dev";
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-pub async fn tell(stage: &mut Stage) -> Result<()> {
+pub async fn tell(cast: &mut Cast) -> Result<()> {
     println!(
         "Seamline: three servers, two tills, a gate and an office. Each is a real process with its own disk."
     );
-    open(stage).await?;
-    let server = go_offline(stage).await?;
-    let group = try_one_seat_twice(stage).await?;
-    reconnect(stage, server, &group).await?;
-    refund_and_resell(stage).await?;
-    admit(stage).await
+    open(cast).await?;
+    let server = go_offline(cast).await?;
+    let group = try_one_seat_twice(cast).await?;
+    reconnect(cast, server, &group).await?;
+    refund_and_resell(cast).await?;
+    admit(cast).await
 }
 
-async fn open(stage: &mut Stage) -> Result<()> {
-    stage.scene("1. The box office opens").await;
+async fn open(cast: &mut Cast) -> Result<()> {
+    cast.scene("1. The box office opens").await;
     let row = json!([["14A", "14B", "14C", "14D"]]);
-    stage.office.ask(json!({ "op": "create_items", "items": [{ "item": "arena", "seats": row }] })).await?;
-    let stock = stock(&mut stage.office).await?;
+    cast.office.ask(json!({ "op": "create_items", "items": [{ "item": "arena", "seats": row }] })).await?;
+    let stock = stock(&mut cast.office).await?;
     show("office", "puts row 14 on sale: 4 seats, all free", stock["free"] == 4, &stock)?;
 
-    for till in [&mut stage.ada, &mut stage.ben] {
+    for till in [&mut cast.ada, &mut cast.ben] {
         till.ask(json!({ "op": "watch_orders", "day": "friday", "stall": "main" })).await?;
     }
-    stage.gate.ask(json!({ "op": "watch_audit", "day": "friday", "stall": "main" })).await?;
+    cast.gate.ask(json!({ "op": "watch_audit", "day": "friday", "stall": "main" })).await?;
     let hold = json!({ "op": "hold", "item": "arena", "seats": ["14C"] });
-    let held = until(&mut stage.ada, hold, |answer| answer["reason"] != "unavailable").await?;
+    let held = until(&mut cast.ada, hold, |answer| answer["reason"] != "unavailable").await?;
     show(
         "Ada's till",
         "takes the right to sell 14C, in case the network fails",
@@ -49,12 +49,12 @@ async fn open(stage: &mut Stage) -> Result<()> {
 }
 
 /// Returns the server that Ada's till was using.
-async fn go_offline(stage: &mut Stage) -> Result<ServerId> {
-    stage.scene("2. The Wi-Fi fails").await;
+async fn go_offline(cast: &mut Cast) -> Result<ServerId> {
+    cast.scene("2. The Wi-Fi fails").await;
     let mut status =
-        until(&mut stage.ada, json!({ "op": "status" }), |status| !status["server"].is_null()).await?;
-    stage.wifi.switch(false);
-    for (name, till) in [("Ada's till", &mut stage.ada), ("Ben's till", &mut stage.ben)] {
+        until(&mut cast.ada, json!({ "op": "status" }), |status| !status["server"].is_null()).await?;
+    cast.wifi.switch(false);
+    for (name, till) in [("Ada's till", &mut cast.ada), ("Ben's till", &mut cast.ben)] {
         until(till, json!({ "op": "status" }), |status| status["server"].is_null()).await?;
         say(name, "is offline");
     }
@@ -62,13 +62,13 @@ async fn go_offline(stage: &mut Stage) -> Result<ServerId> {
 }
 
 /// Returns the group of the sale that is confirmed.
-async fn try_one_seat_twice(stage: &mut Stage) -> Result<Value> {
-    stage.scene("3. Cleo asks Ada for seat 14C. So does Dev, at Ben's till").await;
+async fn try_one_seat_twice(cast: &mut Cast) -> Result<Value> {
+    cast.scene("3. Cleo asks Ada for seat 14C. So does Dev, at Ben's till").await;
     let timed = async {
         let asked = Instant::now();
-        stage.ada.ask(sell_14c(CLEO)).await.map(|answer| (answer, asked.elapsed()))
+        cast.ada.ask(sell_14c(CLEO)).await.map(|answer| (answer, asked.elapsed()))
     };
-    let ((mut sold, took), refused) = tokio::try_join!(timed, stage.ben.ask(sell_14c(DEV)))?;
+    let ((mut sold, took), refused) = tokio::try_join!(timed, cast.ben.ask(sell_14c(DEV)))?;
     let confirmed =
         format!("CONFIRMED, in {:.1} ms and with no network: this is final", took.as_secs_f64() * 1e3);
     show(
@@ -78,27 +78,26 @@ async fn try_one_seat_twice(stage: &mut Stage) -> Result<Value> {
         &sold,
     )?;
     show("Ben's till", "REFUSED: offline with no rights", refused["reason"] == "offline", &refused)?;
-    let list = stage.gate.ask(json!({ "op": "audit", "day": "friday", "stall": "main" })).await?;
+    let list = cast.gate.ask(json!({ "op": "audit", "day": "friday", "stall": "main" })).await?;
     show("gate", "knows nothing of it yet", list["sales"] == json!([]), &list)?;
     Ok(sold["group"].take())
 }
 
-async fn reconnect(stage: &mut Stage, server: ServerId, group: &Value) -> Result<()> {
-    stage.scene("4. A server dies, and the Wi-Fi comes back").await;
-    stage.kill_server(server).await?;
+async fn reconnect(cast: &mut Cast, server: ServerId, group: &Value) -> Result<()> {
+    cast.scene("4. A server dies, and the Wi-Fi comes back").await;
+    cast.kill_server(server).await?;
     say(&format!("server {server}"), "is killed. It was the one that Ada's till was using");
-    stage.wifi.switch(true);
+    cast.wifi.switch(true);
     let sequence = |group: &Value| group.as_str()?.rsplit(':').next()?.parse::<u64>().ok();
-    stage
-        .ada
+    cast.ada
         .event(|event| event["event"] == "received" && sequence(&event["group"]) >= sequence(group))
         .await?;
     let status =
-        until(&mut stage.ada, json!({ "op": "status" }), |status| !status["server"].is_null()).await?;
+        until(&mut cast.ada, json!({ "op": "status" }), |status| !status["server"].is_null()).await?;
     let moved = format!("finds server {} by itself; the sale is now safe on two servers", status["server"]);
     show("Ada's till", &moved, status["server"] != server.0, &status)?;
 
-    let parts = stage.gate.event(|event| event["sales"][0]["sale"] == CLEO).await?["sales"][0].take();
+    let parts = cast.gate.event(|event| event["sales"][0]["sale"] == CLEO).await?["sales"][0].take();
     show("gate", "shows the sale whole, all in one step:", is_valid(&parts) == Some(true), &parts)?;
     println!("{:19}order   {}", "", CLEO);
     println!("{:19}stock   seat 14C is taken", "");
@@ -107,19 +106,19 @@ async fn reconnect(stage: &mut Stage, server: ServerId, group: &Value) -> Result
     Ok(())
 }
 
-async fn refund_and_resell(stage: &mut Stage) -> Result<()> {
-    stage.scene("5. Cleo can't come after all, and Dev is still waiting").await;
-    stage.ben.event(|event| event["sold"][0] == CLEO).await?;
-    let refund = stage.ben.ask(json!({ "op": "refund", "sale": CLEO })).await?;
+async fn refund_and_resell(cast: &mut Cast) -> Result<()> {
+    cast.scene("5. Cleo can't come after all, and Dev is still waiting").await;
+    cast.ben.event(|event| event["sold"][0] == CLEO).await?;
+    let refund = cast.ben.ask(json!({ "op": "refund", "sale": CLEO })).await?;
     show("Ben's till", "refunds the ticket that Ada sold", refund["total"] == PRICE, &refund)?;
     // The seat is free only once the refund has reached its seam.
-    let sold = until(&mut stage.ben, sell_14c(DEV), |answer| answer["outcome"] == "confirmed").await?;
+    let sold = until(&mut cast.ben, sell_14c(DEV), |answer| answer["outcome"] == "confirmed").await?;
     show("Ben's till", "sells 14C to Dev: CONFIRMED", sold["lines"][0]["seats"][0] == "14C", &sold)?;
 
     let has_resale = |event: &Value| sales(event).any(|parts| parts["sale"] == DEV);
-    stage.gate.event(has_resale).await?;
+    cast.gate.event(has_resale).await?;
     let mut shown = BTreeMap::new();
-    for event in &stage.gate.events {
+    for event in &cast.gate.events {
         for parts in sales(event) {
             shown.insert(
                 parts["sale"].as_str(),
@@ -133,22 +132,22 @@ async fn refund_and_resell(stage: &mut Stage) -> Result<()> {
         "gate",
         "shows the refund, then the resale: 14C never had two tickets",
         in_order,
-        &json!(stage.gate.events),
+        &json!(cast.gate.events),
     )
 }
 
-async fn admit(stage: &mut Stage) -> Result<()> {
-    stage.scene("6. The doors open").await;
+async fn admit(cast: &mut Cast) -> Result<()> {
+    cast.scene("6. The doors open").await;
     let scans = [
         (CLEO, "void", "turns Cleo's refunded ticket away"),
         (DEV, "admitted", "lets Dev in"),
         (DEV, "duplicate", "stops a copy of Dev's ticket"),
     ];
     for (sale, verdict, text) in scans {
-        let scan = stage.gate.ask(json!({ "op": "scan", "sale": sale })).await?;
+        let scan = cast.gate.ask(json!({ "op": "scan", "sale": sale })).await?;
         show("gate", text, scan["verdict"] == verdict, &scan)?;
     }
-    let stock = stock(&mut stage.office).await?;
+    let stock = stock(&mut cast.office).await?;
     let adds_up = [("stock", 4), ("free", 3), ("held", 0), ("sold", 1)]
         .iter()
         .all(|(part, count)| stock[part] == *count);

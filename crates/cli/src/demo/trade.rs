@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::{Handheld, SITE, Stage, Wifi};
+use super::{Cast, Handheld, SITE, Wifi};
 
 const SEATED: &str = "big-top";
 const ROW_SEATS: usize = 48;
@@ -30,24 +30,24 @@ const WIFI_SPELL: Duration = Duration::from_secs(25);
 const QUEUE_AT_THE_GATE_MAX: usize = 64;
 
 /// Puts the festival's stock on sale.
-pub async fn open(stage: &mut Stage) -> Result<()> {
+pub async fn open(cast: &mut Cast) -> Result<()> {
     let row = |row| (1..=ROW_SEATS).map(|seat| format!("{row}{seat}")).collect::<Vec<_>>();
     let mut items = vec![json!({ "item": SEATED, "seats": ROWS.chars().map(row).collect::<Vec<_>>() })];
     items.extend(MERCHANDISE.map(|(item, count)| json!({ "item": item, "count": count })));
-    stage.office.ask(json!({ "op": "create_items", "items": items })).await?;
-    stage.gate.ask(json!({ "op": "watch_gate", "day": "saturday" })).await.map(drop)
+    cast.office.ask(json!({ "op": "create_items", "items": items })).await?;
+    cast.gate.ask(json!({ "op": "watch_gate", "day": "saturday" })).await.map(drop)
 }
 
 /// Trades until it is dropped, or a device fails.
-pub async fn carry_on(stage: &mut Stage) -> Result<Infallible> {
-    let enrol = |name| stage.troupe.enrol(name, Role::Member, None);
+pub async fn carry_on(cast: &mut Cast) -> Result<Infallible> {
+    let enrol = |name| cast.troupe.enrol(name, Role::Member, None);
     let mut more = try_join_all(MORE_TILLS.map(enrol)).await?;
-    let tills = [("ada", &mut stage.ada), ("ben", &mut stage.ben)].into_iter();
+    let tills = [("ada", &mut cast.ada), ("ben", &mut cast.ben)].into_iter();
     let (tickets, queue) = mpsc::channel(QUEUE_AT_THE_GATE_MAX);
     let selling =
         tills.chain(MORE_TILLS.into_iter().zip(&mut more)).map(|(name, till)| sell(name, till, &tickets));
     let (_, never, _) =
-        tokio::try_join!(try_join_all(selling), scan(&mut stage.gate, queue), flicker(&stage.wifi))?;
+        tokio::try_join!(try_join_all(selling), scan(&mut cast.gate, queue), flicker(&cast.wifi))?;
     Ok(never)
 }
 

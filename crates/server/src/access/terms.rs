@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use seamline_core::protocol::{Bar, Goodbye};
-use seamline_core::{Edit, Forbidden, Identity, Moment, Pass, Permit};
+use seamline_core::{Edit, Forbidden, Identity, Issuance, Moment, Permit};
 
 use super::Ruling;
 use crate::Placement;
@@ -19,7 +19,7 @@ const RENEWAL_DIVISOR: u32 = 10;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Presented {
     /// What the certificate says of itself.
-    pub pass: Pass,
+    pub issuance: Issuance,
     /// The server's date when the device connected.
     pub unix_s: u64,
 }
@@ -39,7 +39,7 @@ pub(crate) struct Terms {
 impl Terms {
     /// The terms for a device that has just connected, unless it is not let in at all.
     pub fn new(identity: &Identity, presented: Presented, context: &Context) -> Result<Self, Goodbye> {
-        let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.pass.issued_unix_s));
+        let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.issuance.issued_unix_s));
         Ok(Self {
             bar: bar(identity, presented, &context.atlas.placement)?,
             edition: context.topology.roles.edition(identity.role),
@@ -77,7 +77,7 @@ impl Terms {
         let current = context.topology.permit(identity);
         current.check_group(edits).or_else(|forbidden| {
             let mut known =
-                context.topology.roles.editions(identity.role).iter().skip(self.presented.pass.edition);
+                context.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
             if !known.any(|permissions| Permit { permissions, ..current }.check_group(edits).is_ok()) {
                 return Err(forbidden);
             }
@@ -94,8 +94,8 @@ fn bar(identity: &Identity, presented: Presented, placement: &Placement) -> Resu
     let vouched_unix_s = match placement.rulings.on(identity.device) {
         Some(Ruling::Discarded) => return Err(Goodbye::Discarded),
         Some(Ruling::Revoked) => return Ok(Some(Bar::Revoked)),
-        Some(Ruling::Reinstated(unix_s)) => unix_s.max(presented.pass.issued_unix_s),
-        None => presented.pass.issued_unix_s,
+        Some(Ruling::Reinstated(unix_s)) => unix_s.max(presented.issuance.issued_unix_s),
+        None => presented.issuance.issued_unix_s,
     };
     let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
     Ok((age > placement.rulings.certificate_life).then_some(Bar::Expired))

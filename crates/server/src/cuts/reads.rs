@@ -26,29 +26,29 @@ const GUESTS_MAX: usize = 4096;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ReadMessage {
-    Ask { ticket: Ticket, read: Read },
-    Answer { ticket: Ticket, page: Page, at: Position },
+    Ask { id: ReadId, read: Read },
+    Answer { id: ReadId, page: Page, at: Position },
 }
 
 /// Names a read across servers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ticket {
+pub(crate) struct ReadId {
     /// The asking server's cut. It also keeps an answer from being taken for one to a later run's read.
     after: Position,
     number: u64,
 }
 
 pub(crate) struct Reads {
-    /// Reads of this server's devices that other servers must answer, by ticket number.
+    /// Reads of this server's devices that other servers must answer, by their numbers.
     asked: BTreeMap<u64, Asked>,
-    tickets: u64,
+    ids_issued: u64,
     /// Reads of other servers' devices, waiting for a cut here.
     guests: Vec<Guest>,
     page_bytes: usize,
 }
 
 struct Asked {
-    ticket: Ticket,
+    id: ReadId,
     session: SessionId,
     request: RequestId,
     read: Read,
@@ -59,14 +59,14 @@ struct Asked {
 
 struct Guest {
     from: ServerId,
-    ticket: Ticket,
+    id: ReadId,
     read: Read,
     until: Moment,
 }
 
 impl Reads {
     pub fn new(page_bytes: usize) -> Self {
-        Self { asked: BTreeMap::new(), tickets: 0, guests: Vec::new(), page_bytes }
+        Self { asked: BTreeMap::new(), ids_issued: 0, guests: Vec::new(), page_bytes }
     }
 
     pub fn under_way(&self, session: SessionId) -> usize {
@@ -86,25 +86,24 @@ impl Reads {
         } else if !context.topology.scopes.contains_key(&read.scope) {
             context.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
         } else {
-            self.tickets += 1;
+            self.ids_issued += 1;
             let after = context.state.position().expect("devices are served only once there is a cut");
-            let ticket = Ticket { after, number: self.tickets };
+            let id = ReadId { after, number: self.ids_issued };
             let asked =
-                Asked { ticket, session, request, read, attempts: 0, retry_at: context.now, answer: None };
-            self.asked.insert(ticket.number, asked);
+                Asked { id, session, request, read, attempts: 0, retry_at: context.now, answer: None };
+            self.asked.insert(id.number, asked);
         }
         Ok(())
     }
 
     pub fn on_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
         match message {
-            ReadMessage::Ask { ticket, read } if self.guests.len() < GUESTS_MAX => {
-                self.guests.push(Guest { from, ticket, read, until: now + RETRY_INTERVAL * 2 });
+            ReadMessage::Ask { id, read } if self.guests.len() < GUESTS_MAX => {
+                self.guests.push(Guest { from, id, read, until: now + RETRY_INTERVAL * 2 });
             }
             ReadMessage::Ask { .. } => {}
-            ReadMessage::Answer { ticket, page, at } => {
-                if let Some(asked) = self.asked.get_mut(&ticket.number).filter(|asked| asked.ticket == ticket)
-                {
+            ReadMessage::Answer { id, page, at } => {
+                if let Some(asked) = self.asked.get_mut(&id.number).filter(|asked| asked.id == id) {
                     asked.answer = Some((page, at));
                 }
             }
@@ -122,14 +121,14 @@ impl Reads {
         self.guests.retain(|guest| now < guest.until && state.hosts(guest.read.scope));
         if let Some(at) = state.position() {
             let ready: Vec<_> =
-                self.guests.extract_if(.., |guest| context.await_position(guest.ticket.after)).collect();
-            for Guest { from, ticket, read, .. } in ready {
+                self.guests.extract_if(.., |guest| context.await_position(guest.id.after)).collect();
+            for Guest { from, id, read, .. } in ready {
                 let page = read_page(&read, state, self.page_bytes)?;
-                context.tell_peer(from, ReadMessage::Answer { ticket, page, at }.into());
+                context.tell_peer(from, ReadMessage::Answer { id, page, at }.into());
             }
         }
         self.asked.retain(|_, asked| {
-            let Asked { session, request, ticket, .. } = *asked;
+            let Asked { session, request, id, .. } = *asked;
             if let Some((page, _)) = asked.answer.take_if(|(_, at)| context.await_position(*at)) {
                 cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), now);
                 return false;
@@ -146,8 +145,8 @@ impl Reads {
             }
             let mut hosts = context.topology.hosts(asked.read.scope);
             hosts.retain(|&host| host != context.me && is_present(host));
-            if let Some(&host) = hosts.get((ticket.number as usize + asked.attempts) % hosts.len().max(1)) {
-                context.tell_peer(host, ReadMessage::Ask { ticket, read: asked.read.clone() }.into());
+            if let Some(&host) = hosts.get((id.number as usize + asked.attempts) % hosts.len().max(1)) {
+                context.tell_peer(host, ReadMessage::Ask { id, read: asked.read.clone() }.into());
             }
             (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
             true

@@ -51,8 +51,9 @@ fn today() -> SystemTime {
 }
 
 pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, inbox: &Inbox) {
-    let DeviceCertificate { identity, pass, .. } = &*renewal.certificate;
-    let (device, presented) = (identity.device, Presented { pass: *pass, unix_s: unix_seconds(today()) });
+    let DeviceCertificate { identity, issuance, .. } = &*renewal.certificate;
+    let (device, presented) =
+        (identity.device, Presented { issuance: *issuance, unix_s: unix_seconds(today()) });
     let event = Event::Connected(session, identity.clone(), presented);
     let (mut sender, mut receiver) = link.split(UPLOAD_FRAME_BYTES_MAX);
     let (reply, channel) = outlet::channel();

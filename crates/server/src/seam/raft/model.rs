@@ -34,7 +34,7 @@ enum Rule {
 
 /// The term of each entry, then zeros.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Terms([u8; ENTRIES_MAX]);
+struct EntryTerms([u8; ENTRIES_MAX]);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 struct State {
@@ -42,7 +42,7 @@ struct State {
     /// Sorted.
     network: Vec<Message>,
     crashes: u8,
-    committed: Terms,
+    committed: EntryTerms,
     is_broken: bool,
 }
 
@@ -51,7 +51,7 @@ struct Voter {
     life: u8,
     term: u8,
     has_voted: bool,
-    log: Terms,
+    log: EntryTerms,
     role: Role,
 }
 
@@ -63,17 +63,17 @@ enum Role {
     Leader,
     /// With the first of its two answers: who gave it, and their term and log at the time.
     Starting {
-        heard: Option<(u8, u8, Terms)>,
+        heard: Option<(u8, u8, EntryTerms)>,
         is_forgetful: bool,
     },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Message {
-    Campaign { term: u8, candidate: u8, life: u8, log: Terms },
+    Campaign { term: u8, candidate: u8, life: u8, log: EntryTerms },
     Vote { term: u8, candidate: u8, life: u8 },
-    Append { term: u8, log: Terms },
-    Acknowledge { term: u8, log: Terms },
+    Append { term: u8, log: EntryTerms },
+    Acknowledge { term: u8, log: EntryTerms },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -82,7 +82,7 @@ enum Step {
     Propose,
     Receive(Message),
     Crash,
-    LoseDisk { term: u8, log: Terms },
+    LoseDisk { term: u8, log: EntryTerms },
     Hear(u8),
 }
 
@@ -186,7 +186,7 @@ impl State {
             Message::Append { term, log } if term <= voter.term => Some(Step::LoseDisk { term, log }),
             _ => None,
         });
-        sent.chain([Step::LoseDisk { term: 0, log: Terms::default() }])
+        sent.chain([Step::LoseDisk { term: 0, log: EntryTerms::default() }])
     }
 
     fn propose(&mut self, leader: &mut Voter) -> Option<()> {
@@ -247,7 +247,7 @@ impl Voter {
     }
 
     /// Applies the production rule.
-    fn resume(&mut self, answers: &[(u8, u8, Terms)]) {
+    fn resume(&mut self, answers: &[(u8, u8, EntryTerms)]) {
         let others = answers.iter().map(|&(other, ..)| ServerId(other.into()));
         let mut restart = Restart::new(recollection(self.term, self.log), others.clone());
         for (other, &(_, term, log)) in others.zip(answers) {
@@ -255,11 +255,12 @@ impl Voter {
         }
         let Memory { term, log } = restart.outcome().expect("all have answered");
         let term_at = |index| log.entries.get(index).map_or(0, |entry: &Entry| entry.term as u8);
-        (self.term, self.log, self.role) = (term as u8, Terms(std::array::from_fn(term_at)), Role::Follower);
+        (self.term, self.log, self.role) =
+            (term as u8, EntryTerms(std::array::from_fn(term_at)), Role::Follower);
     }
 }
 
-impl Terms {
+impl EntryTerms {
     fn entries(&self) -> &[u8] {
         &self.0[..self.0.partition_point(|&term| term > 0)]
     }
@@ -273,7 +274,7 @@ impl Terms {
     }
 }
 
-fn recollection(term: u8, log: Terms) -> Recollection {
+fn recollection(term: u8, log: EntryTerms) -> Recollection {
     let entries = log.entries().iter().map(|&term| Entry { term: term.into(), data: Bytes::new() }).collect();
     Recollection {
         memory: Some(Memory { term: term.into(), log: Log { entries, ..Log::default() } }),
