@@ -12,7 +12,7 @@ use seamline_core::rights::{
     Want,
 };
 use seamline_core::{HolderId, LifeId, Row, Scope, WriterId};
-use seamline_server::decide::{Book, Claimant, Draft, Rows};
+use seamline_server::decide::{Book, Claimant, Draft, MemoryCut, Rows};
 use seamline_server::{Finding, Inquiry};
 
 use super::Target;
@@ -45,32 +45,11 @@ static SOUND: LazyLock<Scopes> = LazyLock::new(|| {
     scopes
 });
 
-struct Cut<'a>(&'a Scopes, Scope);
-
-impl Rows for Cut<'_> {
-    fn row(&self, key: &str) -> Row {
-        self.row_in(self.1, key)
-    }
-
-    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
-        self.0[&self.1].scan(prefix)
-    }
-
-    fn reject(&self, _key: &str) {}
-
-    fn row_in(&self, scope: Scope, key: &str) -> Row {
-        self.0.get(&scope).map(|rows| rows.row(key)).unwrap_or_default()
-    }
-
-    fn sites(&self) -> Vec<Scope> {
-        Vec::from_iter((self.1 == root()).then(home))
-    }
-}
-
 fn do_business(scopes: &mut Scopes, is_forced: bool, sequence: u64) {
     for scope in [root(), home()] {
         let writer = if is_forced { WriterId::of_forced_seam(scope, 1) } else { WriterId::of_seam(scope) };
-        let (mut book, cut) = (Book::new(scope, sequence).kept_by(writer), Cut(scopes, scope));
+        let mut book = Book::new(scope, sequence).kept_by(writer);
+        let cut = MemoryCut { scopes, scope, root_and_sites: &[root(), home()], may_be_forged: true };
         let mut draft = book.draft(&cut);
         for (key, _) in [RETURN_PREFIX, NOTICE_PREFIX].into_iter().flat_map(|prefix| cut.scan(prefix)) {
             draft.take_returns(&key);

@@ -11,42 +11,12 @@ use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Version, WriterId, 
 use serde::Serialize;
 
 use super::Booked;
+use super::Rows;
 use super::recalls::Recall;
 use super::seating::{Seating, Seatings};
 
 /// A decision is closed once it has grown to this. The request that takes it there may be larger.
 const DECISION_BYTES_MAX: usize = 1 << 20;
-
-/// One scope's rows in one cut.
-pub trait Rows {
-    /// The row under a key; an empty one if there is none.
-    fn row(&self, key: &str) -> Row;
-    /// The rows under a prefix.
-    fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
-    /// Says that one of the seam's own rows makes no sense. Nothing that was made of these rows may then be used.
-    fn reject(&self, key: &str) {
-        panic!("the seam's row {key:?} makes no sense");
-    }
-    /// A row of another scope in the same cut; an empty one if that scope is not here.
-    fn row_in(&self, _scope: Scope, _key: &str) -> Row {
-        Row::default()
-    }
-    /// The scopes to which this one's stock may be dealt. Only the root has any.
-    fn sites(&self) -> Vec<Scope> {
-        Vec::new()
-    }
-}
-
-impl Rows for BTreeMap<String, Row> {
-    fn row(&self, key: &str) -> Row {
-        self.get(key).cloned().unwrap_or_default()
-    }
-
-    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
-        let rows = self.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
-        rows.filter(|(_, row)| !row.is_empty()).map(|(key, row)| (key.clone(), row.clone())).collect()
-    }
-}
 
 /// A leader's own decisions, for as long as its cut lacks them.
 pub struct Book {

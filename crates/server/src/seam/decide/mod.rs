@@ -15,6 +15,7 @@ mod policy;
 mod recalls;
 mod refunds;
 mod returns;
+mod rows;
 mod seating;
 #[cfg(test)]
 mod slice_tests;
@@ -26,9 +27,10 @@ mod tests;
 mod verdict;
 
 pub(crate) use book::decided_value;
-pub use book::{Book, Draft, Rows};
+pub use book::{Book, Draft};
 pub use claims::{Claimant, Outcome};
 pub use decrees::{Decree, Guard};
+pub use rows::{MemoryCut, Rows};
 pub(crate) use seating::Seatings;
 pub(crate) use soundness::Booked;
 pub(crate) use verdict::{Shelf, Verdict, check_claim};

@@ -13,26 +13,6 @@ const SCOPES: [&str; 3] = ["tour", "north", "south"];
 
 type Scopes = BTreeMap<Scope, BTreeMap<String, Row>>;
 
-struct Cut<'a>(&'a Scopes, Scope);
-
-impl Rows for Cut<'_> {
-    fn row(&self, key: &str) -> Row {
-        self.row_in(self.1, key)
-    }
-
-    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
-        self.0[&self.1].scan(prefix)
-    }
-
-    fn row_in(&self, scope: Scope, key: &str) -> Row {
-        self.0[&scope].row(key)
-    }
-
-    fn sites(&self) -> Vec<Scope> {
-        if self.1 == scopes()[0] { scopes()[1..].to_vec() } else { Vec::new() }
-    }
-}
-
 struct Seams {
     rows: Scopes,
     books: BTreeMap<Scope, Book>,
@@ -56,7 +36,7 @@ impl Seams {
 
     /// Makes a decision that no cut has yet.
     fn draft<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> (T, Option<Group>) {
-        let cut = Cut(&self.rows, scope);
+        let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
         let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
         cut.scan(NOTICE_PREFIX).iter().for_each(|(key, _)| draft.take_returns(key));
         (requests(&mut draft), draft.finish())
@@ -96,7 +76,7 @@ impl Seams {
         let (sequence, name) = (1 << 36, name_at(scope));
         self.books
             .insert(scope, Book::new(scope, sequence).kept_by(WriterId::of_forced_seam(scope, sequence)));
-        let cut = Cut(&self.rows, scope);
+        let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
         let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
         draft.item_mut(&name);
         let forced = draft.finish();

@@ -1,0 +1,72 @@
+//! What decisions are made from: a scope's rows, on a server's disk or in memory.
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Row, Scope};
+
+/// One scope's rows in one cut.
+pub trait Rows {
+    /// The row under a key; an empty one if there is none.
+    fn row(&self, key: &str) -> Row;
+    /// The rows under a prefix.
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
+    /// Says that one of the seam's own rows makes no sense. Nothing that was made of these rows may then be used.
+    fn reject(&self, key: &str) {
+        panic!("the seam's row {key:?} makes no sense");
+    }
+    /// A row of another scope in the same cut; an empty one if that scope is not here.
+    fn row_in(&self, _scope: Scope, _key: &str) -> Row {
+        Row::default()
+    }
+    /// The scopes to which this one's stock may be dealt. Only the root has any.
+    fn sites(&self) -> Vec<Scope> {
+        Vec::new()
+    }
+}
+
+impl Rows for BTreeMap<String, Row> {
+    fn row(&self, key: &str) -> Row {
+        self.get(key).cloned().unwrap_or_default()
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        let rows = self.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
+        rows.filter(|(_, row)| !row.is_empty()).map(|(key, row)| (key.clone(), row.clone())).collect()
+    }
+}
+
+/// One scope of several that are in memory, for deciding without a server.
+pub struct MemoryCut<'a> {
+    /// The rows of each.
+    pub scopes: &'a BTreeMap<Scope, BTreeMap<String, Row>>,
+    /// The one whose seam decides.
+    pub scope: Scope,
+    /// The root, and then the sites.
+    pub root_and_sites: &'a [Scope],
+    /// Whether to carry on after a row that makes no sense, rather than panic.
+    pub may_be_forged: bool,
+}
+
+impl Rows for MemoryCut<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.row_in(self.scope, key)
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        self.scopes[&self.scope].scan(prefix)
+    }
+
+    fn reject(&self, key: &str) {
+        if !self.may_be_forged {
+            self.scopes[&self.scope].reject(key);
+        }
+    }
+
+    fn row_in(&self, scope: Scope, key: &str) -> Row {
+        self.scopes.get(&scope).map(|rows| rows.row(key)).unwrap_or_default()
+    }
+
+    fn sites(&self) -> Vec<Scope> {
+        self.root_and_sites.strip_prefix(&[self.scope]).unwrap_or_default().to_vec()
+    }
+}
