@@ -225,7 +225,7 @@ impl Server {
             self.sessions.on_topology(context!(self, now));
         }
         if has_changed {
-            self.sessions.review_terms(context!(self, now));
+            self.sessions.review_entitlements(context!(self, now));
         }
         Ok(())
     }

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::host::Stage;
+use crate::host::Venue;
 use crate::machine::Blow;
 use crate::timings::{DeviceTimings, ItemUnits};
 use crate::workload::Cause;
@@ -60,11 +60,11 @@ pub struct DeviceHandle {
 
 impl DeviceHandle {
     /// Enrols a device and starts it, and returns once it holds what it watches.
-    pub async fn start(stage: Arc<Stage>, index: DeviceIndex) -> Result<Self> {
-        let name = stage.world.fleet[index].name.clone();
+    pub async fn start(venue: Arc<Venue>, index: DeviceIndex) -> Result<Self> {
+        let name = venue.world.fleet[index].name.clone();
         let (orders, inbox) = mpsc::channel(ORDERS_QUEUED_MAX);
         let task =
-            AbortOnDropHandle::new(tokio::spawn(async move { Driver::new(stage, index)?.run(inbox).await }));
+            AbortOnDropHandle::new(tokio::spawn(async move { Driver::new(venue, index)?.run(inbox).await }));
         let handle = Self { index, name: name.clone(), orders, task };
         match handle.idle().await {
             Ok(()) => Ok(handle),

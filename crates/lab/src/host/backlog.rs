@@ -21,9 +21,9 @@ const TILLS_AT_ONCE: usize = 32;
 
 impl Host {
     pub(super) async fn build_backlog(&mut self) -> Result<()> {
-        let world = &self.stage.world;
+        let world = &self.venue.world;
         let Some(backlog) = &world.workload.backlog else { return Ok(()) };
-        self.stage.say(format_args!(
+        self.venue.say(format_args!(
             "making {} offline sales on each till of the backlog",
             backlog.sales_per_device
         ));
@@ -33,7 +33,7 @@ impl Host {
         });
         let stocked: Vec<_> = stocking.buffer_unordered(TILLS_AT_ONCE).try_collect().await?;
 
-        self.stage.network.impair(Cause::Backlog, Harm::Isolate, world.backlog_nodes());
+        self.venue.network.impair(Cause::Backlog, Harm::Isolate, world.backlog_nodes());
         let selling = stream::iter(stocked).map(async |(device, baskets)| {
             device.order(Order::Suffer(Blow::Strike(Cause::Backlog, Harm::Isolate))).await;
             device.order(Order::SellBacklog(baskets)).await;

@@ -34,7 +34,7 @@ type Read<'a> = (&'a DeviceHandle, Value);
 
 impl Host {
     pub(super) async fn close(&self) -> Result<()> {
-        let world = &self.stage.world;
+        let world = &self.venue.world;
         let away = self.away();
         let is_present = |handle: &&DeviceHandle| match world.fleet[handle.index].job {
             Job::Office { server } => !away.contains(&Node::Server(server)),
@@ -46,17 +46,17 @@ impl Host {
         let markers = markers.filter(|&&server| !away.contains(&Node::Server(server))).count();
 
         // Once every marker shows on a server, so does all that came before any of them: everything.
-        self.stage.say("traffic has stopped: waiting for the fleet to come to rest");
+        self.venue.say("traffic has stopped: waiting for the fleet to come to rest");
         self.settle("drained", &handhelds, drain).await?;
         self.settle("marked", &offices, async |office| mark(world, office).await).await?;
         self.settle("spread", &offices, async |office| count_markers(office, markers).await).await?;
         self.settle("synced", &[&handhelds[..], &offices].concat(), sync).await?;
         self.settle("booked", &offices, async |office| count_returns(world, office).await).await?;
-        self.stage.recorder.quiet();
+        self.venue.recorder.quiet();
         self.board.meet("quiet").await?;
         sleep(CLOCKS_APART_MAX).await;
 
-        self.stage.say("taking the final reads");
+        self.venue.say("taking the final reads");
         let readers: Vec<_> =
             offices.iter().copied().filter(|office| self.is_sites_reader(office, &away)).collect();
         self.take(handhelds.iter().flat_map(|&device| own_reads(world, device))).await;
@@ -75,13 +75,13 @@ impl Host {
 
     /// Hosts that differ put that right at the next lull, which would hide it from the final reads.
     async fn look_for_mending(&self, office: &DeviceHandle) {
-        for scope in scopes_of(&self.stage.world, office) {
+        for scope in scopes_of(&self.venue.world, office) {
             let request = json!({"op": "fetch", "scope": scope, "keys": [MENDED_KEY], "digest": true});
             match office.call_unrecorded(request).await {
                 Ok(found) if found["count"] == 0 => {}
-                Ok(_) => self.stage.recorder.mended(scope),
+                Ok(_) => self.venue.recorder.mended(scope),
                 Err(error) => self
-                    .stage
+                    .venue
                     .recorder
                     .restless(format!("could not ask whether {scope} was mended: {error:#}")),
             }
@@ -97,7 +97,7 @@ impl Host {
 
     /// Whether an office is the first of its site's whose server is there.
     fn is_sites_reader(&self, office: &DeviceHandle, away: &BTreeSet<Node>) -> bool {
-        let fleet = &self.stage.world.fleet;
+        let fleet = &self.venue.world.fleet;
         let hosts = &fleet[fleet[office.index].site].hosts;
         let first = hosts.iter().find(|&&server| !away.contains(&Node::Server(server)));
         first.is_some_and(|&server| fleet[office.index].job == Job::Office { server })
@@ -110,7 +110,7 @@ impl Host {
         devices: &[&DeviceHandle],
         step: impl AsyncFn(&DeviceHandle) -> Result<()>,
     ) -> Result<()> {
-        let deadline = self.stage.clock.instant(self.plan.workload.duration_s + SETTLING_S_MAX);
+        let deadline = self.venue.clock.instant(self.plan.workload.duration_s + SETTLING_S_MAX);
         let persist = async |device| {
             while step(device).await.is_err() {
                 sleep(RETRY_DELAY).await;
@@ -120,9 +120,9 @@ impl Host {
         let late = devices.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err());
         let late: Vec<_> = late.map(|(device, _)| Node::Device(device.index)).collect();
         if !late.is_empty() {
-            let what = format!("not {name} in time: {}", self.stage.world.describe(&late));
-            self.stage.say(&what);
-            self.stage.recorder.restless(what);
+            let what = format!("not {name} in time: {}", self.venue.world.describe(&late));
+            self.venue.say(&what);
+            self.venue.recorder.restless(what);
         }
         self.board.meet(name).await
     }
@@ -134,8 +134,8 @@ impl Host {
         let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         if let Some(first) = failures.first() {
             let what = format!("{} final reads failed, such as: {first:#}", failures.len());
-            self.stage.say(&what);
-            self.stage.recorder.restless(what);
+            self.venue.say(&what);
+            self.venue.recorder.restless(what);
         }
     }
 }

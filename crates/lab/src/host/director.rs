@@ -35,12 +35,12 @@ impl Host {
     /// Runs until traffic stops and the faults that end have ended. Returns each fault's targets, and
     /// what was stranded with them.
     pub(super) async fn direct(&self, earliest_start_unix_s: f64) -> Result<(Vec<Vec<Node>>, Vec<Stranded>)> {
-        let (world, clock) = (&self.stage.world, &self.stage.clock);
+        let (world, clock) = (&self.venue.world, &self.venue.clock);
         let cues = cues(&world.workload);
         let early_s = cues.first().map_or(0.0, |&(at_s, _)| (-at_s).max(0.0));
         let ready_unix_s = earliest_start_unix_s.max(clock.unix_s() + LEAD_IN_S + early_s);
         clock.set_start(self.board.exchange("ready", &ready_unix_s).await?.into_iter().fold(0.0, f64::max));
-        self.stage.say(format_args!("set up in {:.0} s", self.timings.setup_s));
+        self.venue.say(format_args!("set up in {:.0} s", self.timings.setup_s));
 
         let traffic = async {
             clock.reach(-1.0).await;
@@ -66,16 +66,16 @@ impl Host {
         cues: Vec<(f64, Cue)>,
         cut_off: mpsc::UnboundedSender<(usize, Vec<Node>)>,
     ) -> Result<Vec<Vec<Node>>> {
-        let (stage, world) = (&self.stage, &self.stage.world);
+        let (venue, world) = (&self.venue, &self.venue.world);
         let faults = &world.workload.faults;
         let mut targets = BTreeMap::<usize, Vec<Node>>::new();
         let mut aimed_us = BTreeMap::new();
         for (at_s, cue) in cues {
-            stage.clock.reach(at_s).await;
+            venue.clock.reach(at_s).await;
             match cue {
                 Cue::Aim(index) => {
                     let nodes = world.aim(index, &targets, &self.server_loads(index).await?);
-                    aimed_us.insert(index, stage.clock.unix_us());
+                    aimed_us.insert(index, venue.clock.unix_us());
                     if let Harm::Rollback { .. } = faults[index].harm {
                         self.deal(&nodes, Blow::CopyDisk(Cause::Fault(index))).await;
                     }
@@ -88,25 +88,25 @@ impl Host {
                 }
                 Cue::Strike(index) => {
                     let (cause, harm, nodes) = (Cause::Fault(index), faults[index].harm, &targets[&index]);
-                    stage.network.impair(cause, harm, nodes.iter().copied());
+                    venue.network.impair(cause, harm, nodes.iter().copied());
                     self.record_for_servers(nodes, harm, aimed_us[&index], false);
                     self.deal(nodes, Blow::Strike(cause, harm)).await;
                     if faults[index].braced_at_s().is_some() {
                         cut_off.unbounded_send((index, nodes.clone()))?;
                     }
-                    stage.say(format_args!("{harm} {}", world.describe(nodes)));
+                    venue.say(format_args!("{harm} {}", world.describe(nodes)));
                 }
                 Cue::Heal(cause @ Cause::Fault(index)) | Cue::HealAtOnce(cause @ Cause::Fault(index)) => {
                     let (harm, nodes) = (faults[index].harm, &targets[&index]);
-                    stage.network.heal(cause);
+                    venue.network.heal(cause);
                     self.record_for_servers(nodes, harm, aimed_us[&index], true);
                     self.deal(nodes, Blow::Heal(cause)).await;
-                    stage.say(format_args!("end of {harm} {}", world.describe(nodes)));
+                    venue.say(format_args!("end of {harm} {}", world.describe(nodes)));
                 }
                 Cue::Heal(Cause::Backlog) | Cue::HealAtOnce(Cause::Backlog) => {
-                    stage.network.heal(Cause::Backlog);
+                    venue.network.heal(Cause::Backlog);
                     self.deal(&world.backlog_nodes(), Blow::Heal(Cause::Backlog)).await;
-                    stage.say("the backlog returns");
+                    venue.say("the backlog returns");
                 }
             }
         }
@@ -136,7 +136,7 @@ impl Host {
     fn record_for_servers(&self, nodes: &[Node], harm: Harm, copied_us: i64, is_healed: bool) {
         let own = self.servers.iter().map(|server| Node::Server(server.index));
         for node in own.filter(|node| nodes.contains(node)) {
-            self.stage.recorder.fault(node, harm, copied_us, is_healed);
+            self.venue.recorder.fault(node, harm, copied_us, is_healed);
         }
     }
 

@@ -54,7 +54,7 @@ pub struct Share {
 }
 
 /// What everything that runs on a host shares.
-pub(crate) struct Stage {
+pub(crate) struct Venue {
     pub world: World,
     pub cluster: Cluster,
     pub clock: Clock,
@@ -72,7 +72,7 @@ pub(crate) struct Stage {
 struct Host {
     index: usize,
     plan: Plan,
-    stage: Arc<Stage>,
+    venue: Arc<Venue>,
     board: Board,
     servers: Vec<ServerHandle>,
     devices: BTreeMap<DeviceIndex, DeviceHandle>,
@@ -106,7 +106,7 @@ impl Share {
             Recording::start(&self.record, self.host, clock.clone(), offset.uncertainty_s + drift_s)?;
 
         let network = Network::new(Arc::clone(&world.fleet), plan.round_trips());
-        let stage = Arc::new(Stage {
+        let venue = Arc::new(Venue {
             proxy: Proxy::start(network.clone(), plan.server_addresses(&world.fleet)).await?,
             cluster: Plan::cluster(&self.prepared, &self.seamline),
             recorder: recording.recorder(),
@@ -123,23 +123,23 @@ impl Share {
         let timings = HostTimings { plan: plan_text, host: self.host, cores, ..HostTimings::default() };
         let (servers, devices) = Default::default();
         let host =
-            Host { index: self.host, plan, stage: Arc::clone(&stage), board, servers, devices, timings };
+            Host { index: self.host, plan, venue: Arc::clone(&venue), board, servers, devices, timings };
 
         let mut samples = Vec::new();
         let outcome = tokio::select! {
             outcome = host.run(self.start_unix_s) => outcome,
-            never = stage.observe(&mut samples) => never,
+            never = venue.observe(&mut samples) => never,
         };
-        self.keep_logs(&stage)?;
+        self.keep_logs(&venue)?;
         recording.finish()?;
         HostTimings { samples, ..outcome? }.write(&self.record)
     }
 
     /// Copies the logs that have anything in them, before the processes' directories go.
-    fn keep_logs(&self, stage: &Stage) -> Result<()> {
+    fn keep_logs(&self, venue: &Venue) -> Result<()> {
         let folder = self.record.join("logs");
         fs::create_dir_all(&folder)?;
-        for name in stage.world.fleet.nodes().map(|node| stage.world.fleet.name_of(node)) {
+        for name in venue.world.fleet.nodes().map(|node| venue.world.fleet.name_of(node)) {
             let log = self.scratch.join(&name).join("log");
             if log.metadata().is_ok_and(|log| log.len() > 0) {
                 fs::copy(log, folder.join(format!("{name}.log")))?;
@@ -152,16 +152,16 @@ impl Share {
 impl Host {
     async fn run(mut self, earliest_start_unix_s: f64) -> Result<HostTimings> {
         self.set_up().await?;
-        self.timings.setup_s = self.stage.progress.elapsed_s();
+        self.timings.setup_s = self.venue.progress.elapsed_s();
         (self.timings.targets, self.timings.stranded) = self.direct(earliest_start_unix_s).await?;
         self.close().await?;
 
-        let left_over = self.board.measure_offset(&self.stage.clock).await?;
+        let left_over = self.board.measure_offset(&self.venue.clock).await?;
         self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;
-        if machine::is_in_memory(&self.stage.scratch) {
+        if machine::is_in_memory(&self.venue.scratch) {
             self.timings.reductions.push("the disks were in memory, where a sync costs nothing".into());
         }
-        if self.stage.proxy.failed_accepts() > 0 {
+        if self.venue.proxy.failed_accepts() > 0 {
             self.timings
                 .reductions
                 .push("the lab ran out of open files, and kept connections waiting".into());
@@ -174,11 +174,11 @@ impl Host {
 
     /// This host's running devices that pass a test.
     fn devices_where(&self, test: impl Fn(&Device) -> bool) -> impl Iterator<Item = &DeviceHandle> {
-        self.devices.values().filter(move |handle| test(&self.stage.world.fleet[handle.index]))
+        self.devices.values().filter(move |handle| test(&self.venue.world.fleet[handle.index]))
     }
 }
 
-impl Stage {
+impl Venue {
     /// Makes a process's directory, ready for whichever faults may strike it.
     pub fn process(&self, node: Node) -> Result<Process> {
         let directory = self.scratch.join(self.world.fleet.name_of(node));

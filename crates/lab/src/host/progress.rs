@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::Stage;
+use super::Venue;
 use crate::machine::usage;
 use crate::timings::{Answer, HostSample};
 
@@ -60,7 +60,7 @@ impl Progress {
     }
 }
 
-impl Stage {
+impl Venue {
     /// Prints a line, headed by the time into the set-up or into the traffic.
     pub fn say(&self, news: impl std::fmt::Display) {
         match self.clock.now_s() {

@@ -13,7 +13,7 @@ use seamline_core::limits::STOCK_CHANGES_MAX;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{Count, Host, Stage};
+use super::{Count, Host, Venue};
 use crate::cluster::{Endpoints, ServerHandle};
 use crate::device::{DeviceHandle, line_request};
 use crate::world::{
@@ -38,15 +38,15 @@ impl Host {
         self.start_servers().await?;
         self.board.meet("servers").await?;
 
-        self.stage.say("creating the catalog");
+        self.venue.say("creating the catalog");
         self.start_devices(|device| matches!(device.job, Job::Office { .. })).await?;
-        let fleet = &self.stage.world.fleet;
+        let fleet = &self.venue.world.fleet;
         let owners =
             fleet.site_indices().map(|site| (Owner::Site(site), site)).chain([(Owner::Tour, SiteIndex(0))]);
         let stocking = owners.filter_map(|(owner, site)| {
             let job = Job::Office { server: fleet[site].hosts[0] };
             let office = self.devices_where(move |device| device.site == site && device.job == job).next()?;
-            Some(create_items(&self.stage, office, owner))
+            Some(create_items(&self.venue, office, owner))
         });
         try_join_all(stocking).await?;
         self.board.meet("catalog").await?;
@@ -54,39 +54,39 @@ impl Host {
         self.preload().await?;
         self.board.meet("preloaded").await?;
 
-        self.stage.say("starting the tills and gates");
+        self.venue.say("starting the tills and gates");
         self.start_devices(Device::is_handheld).await?;
         self.board.meet("fleet").await?;
         self.build_backlog().await
     }
 
     async fn start_servers(&mut self) -> Result<()> {
-        let (stage, fleet) = (&self.stage, &self.stage.world.fleet);
+        let (venue, fleet) = (&self.venue, &self.venue.world.fleet);
         for server in
             fleet.server_indices().filter(|&server| fleet.host_of(Node::Server(server)) == self.index)
         {
             let [listen, admin] = self.plan.listen_addresses(self.index, server)?;
-            let proxy = Some(stage.proxy.url_for(&fleet.name_of(Node::Server(server))));
+            let proxy = Some(venue.proxy.url_for(&fleet.name_of(Node::Server(server))));
             let (process, endpoints) =
-                (stage.process(Node::Server(server))?, Endpoints { listen, admin, proxy });
+                (venue.process(Node::Server(server))?, Endpoints { listen, admin, proxy });
             self.servers.push(ServerHandle::start(
-                &stage.cluster,
+                &venue.cluster,
                 server,
                 process,
                 endpoints,
-                stage.clock.clone(),
+                venue.clock.clone(),
             ));
         }
-        stage.say(format_args!("starting {} servers", self.servers.len()));
+        venue.say(format_args!("starting {} servers", self.servers.len()));
         let founded = timeout(PATIENCE, try_join_all(self.servers.iter().map(ServerHandle::founded))).await;
         founded.context("the servers did not begin to serve")?.map(drop)
     }
 
     async fn start_devices(&mut self, test: impl Fn(&Device) -> bool) -> Result<()> {
-        let fleet = &self.stage.world.fleet;
+        let fleet = &self.venue.world.fleet;
         let own = fleet.devices_where(|device| device.host == self.index && test(device));
         let starts = stream::iter(own).map(async |index| {
-            let started = timeout(PATIENCE, DeviceHandle::start(Arc::clone(&self.stage), index)).await;
+            let started = timeout(PATIENCE, DeviceHandle::start(Arc::clone(&self.venue), index)).await;
             anyhow::Ok((index, started.with_context(|| format!("{} did not get ready", fleet[index].name))??))
         });
         let started: Vec<_> =
@@ -96,7 +96,7 @@ impl Host {
     }
 
     async fn preload(&mut self) -> Result<()> {
-        let world = &self.stage.world;
+        let world = &self.venue.world;
         let wanted = world.workload.catalog.preload_sales;
         if wanted == 0 {
             return Ok(());
@@ -106,13 +106,13 @@ impl Host {
         if stock < wanted && self.index == 0 {
             self.timings.reductions.push(format!("the catalog has units for only {stock} of the past sales"));
         }
-        self.stage.say(format_args!("making {wanted} past sales"));
+        self.venue.say(format_args!("making {wanted} past sales"));
         let loaders =
             world.fleet.devices_where(|device| device.host == self.index && device.job == Job::Loader);
         let loading = loaders.into_iter().map(|index| {
-            let stage = Arc::clone(&self.stage);
+            let venue = Arc::clone(&self.venue);
             let task = tokio::spawn(async move {
-                load(&stage, DeviceHandle::start(Arc::clone(&stage), index).await?).await
+                load(&venue, DeviceHandle::start(Arc::clone(&venue), index).await?).await
             });
             async { tokio_util::task::AbortOnDropHandle::new(task).await? }
         });
@@ -120,8 +120,8 @@ impl Host {
     }
 }
 
-async fn create_items(stage: &Stage, office: &DeviceHandle, owner: Owner) -> Result<()> {
-    let (catalog, scope) = (&stage.world.catalog, stage.world.scope_of(owner));
+async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner) -> Result<()> {
+    let (catalog, scope) = (&venue.world.catalog, venue.world.scope_of(owner));
     let unseated =
         catalog.indices().filter(|&item| catalog[item].owner == owner && catalog[item].seat.is_none());
     let sections =
@@ -143,7 +143,7 @@ async fn create_items(stage: &Stage, office: &DeviceHandle, owner: Owner) -> Res
     }
     let create = async |batch: Vec<Line>| {
         let items = batch.iter().map(|&line| (catalog.listing(line).item, catalog.stock_of(line))).collect();
-        stage.recorder.remark(office.index, Remark::Catalog { scope: scope.to_owned(), items });
+        venue.recorder.remark(office.index, Remark::Catalog { scope: scope.to_owned(), items });
         let supply = |&line: &Line| match line {
             Line::Item(item) => json!({"item": catalog.listing(line).item, "count": catalog[item].stock}),
             Line::AnySeat(index) => {
@@ -159,15 +159,15 @@ async fn create_items(stage: &Stage, office: &DeviceHandle, owner: Owner) -> Res
 }
 
 /// Makes one loader's past sales, and waits for their receipts. The loader leaves holding nothing.
-async fn load(stage: &Stage, loader: DeviceHandle) -> Result<()> {
-    let world = &stage.world;
+async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
+    let world = &venue.world;
     let mut random = seeded(world.workload.seed, Stream::Choices, loader.index.0 as usize);
     let items =
         past_sales(world, loader.index).into_iter().flat_map(|(item, count)| (0..count).map(move |_| item));
     let requests = (0..)
         .zip(items)
         .map(|(number, item)| past_sale(world, ActionId { device: loader.index, number }, item, &mut random));
-    let sales = stream::iter(requests).map(|request| sell_for_certain(stage, &loader, request));
+    let sales = stream::iter(requests).map(|request| sell_for_certain(venue, &loader, request));
     sales.buffer_unordered(PAST_SALES_IN_FLIGHT).try_collect::<()>().await?;
     loader.call_unrecorded(json!({"op": "hand_back"})).await?;
     loader.call_unrecorded(json!({"op": "sync", "timeout_ms": PATIENCE.as_millis()})).await?;
@@ -184,15 +184,15 @@ fn past_sale(world: &World, id: ActionId, item: ItemIndex, random: &mut impl Rng
 }
 
 /// The units are there, so a refusal only means that the seam is overloaded or still electing a leader.
-async fn sell_for_certain(stage: &Stage, loader: &DeviceHandle, request: Value) -> Result<()> {
+async fn sell_for_certain(venue: &Venue, loader: &DeviceHandle, request: Value) -> Result<()> {
     let mut answer = Value::Null;
     for _ in 0..PAST_SALE_ATTEMPTS_MAX {
         answer = loader.call_unrecorded(request.clone()).await?;
         if answer["outcome"] == "confirmed" {
             let sale = serde_json::from_value(request["sale"].clone())?;
             let lines = serde_json::from_value(answer["lines"].take())?;
-            stage.recorder.remark(loader.index, Remark::Preloaded { sale, lines });
-            stage.progress.add(Count::Preloaded, 1);
+            venue.recorder.remark(loader.index, Remark::Preloaded { sale, lines });
+            venue.progress.add(Count::Preloaded, 1);
             return Ok(());
         }
         tokio::time::sleep(Duration::from_millis(500)).await;

@@ -20,7 +20,7 @@ const DEVICES_PER_REQUEST: usize = 32;
 impl Host {
     /// Asks about a fault's tills, if this host has the office that is to. What it can't find out is left out.
     pub(super) async fn find_stranded(&self, index: usize, targets: Vec<Node>) -> Vec<Stranded> {
-        let (world, clock) = (&self.stage.world, &self.stage.clock);
+        let (world, clock) = (&self.venue.world, &self.venue.clock);
         let fault = &world.workload.faults[index];
         let until_s = fault.until_s(world.workload.duration_s).min(world.workload.duration_s);
         clock.reach((fault.at_s + DELAY_S).min((fault.at_s + until_s) / 2.0)).await;
@@ -44,12 +44,12 @@ impl Host {
         cause: Cause,
         until_s: f64,
     ) -> Vec<Stranded> {
-        let (world, mut found) = (&self.stage.world, Vec::new());
+        let (world, mut found) = (&self.venue.world, Vec::new());
         for tills in tills.chunks(DEVICES_PER_REQUEST) {
             let names: Vec<_> = tills.iter().map(|&till| world.fleet[till].name.as_str()).collect();
             let answer = office.held_by(&names, &world.catalog).await;
             // Once a device is back, the answer is no longer about its absence.
-            let Some(holders) = answer.ok().filter(|_| self.stage.clock.now_s() < until_s) else { break };
+            let Some(holders) = answer.ok().filter(|_| self.venue.clock.now_s() < until_s) else { break };
             for (&device, holders) in tills.iter().zip(holders) {
                 found.push(Stranded { device, cause, holders });
             }

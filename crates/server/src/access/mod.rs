@@ -3,21 +3,21 @@
 //! | file | |
 //! | --- | --- |
 //! | `rulings` | what operators have agreed about single devices, and when certificates expire |
-//! | `terms` | what follows for one session, from those, the device's certificate and its role |
+//! | `entitlement` | what follows for one session, from those, the device's certificate and its role |
 //! | `allowances` | how many connections, claims and rights each device has |
 //! | `quarantine` | where a revoked device's uploads wait for an operator |
 //! | `calls` | what an operator can ask about all this |
 
 mod allowances;
 mod calls;
+mod entitlement;
 mod quarantine;
 mod rulings;
-mod terms;
 
 pub(crate) use allowances::Allowances;
 pub use calls::{DeviceAnswer, DeviceCall, DeviceRefusal};
+pub(crate) use entitlement::Entitlement;
+pub use entitlement::Presented;
 pub use quarantine::QuarantinedRun;
 pub(crate) use quarantine::{Clerk, Custody};
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};
-pub use terms::Presented;
-pub(crate) use terms::Terms;

@@ -31,7 +31,7 @@ pub(super) enum Body {
     /// Between voters.
     Voter(Epoch, VoterMessage),
     /// From a desk. Only a leader that is ready takes notice.
-    Requests(Vec<(Ticket, Request)>),
+    Requests(Vec<(Docket, Request)>),
     /// From a leader to a desk. A new leader sends every desk one with no answers, to say where it is.
     Answers(Answers),
 }
@@ -47,7 +47,7 @@ pub(super) enum VoterMessage {
 
 /// A desk's number for a request. Each start of a server counts on from a random one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Ticket(pub u64);
+pub(super) struct Docket(pub u64);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Request {
@@ -75,7 +75,7 @@ pub(super) struct Answers {
     pub reign: (Epoch, u64),
     /// Every answer but a refusal rests on committed decisions up to this one.
     pub settled: u64,
-    pub answers: Vec<(Ticket, Answer)>,
+    pub answers: Vec<(Docket, Answer)>,
     /// The decision after which `shelves` stood so. It may not be committed yet.
     pub decided: u64,
     /// Items of which claims were refused, so that the desk can refuse the next ones itself.

@@ -194,9 +194,9 @@ impl Seams {
 
     /// Submits a decree to a scope's seam. It may be lost: watch the rows, and submit it again.
     pub fn decree(&mut self, scope: Scope, decree: &Decree, context: &mut Context) {
-        let Some(ticket) = self.desk(scope, context).map(Desk::take_ticket) else { return };
+        let Some(docket) = self.desk(scope, context).map(Desk::take_docket) else { return };
         for &voter in context.atlas.voters(scope) {
-            self.post.send(voter, scope, Body::Requests(vec![(ticket, Request::Decree(decree.clone()))]));
+            self.post.send(voter, scope, Body::Requests(vec![(docket, Request::Decree(decree.clone()))]));
         }
     }
 
@@ -210,8 +210,8 @@ impl Seams {
             }
             Body::Requests(requests) => {
                 if let Some(leader) = voter.and_then(|voter| voter.leader.as_mut()) {
-                    for (ticket, request) in requests {
-                        leader.take_request(context.now, (from, ticket), request);
+                    for (docket, request) in requests {
+                        leader.take_request(context.now, (from, docket), request);
                     }
                 }
             }

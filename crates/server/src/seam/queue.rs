@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use seamline_core::{Moment, ServerId, codec};
 
-use super::message::{Request, Ticket};
+use super::message::{Docket, Request};
 
 /// Requests beyond this are dropped. Their desks send them again.
 const BYTES_MAX: usize = 16 << 20;
 /// The leader is behind once a claim has waited this long.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// The desk that a request came from, and its ticket there.
-pub(super) type Sender = (ServerId, Ticket);
+/// The desk that a request came from, and its docket there.
+pub(super) type Sender = (ServerId, Docket);
 
 #[derive(Default)]
 pub(super) struct Queue {

@@ -13,7 +13,7 @@ use super::Charter;
 use super::decide::Claimant;
 use super::desk::{Desk, Hosted};
 use super::leader::Leader;
-use super::message::{Answer, Answers, Request, Ticket};
+use super::message::{Answer, Answers, Docket, Request};
 
 const DESKS: usize = 6;
 const ITEM: &str = "arena";
@@ -22,7 +22,7 @@ const ONE_WAY_MS: u64 = 40;
 /// From a decision to every cut: a Raft round, a batch's way to a second disk, and its way to the others.
 const SETTLE_MS: u64 = 3 * ONE_WAY_MS + 10;
 
-type Batch = Vec<(Ticket, Request)>;
+type Batch = Vec<(Docket, Request)>;
 
 /// Each queue holds what is on its way, with the millisecond at which it arrives.
 struct Fleet {
@@ -82,7 +82,7 @@ impl Fleet {
         let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
         fleet.leader.take_request(
             fleet.now(),
-            (ServerId(0), Ticket(u64::MAX)),
+            (ServerId(0), Docket(u64::MAX)),
             Request::Stock(DeviceId(0), request),
         );
         fleet.announce_leader();
@@ -153,8 +153,8 @@ impl Fleet {
             self.mark = group.dot.sequence;
         }
         while let Some((_, desk, batch)) = due(&mut self.requests, |first| first.0 <= ms) {
-            for (ticket, request) in batch {
-                self.leader.take_request(now, (ServerId(desk as u16), ticket), request);
+            for (docket, request) in batch {
+                self.leader.take_request(now, (ServerId(desk as u16), docket), request);
             }
         }
         self.leader.settle(self.mark);

@@ -1,10 +1,10 @@
-//! Letting a device in, on the terms that [`crate::access`] sets, and sending it out when those change.
+//! Letting a device in, with the entitlement that [`crate::access`] sets, and sending it out when that changes.
 
 use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, Watched};
 use seamline_core::{Identity, WriterId};
 
 use super::{Phase, Session, Sessions, Trouble};
-use crate::access::{Custody, Terms};
+use crate::access::{Custody, Entitlement};
 use crate::event::Context;
 use crate::{Presented, SessionId};
 
@@ -16,23 +16,25 @@ impl Sessions {
         presented: Presented,
         context: &mut Context,
     ) {
-        let terms = match Terms::new(&identity, presented, context) {
-            Ok(terms) => terms,
+        let entitlement = match Entitlement::new(&identity, presented, context) {
+            Ok(entitlement) => entitlement,
             Err(reason) => return self.dismiss(id, reason, context),
         };
         let now = context.now;
         if let Some(oldest) = self.allowances.open(identity.device, id, now) {
             self.dismiss(oldest, Goodbye::Replaced, context);
         }
-        self.sessions
-            .insert(id, Session { identity, terms, phase: Phase::Connected, heard_at: now, told_at: now });
+        self.sessions.insert(
+            id,
+            Session { identity, entitlement, phase: Phase::Connected, heard_at: now, told_at: now },
+        );
         self.dismiss_if_homeless(id, context);
     }
 
     /// Ends the sessions whose device has been revoked, reinstated or given other permissions. Each calls again, so
-    /// no feed, read or claim has to change its terms half way.
-    pub fn review_terms(&mut self, context: &mut Context) {
-        let stale = self.sessions.iter().filter(|(_, it)| !it.terms.still_hold(&it.identity, context));
+    /// no feed, read or claim has to change its entitlement half way.
+    pub fn review_entitlements(&mut self, context: &mut Context) {
+        let stale = self.sessions.iter().filter(|(_, it)| !it.entitlement.still_holds(&it.identity, context));
         for id in stale.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.dismiss(id, Goodbye::TermsChanged, context);
         }
@@ -49,7 +51,7 @@ impl Sessions {
         let session = self.sessions.get_mut(&id).expect("the session was waiting");
         let writers: Vec<_> =
             hello.runs.iter().map(|&run| WriterId::of_run(session.identity.device, run)).collect();
-        if let Some(bar) = session.terms.bar {
+        if let Some(bar) = session.entitlement.bar {
             session.phase = Phase::Barred;
             context.tell_device(id, ToDevice::Barred(bar));
             let custody = (bar == Bar::Revoked).then(|| Custody { writers: writers.clone() });

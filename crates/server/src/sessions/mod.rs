@@ -21,7 +21,7 @@ use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Positi
 use self::contacts::Departures;
 pub use self::contacts::{Contact, Presence};
 use self::uploads::Uploads;
-use crate::access::{Allowances, Clerk, Terms};
+use crate::access::{Allowances, Clerk, Entitlement};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
 use crate::event::Context;
@@ -45,7 +45,7 @@ pub(crate) struct Sessions {
 
 struct Session {
     identity: Identity,
-    terms: Terms,
+    entitlement: Entitlement,
     phase: Phase,
     heard_at: Moment,
     told_at: Moment,
@@ -226,7 +226,7 @@ impl Sessions {
             }
             (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
             (Phase::Open(_) | Phase::Barred, ToServer::Upload(upload)) => {
-                self.uploads.admit(id, (&session.identity, &mut session.terms), upload, context)?
+                self.uploads.admit(id, (&session.identity, &mut session.entitlement), upload, context)?
             }
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
@@ -373,7 +373,7 @@ impl Sessions {
         let now = context.now;
         let mut silent = Vec::new();
         for (&id, session) in &mut self.sessions {
-            if matches!(session.phase, Phase::Open(_)) && session.terms.take_renewal(context) {
+            if matches!(session.phase, Phase::Open(_)) && session.entitlement.take_renewal(context) {
                 context.output.actions.push(Action::Renew(id));
             }
             if now - session.heard_at > SILENCE_MAX {

@@ -12,7 +12,7 @@ use seamline_core::{Dot, Edit, Group, Identity, Moment, Op, Position, WriterId, 
 
 use super::Trouble;
 use super::backlogs::{Backlogs, GROUPS_PER_TURN};
-use crate::access::{Clerk, Custody, Terms};
+use crate::access::{Clerk, Custody, Entitlement};
 use crate::event::Context;
 use crate::state::late_marker;
 use crate::{SessionId, Tuning};
@@ -76,7 +76,7 @@ impl Uploads {
     pub fn admit(
         &mut self,
         session: SessionId,
-        (identity, terms): (&Identity, &mut Terms),
+        (identity, entitlement): (&Identity, &mut Entitlement),
         upload: Upload,
         context: &mut Context,
     ) -> Result<(), Trouble> {
@@ -100,7 +100,7 @@ impl Uploads {
         let mut groups = Vec::with_capacity(upload.groups.len());
         for (mut edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
             let bytes = check_edits(&edits, home, context.topology).map_err(|error| error.to_string())?;
-            terms.check_group(identity, &edits, context)?;
+            entitlement.check_group(identity, &edits, context)?;
             edits.iter().try_for_each(|edit| check_use(edit, identity, context))?;
             context.output.counters.uploaded_metadata_bytes +=
                 edits.iter().map(Edit::metadata_bytes).sum::<u64>();

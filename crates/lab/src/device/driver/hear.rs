@@ -19,7 +19,7 @@ const QUOTED_BYTES_MAX: usize = 400;
 
 impl Driver {
     pub(super) fn hear(&mut self, line: Bytes) -> Result<()> {
-        let now_s = self.stage.clock.now_s();
+        let now_s = self.venue.clock.now_s();
         let heard =
             serde_json::from_slice(&line).map_err(Into::into).and_then(|output: Output| match output.event {
                 Some(event) => self.hear_event(event, &output, &line, now_s),
@@ -34,14 +34,14 @@ impl Driver {
         let device = self.device();
         let is_timed = device.job == Job::Gate { is_timed: true };
         if device.job != Job::Loader && (device.is_watch_recorded || !["gate", "orders"].contains(&event)) {
-            self.stage.recorder.got(self.index, line.clone());
+            self.venue.recorder.got(self.index, line.clone());
         }
         match event {
             "ready" => self.start_up(),
             "connection" => {
                 let run = self.run.as_mut().context("no process is running")?;
                 let was_connected = std::mem::replace(&mut run.is_connected, output.server.is_some());
-                self.stage
+                self.venue
                     .progress
                     .add(Count::Connected, i64::from(run.is_connected) - i64::from(was_connected));
             }
@@ -70,7 +70,7 @@ impl Driver {
         let open = self.run.as_mut().zip(output.id).and_then(|(run, id)| run.open.remove(&id));
         let (purpose, is_recorded) = open.context("that answers no open request")?;
         if is_recorded {
-            self.stage.recorder.got(self.index, line.clone());
+            self.venue.recorder.got(self.index, line.clone());
         }
         let answer = match (output.ok, output.error) {
             (Some(ok), None) => Ok(ok),
@@ -113,14 +113,14 @@ impl Driver {
         };
         let action = &mut self.timings.actions[number as usize];
         (action.answer, action.answered_s) = (answer, now_s);
-        self.stage.progress.add(Count::of(answer), 1);
+        self.venue.progress.add(Count::of(answer), 1);
         Ok(())
     }
 
     /// Takes in an action's answer, or the settling of a pending sale.
     fn note_outcome(&mut self, number: u32, sale: ActionId, outcome: &Outcome, now_s: f64) -> Result<Answer> {
-        let stage = Arc::clone(&self.stage);
-        let catalog = &stage.world.catalog;
+        let venue = Arc::clone(&self.venue);
+        let catalog = &venue.world.catalog;
         let action = self.timings.actions.get_mut(number as usize).context("the device made no such sale")?;
         let answer = match (outcome.outcome, outcome.reason, outcome.group) {
             (Some("pending"), ..) => Answer::Pending,
@@ -165,15 +165,15 @@ impl Driver {
         action.received_s = action.received_s.min(now_s);
         if is_confirmation {
             action.confirmation_received_s = action.confirmation_received_s.min(now_s);
-            self.stage.progress.add(Count::Received, 1);
+            self.venue.progress.add(Count::Received, 1);
             if action.kind == Kind::Sale {
-                self.stage.noticeable.add(ActionId { device: self.index, number });
+                self.venue.noticeable.add(ActionId { device: self.index, number });
             }
         }
     }
 
     fn note_holdings(&mut self, cause: Cause, answer: &Rights, at_s: f64) {
-        let units = items_in(&answer.rights, &self.stage.world.catalog).collect();
+        let units = items_in(&answer.rights, &self.venue.world.catalog).collect();
         let holdings = Holdings { at_s, holder: answer.holder.clone(), units };
         match self.timings.spells.iter_mut().find(|spell| spell.cause == cause) {
             Some(spell) => spell.holdings = Some(holdings),

@@ -21,7 +21,7 @@ impl Driver {
             self.admission.token = Some(self.make_token().await?);
         }
         let process = &self.supervisor.process;
-        let proxy = self.stage.proxy.url_for(&self.device().name);
+        let proxy = self.venue.proxy.url_for(&self.device().name);
         let mut arguments = ["device", "--json", "--proxy", &proxy].map(OsString::from).to_vec();
         arguments.extend(self.admission.token.iter().flat_map(|token| ["--token".into(), token.into()]));
         arguments.extend(["--data".into(), process.path("data").into()]);
@@ -34,11 +34,11 @@ impl Driver {
     }
 
     async fn make_token(&mut self) -> Result<String> {
-        let (stage, index) = (Arc::clone(&self.stage), self.index);
+        let (venue, index) = (Arc::clone(&self.venue), self.index);
         let making = move || {
-            let device = &stage.world.fleet[index];
+            let device = &venue.world.fleet[index];
             let is_operator = matches!(device.job, Job::Office { .. });
-            stage.cluster.token(&device.name, &stage.world.fleet[device.site].name, is_operator)
+            venue.cluster.token(&device.name, &venue.world.fleet[device.site].name, is_operator)
         };
         tokio::task::spawn_blocking(making).await?
     }
@@ -50,10 +50,10 @@ impl Driver {
         }
         self.admission.on_ready();
         self.trader.forget_sales();
-        for watch in self.trader.watches(&self.stage.world) {
+        for watch in self.trader.watches(&self.venue.world) {
             self.send(watch, Purpose::StartUp, self.device().is_watch_recorded);
         }
-        if let Some(preparation) = self.trader.preparation(&self.stage.world) {
+        if let Some(preparation) = self.trader.preparation(&self.venue.world) {
             self.send(preparation, Purpose::StartUp, false);
         }
         self.close_spells();
@@ -82,23 +82,23 @@ impl Driver {
             let _ = reply.send(Err(anyhow!("{how}")));
         }
         let was_under_fault = self.timings.spells.iter().any(|spell| spell.until_s == f64::INFINITY);
-        self.timings.exits.push(Exit { at_s: self.stage.clock.now_s(), was_under_fault, how });
+        self.timings.exits.push(Exit { at_s: self.venue.clock.now_s(), was_under_fault, how });
     }
 
     pub(super) fn end_run(&mut self) {
         if self.run.take().is_some_and(|run| run.is_connected) {
-            self.stage.progress.add(Count::Connected, -1);
+            self.venue.progress.add(Count::Connected, -1);
         }
     }
 
     pub(super) async fn suffer(&mut self, blow: Blow) -> Result<()> {
         match blow {
             Blow::CopyDisk(cause) => {
-                self.copied_us.insert(cause, self.stage.clock.unix_us());
+                self.copied_us.insert(cause, self.venue.clock.unix_us());
                 self.admission.on_copy(cause);
             }
             Blow::Strike(cause, harm) => {
-                let (from_s, holdings) = (self.stage.clock.now_s(), self.braced.remove(&cause));
+                let (from_s, holdings) = (self.venue.clock.now_s(), self.braced.remove(&cause));
                 self.timings.spells.push(Spell { cause, from_s, until_s: f64::INFINITY, holdings });
                 if harm.kills() {
                     self.kill().await?;
@@ -131,7 +131,7 @@ impl Driver {
 
     fn record_fault(&self, cause: Cause, harm: Harm, is_healed: bool) {
         let copied_us = self.copied_us.get(&cause).copied().unwrap_or_default();
-        self.stage.recorder.fault(Node::Device(self.index), harm, copied_us, is_healed);
+        self.venue.recorder.fault(Node::Device(self.index), harm, copied_us, is_healed);
     }
 
     /// Ends the spells whose faults have ended, if the device is running again.
@@ -139,7 +139,7 @@ impl Driver {
         if self.run.as_ref().is_some_and(|run| run.is_ready) {
             let ended =
                 self.timings.spells.iter_mut().filter(|spell| self.supervisor.harm(spell.cause).is_none());
-            ended.for_each(|spell| spell.until_s = spell.until_s.min(self.stage.clock.now_s()));
+            ended.for_each(|spell| spell.until_s = spell.until_s.min(self.venue.clock.now_s()));
         }
     }
 }

@@ -20,14 +20,14 @@ use super::receipts::Receipts;
 use super::terminal::Terminal;
 use super::trade::Trader;
 use crate::clock::wake_at;
-use crate::host::{Count, Stage};
+use crate::host::{Count, Venue};
 use crate::machine::{Supervisor, usage};
 use crate::timings::{Action, DeviceTimings, Holdings};
 use crate::workload::{Cause, Harm};
 use crate::world::{ActionId, Device, DeviceIndex, Kind, Line, Node, Schedule};
 
 pub(super) struct Driver {
-    stage: Arc<Stage>,
+    venue: Arc<Venue>,
     index: DeviceIndex,
     supervisor: Supervisor,
     admission: Admission,
@@ -68,11 +68,11 @@ enum Purpose {
 }
 
 impl Driver {
-    pub fn new(stage: Arc<Stage>, index: DeviceIndex) -> Result<Self> {
+    pub fn new(venue: Arc<Venue>, index: DeviceIndex) -> Result<Self> {
         Ok(Self {
-            supervisor: Supervisor::new(stage.process(Node::Device(index))?),
-            trader: Trader::new(&stage.world, index),
-            stage,
+            supervisor: Supervisor::new(venue.process(Node::Device(index))?),
+            trader: Trader::new(&venue.world, index),
+            venue,
             index,
             admission: Admission::default(),
             run: None,
@@ -90,7 +90,7 @@ impl Driver {
     pub async fn run(mut self, mut orders: mpsc::Receiver<Order>) -> Result<DeviceTimings> {
         loop {
             let next_turn = self.schedule.as_mut().and_then(Peekable::peek);
-            let turn_due = next_turn.map(|&(at_s, _)| self.stage.clock.instant(at_s));
+            let turn_due = next_turn.map(|&(at_s, _)| self.venue.clock.instant(at_s));
             tokio::select! {
                 order = orders.recv() => match order {
                     Some(order) => self.obey(order).await?,
@@ -110,7 +110,7 @@ impl Driver {
     }
 
     fn device(&self) -> &Device {
-        &self.stage.world.fleet[self.index]
+        &self.venue.world.fleet[self.index]
     }
 
     async fn obey(&mut self, order: Order) -> Result<()> {
@@ -129,7 +129,7 @@ impl Driver {
                 }
             }
             Order::BeginTraffic => {
-                self.schedule = Some(Schedule::new(&self.stage.world, self.index).peekable());
+                self.schedule = Some(Schedule::new(&self.venue.world, self.index).peekable());
                 self.timings.cpu_s -= self.supervisor.process.cpu_time().as_secs_f64();
             }
             Order::EndTraffic => {
@@ -156,18 +156,18 @@ impl Driver {
     }
 
     fn act(&mut self, mut action: Action) {
-        let stage = Arc::clone(&self.stage);
+        let venue = Arc::clone(&self.venue);
         if self.run.as_ref().is_some_and(|run| run.is_connected) {
-            self.trader.refill(&stage.world);
+            self.trader.refill(&venue.world);
         }
         let id = ActionId { device: self.index, number: self.timings.actions.len() as u32 };
-        let Some((request, sale)) = self.trader.act(&stage.world, &stage.noticeable, id, &mut action) else {
+        let Some((request, sale)) = self.trader.act(&venue.world, &venue.noticeable, id, &mut action) else {
             self.timings.idle_turns += 1;
             return;
         };
         self.send(request, Purpose::Action { number: id.number, sale }, true);
-        action.issued_s = stage.clock.now_s();
-        stage.progress.add(Count::Issued, 1);
+        action.issued_s = venue.clock.now_s();
+        venue.progress.add(Count::Issued, 1);
         self.timings.actions.push(action);
     }
 
@@ -182,7 +182,7 @@ impl Driver {
         line.push(b'\n');
         let line = Bytes::from(line);
         if is_recorded {
-            self.stage.recorder.sent(self.index, line.clone());
+            self.venue.recorder.sent(self.index, line.clone());
         }
         run.terminal.send(&line);
         run.open.insert(self.last_request, (purpose, is_recorded));

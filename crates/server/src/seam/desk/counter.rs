@@ -9,7 +9,7 @@ use seamline_core::Moment;
 use seamline_core::rights::{Claim, Item, LastUnits, Refusal, SeatMap, Want};
 
 use crate::seam::decide::{Booked, Rows, Seatings, Shelf, Verdict, decided_value};
-use crate::seam::message::Ticket;
+use crate::seam::message::Docket;
 
 /// A hint this old is checked, by letting one claim through.
 const HINT_CHECK_AGE: Duration = Duration::from_millis(100);
@@ -49,7 +49,7 @@ pub struct Counter {
     forwarded_units: u128,
     forwarded_seats: BTreeSet<String>,
     /// Each with the latest of the seam's decisions that the desk knew of when it came.
-    pub parked: VecDeque<(Ticket, u64)>,
+    pub parked: VecDeque<(Docket, u64)>,
     /// The age of the oldest unit whose sale customers are waiting for, and when they began to.
     unsettled: Option<(Option<u64>, Moment)>,
     pub used_at: Moment,

@@ -16,7 +16,7 @@ use seamline_core::{HolderId, Moment, ServerId, codec};
 pub(super) use self::counter::Hosted;
 use self::counter::{Counter, Triage};
 use super::decide::{Claimant, Seatings};
-use super::message::{Answer, Answers, Epoch, Request, Ticket};
+use super::message::{Answer, Answers, Docket, Epoch, Request};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Before a request is first sent again. Each further wait is longer by all the waiting so far, because a leader
@@ -36,10 +36,10 @@ const MESSAGE_BYTES_MAX: usize = 1 << 20;
 pub(super) struct Desk<Client> {
     /// The last leader heard from, and its epoch and term.
     leader: Option<(ServerId, (Epoch, u64))>,
-    next_ticket: u64,
-    pending: BTreeMap<Ticket, Pending<Client>>,
+    next_docket: u64,
+    pending: BTreeMap<Docket, Pending<Client>>,
     pending_bytes: usize,
-    claims: BTreeMap<HolderId, BTreeMap<ClaimId, Ticket>>,
+    claims: BTreeMap<HolderId, BTreeMap<ClaimId, Docket>>,
     counters: BTreeMap<String, Counter>,
     /// The items that have parked claims.
     crowded: BTreeSet<String>,
@@ -49,7 +49,7 @@ pub(super) struct Desk<Client> {
     /// Stock requests that are done, each with the decision that this server's cut must include first.
     settling: Vec<(u64, Client, Answer)>,
     swept_at: Moment,
-    unsent: Vec<Ticket>,
+    unsent: Vec<Docket>,
     /// Whether the leader has left something unanswered, so that it may be the wrong one.
     is_leader_in_doubt: bool,
     leader_heard_at: Moment,
@@ -68,7 +68,7 @@ impl<Client> Desk<Client> {
     pub fn new(seed: u64) -> Self {
         Self {
             leader: None,
-            next_ticket: seed >> 1,
+            next_docket: seed >> 1,
             pending: BTreeMap::new(),
             pending_bytes: 0,
             claims: BTreeMap::new(),
@@ -123,13 +123,13 @@ impl<Client> Desk<Client> {
         }
         let counter = self.counters.entry(claim.item.clone()).or_default();
         counter.used_at = now;
-        let (ticket, mut sent_at) = (Ticket(self.next_ticket), None);
+        let (docket, mut sent_at) = (Docket(self.next_docket), None);
         match counter.triage(now, &claim, hosted, &mut self.seatings) {
             Triage::Refuse(refusal) => {
                 return self.replies.push((client, Some(refuse(claimant, &claim, hosted, refusal))));
             }
             Triage::Park => {
-                counter.parked.push_back((ticket, counter.latest_decision(hosted)));
+                counter.parked.push_back((docket, counter.latest_decision(hosted)));
                 self.crowded.insert(claim.item.clone());
             }
             Triage::Forward => {
@@ -137,7 +137,7 @@ impl<Client> Desk<Client> {
                 sent_at = Some(now);
             }
         }
-        self.claims.entry(claimant.holder).or_default().insert(claim.id, ticket);
+        self.claims.entry(claimant.holder).or_default().insert(claim.id, docket);
         self.hold(Pending { client, request: Request::Claim(claimant, claim), taken_at: now, sent_at });
     }
 
@@ -152,9 +152,9 @@ impl<Client> Desk<Client> {
     }
 
     /// A number for a request that will not be followed up.
-    pub fn take_ticket(&mut self) -> Ticket {
-        self.next_ticket += 1;
-        Ticket(self.next_ticket - 1)
+    pub fn take_docket(&mut self) -> Docket {
+        self.next_docket += 1;
+        Docket(self.next_docket - 1)
     }
 
     pub fn receive(&mut self, now: Moment, from: ServerId, answers: Answers) {
@@ -163,8 +163,8 @@ impl<Client> Desk<Client> {
             self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
             self.resend(now, |_| Duration::ZERO);
         }
-        for (ticket, answer) in answers.answers {
-            let Some(Pending { client, request, sent_at, .. }) = self.release(ticket) else { continue };
+        for (docket, answer) in answers.answers {
+            let Some(Pending { client, request, sent_at, .. }) = self.release(docket) else { continue };
             match (&request, &answer) {
                 (Request::Stock(..), _) => {
                     self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
@@ -217,16 +217,16 @@ impl<Client> Desk<Client> {
     }
 
     /// The requests to send, in batches, and whom to: the leader, or if that is in doubt, every voter.
-    pub fn take_requests(&mut self) -> (Option<ServerId>, Vec<Vec<(Ticket, Request)>>) {
+    pub fn take_requests(&mut self) -> (Option<ServerId>, Vec<Vec<(Docket, Request)>>) {
         let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
         self.unsent.sort_unstable();
         self.unsent.dedup();
-        for ticket in self.unsent.drain(..) {
-            let Some(Pending { request, .. }) = self.pending.get(&ticket) else { continue };
+        for docket in self.unsent.drain(..) {
+            let Some(Pending { request, .. }) = self.pending.get(&docket) else { continue };
             match batches.last_mut().filter(|_| bytes < MESSAGE_BYTES_MAX) {
-                Some(batch) => batch.push((ticket, request.clone())),
+                Some(batch) => batch.push((docket, request.clone())),
                 None => {
-                    batches.push(vec![(ticket, request.clone())]);
+                    batches.push(vec![(docket, request.clone())]);
                     bytes = 0;
                 }
             }
@@ -242,9 +242,9 @@ impl<Client> Desk<Client> {
     }
 
     fn review_parked(&mut self, now: Moment, item: String, hosted: Option<Hosted<'_>>) {
-        for (ticket, sequence) in std::mem::take(&mut self.counter(&item).parked) {
+        for (docket, sequence) in std::mem::take(&mut self.counter(&item).parked) {
             let (Some(pending), Some(counter)) =
-                (self.pending.get_mut(&ticket), self.counters.get_mut(&item))
+                (self.pending.get_mut(&docket), self.counters.get_mut(&item))
             else {
                 continue;
             };
@@ -255,15 +255,15 @@ impl<Client> Desk<Client> {
                 counter.triage(now, claim, hosted, &mut self.seatings)
             };
             match triage {
-                Triage::Park => counter.parked.push_back((ticket, sequence)),
+                Triage::Park => counter.parked.push_back((docket, sequence)),
                 Triage::Forward => {
                     counter.forwarded(claim);
                     pending.sent_at = Some(now);
-                    self.unsent.push(ticket);
+                    self.unsent.push(docket);
                 }
                 Triage::Refuse(refusal) => {
                     let answer = refuse(*claimant, claim, hosted, refusal);
-                    let released = self.release(ticket);
+                    let released = self.release(docket);
                     self.replies.extend(released.map(|pending| (pending.client, Some(answer))));
                 }
             }
@@ -277,8 +277,8 @@ impl<Client> Desk<Client> {
         (self.swept_at, self.reviewed_mark) = (now, None);
         let expired =
             self.pending.iter().filter(|(_, pending)| now - pending.taken_at >= pending.request.patience());
-        for ticket in expired.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
-            let released = self.release(ticket);
+        for docket in expired.map(|(&docket, _)| docket).collect::<Vec<_>>() {
+            let released = self.release(docket);
             self.replies.extend(released.map(|pending| (pending.client, None)));
         }
         let has_resent = self.resend(now, |pending| {
@@ -295,10 +295,10 @@ impl<Client> Desk<Client> {
     /// Sends again whatever has been unanswered for so long, and says whether there was anything.
     fn resend(&mut self, now: Moment, interval: impl Fn(&Pending<Client>) -> Duration) -> bool {
         let before = self.unsent.len();
-        for (&ticket, pending) in &mut self.pending {
+        for (&docket, pending) in &mut self.pending {
             if pending.sent_at.is_some_and(|sent_at| now - sent_at >= interval(pending)) {
                 pending.sent_at = Some(now);
-                self.unsent.push(ticket);
+                self.unsent.push(docket);
             }
         }
         self.unsent.len() > before
@@ -309,14 +309,14 @@ impl<Client> Desk<Client> {
     }
 
     fn hold(&mut self, pending: Pending<Client>) {
-        let ticket = self.take_ticket();
-        self.unsent.extend(pending.sent_at.map(|_| ticket));
+        let docket = self.take_docket();
+        self.unsent.extend(pending.sent_at.map(|_| docket));
         self.pending_bytes += PENDING_OVERHEAD_BYTES + codec::encoded_len(&pending.request);
-        self.pending.insert(ticket, pending);
+        self.pending.insert(docket, pending);
     }
 
-    fn release(&mut self, ticket: Ticket) -> Option<Pending<Client>> {
-        let pending = self.pending.remove(&ticket)?;
+    fn release(&mut self, docket: Docket) -> Option<Pending<Client>> {
+        let pending = self.pending.remove(&docket)?;
         self.pending_bytes -= PENDING_OVERHEAD_BYTES + codec::encoded_len(&pending.request);
         if let Request::Claim(Claimant { holder, .. }, claim) = &pending.request {
             let claims = self.claims.entry(*holder).or_default();

@@ -1,4 +1,4 @@
-//! The terms of one session: whether its device is barred, and which editions of its role count.
+//! The entitlement of one session: whether its device is barred, and which editions of its role count.
 //!
 //! A certificate's age is the only thing here that rests on a wall clock, and that is a server's. One that runs
 //! ahead bars a device at that server alone, which still takes its uploads. One that runs behind renews nothing.
@@ -24,8 +24,8 @@ pub struct Presented {
     pub unix_s: u64,
 }
 
-/// Fixed for as long as a session lasts. If an operator changes them, the session ends.
-pub(crate) struct Terms {
+/// Fixed for as long as a session lasts. If an operator changes it, the session ends.
+pub(crate) struct Entitlement {
     pub bar: Option<Bar>,
     presented: Presented,
     /// The edition of the device's role.
@@ -36,8 +36,8 @@ pub(crate) struct Terms {
     is_outdated: bool,
 }
 
-impl Terms {
-    /// The terms for a device that has just connected, unless it is not let in at all.
+impl Entitlement {
+    /// The entitlement for a device that has just connected, unless it is not let in at all.
     pub fn new(identity: &Identity, presented: Presented, context: &Context) -> Result<Self, Goodbye> {
         let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.issuance.issued_unix_s));
         Ok(Self {
@@ -50,7 +50,7 @@ impl Terms {
     }
 
     /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
-    pub fn still_hold(&self, identity: &Identity, context: &Context) -> bool {
+    pub fn still_holds(&self, identity: &Identity, context: &Context) -> bool {
         let bar = bar(identity, self.presented, &context.atlas.placement);
         (bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
             && context.topology.roles.edition(identity.role) == self.edition
