@@ -28,11 +28,31 @@ checking devices only in a round with no such fault. That was wrong, as a review
 - **Record the doubt, and send shapes afresh when all hosts agree again.** Chosen (`keeping/doubt.rs`). Digests alone are not sign enough, since in seed 4000000309 they never differed. So each host also
   keeps hashes of recent groups (`state/namesakes.rs`). That costs 4 MiB, and encoding and hashing each group once more; we have not measured the time.
 
+## When the other hosts fail meanwhile
+
+At first the outvoted host dropped its rows and then copied. In seed 4000001640 the others failed in between, and its devices had no service. Unrelated changes then made that seed pass, so the simulator now
+fails the other hosts at that very moment, in a quarter of the theme's runs.
+
+- *Give a scope two places in the store, and switch between them.* There would be no gap at all, but every key, and so every digest, would depend on the place. Only reasoned about.
+- **Store the copy beside the scope, and move it over when it is whole** (`state/spare.rs`). Chosen. The rows are written twice, and the host does not serve the scope while it moves them, but that waits for no other server.
+
+The row that makes devices reload had to move from before the copy to after it, since the host shows its old rows until then.
+
 ## What is left
 
 - Hosts can be compared only in a lull, when their marks are equal. They mend only while three are in touch, if the scope has so many.
 - One version of the forged group is dropped, with any sale in it, and different scopes may keep different versions. The alarm does not name the device.
 - The table of recent groups is in memory. If every host forgets the first version before it meets the second, and the odd host also loses its copy before any lull, nobody knows of the forgery, and a device
   may keep the forged rows until they next change. That breaks the promise that replicas converge. The simulator does not excuse it.
-- **Not fixed:** seed 4000001640, the only one of the theme's first 2,500 that failed. It passes now only because unrelated changes moved its timing. An outvoted host drops a scope, its other hosts fail in the standoff, and devices wait for them. That breaks the promise that work
-  goes on wherever two servers meet. The cure is to keep the old copy until the new one is whole, and the store has room for only one copy of a scope.
+
+### Why that last case stays open
+
+We looked for a simple way to close it, and found none. Each of these was only reasoned about. The root of it is that a host which skips a group it no longer remembers cannot tell a forgery from an honest
+repeat, and honest ones come with every failover: the device uploads again what got no receipt, and the failed server's copy turns up when it returns.
+
+- *Doubt every repeat that the table cannot vouch for.* It is sound, and three lines. But at 60,000 groups a second the table holds four seconds, so nearly every server failure would end with its sites'
+  devices, or for the root all devices, reloading their shapes.
+- *Doubt it only if a host has lost its copy since.* The odd host need not lose it. After a plain restart it replays its log, where the two versions may lie in the other order.
+- *Keep a hash in the mark.* That vouches for the last group only, and the forger sends another after it.
+- *Keep every group's hash until the floor has passed it.* It is a further write for each sale, and a host that has copied the scope since has none of them.
+- *Search the log for the first version.* The log has no index by dot, and that same host's log need not reach back to it.

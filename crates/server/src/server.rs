@@ -254,7 +254,7 @@ impl Server {
             tracing::error!(%scope, "alarm: a device has given one name to two groups");
             self.output.counters.digests_differed += 1;
         }
-        self.keeping.on_cut(&applied, self.atlas.topology().root, &self.lanes, now)?;
+        self.keeping.on_cut(&applied, self.atlas.topology().root)?;
         self.seams.on_cut(&applied, now);
         self.sessions.on_cut(&applied, context!(self, now))?;
         if placement::has_news(&applied) {
@@ -335,7 +335,7 @@ impl Server {
                 && self.keeping.is_whole(self.id, &self.atlas)
                 && self.seams.have_rejoined(),
             cut: self.state.position().map(|position| position.to_string()),
-            scopes: self.state.kept().map(|(scope, kept)| kept.status(scope)).collect(),
+            scopes: self.state.statuses().collect(),
             placement: self.topology().version,
             floor: self.keeping.floor().edition.number,
             sessions: self.sessions.len(),

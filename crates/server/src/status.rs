@@ -91,7 +91,7 @@ pub struct ScopeStatus {
     pub hosted: bool,
     /// How much of its live data is here, before compression.
     pub bytes: u64,
-    /// While it is being copied, how much there is in all.
+    /// While it is being copied, also to replace rows that were outvoted, how much there is in all.
     pub copying_bytes: Option<u64>,
 }
 

@@ -47,6 +47,7 @@ pub(crate) struct Plan {
     pub turmoil_time: Duration,
     pub has_standoff: bool,
     pub has_disaster: bool,
+    pub has_desertion: bool,
     /// What befalls every machine in the famine, if there is one.
     pub famine: Option<Starvation>,
     /// One way: within a region, between regions, and between a device and a server.
@@ -89,6 +90,7 @@ impl Plan {
                 sync_max: dice.millis(500..=3000),
             }),
             has_disaster: false,
+            has_desertion: false,
             topology,
             homes,
             stock,
@@ -145,6 +147,7 @@ impl Plan {
             turmoil_time: Duration::ZERO,
             has_standoff: false,
             has_disaster: false,
+            has_desertion: false,
             famine: None,
             near_delay: Duration::from_micros(500),
             far_delay: Duration::from_millis(40),

@@ -15,7 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use seamline_core::rights::Refusal;
-use seamline_core::{Dot, ServerId, Shape, Units};
+use seamline_core::{Dot, Scope, ServerId, Shape, Units};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
@@ -35,7 +35,7 @@ const SPREAD_TIME_MAX: Duration = Duration::from_secs(15);
 /// Longer than any delay that a server puts before a batch of its own accord.
 const QUIET_TIME: Duration = Duration::from_millis(2500);
 /// By now every server that is cut off has sent its devices away.
-const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
+pub(crate) const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
@@ -73,8 +73,10 @@ pub fn run(seed: u64) -> Outcome {
 
 fn tell(world: &mut World) -> Verdict {
     found(world)?;
-    if world.plan.theme == Theme::Ousting {
-        schism::oust(world)?;
+    match world.plan.theme {
+        Theme::Ousting => schism::oust(world)?,
+        Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
+        _ => {}
     }
     world.begin_turmoil();
     if world.plan.theme == Theme::Forgery {
@@ -173,11 +175,19 @@ fn standoff(world: &mut World) -> Verdict {
     world.has_traffic &= world.dice.percent(50);
     world.run_for(STANDOFF_SETTLING_TIME)?;
     world.has_traffic = false;
-    require_spreading(world, survivors)
+    let topology = world.plan.topology.clone();
+    let home_at = |&survivor: &ServerId| {
+        let homes: Vec<_> =
+            topology.scopes.keys().copied().filter(|&scope| topology.is_host(survivor, scope)).collect();
+        world.dice.pick(&homes).expect("every server hosts the root")
+    };
+    let homes: Vec<_> = survivors[..2].iter().map(home_at).collect();
+    require_spreading(world, survivors, &homes)
 }
 
 /// Devices that have seen what only the failed servers hold must wait. Nobody else may, least of all a newcomer.
-fn require_spreading(world: &mut World, survivors: &[ServerId]) -> Verdict {
+/// There is one of those for each of `homes`.
+pub(crate) fn require_spreading(world: &mut World, survivors: &[ServerId], homes: &[Scope]) -> Verdict {
     let topology = world.plan.topology.clone();
     let is_served = |server: Option<ServerId>| server.is_some_and(|server| survivors.contains(&server));
     let mut devices = world.running_devices();
@@ -185,12 +195,7 @@ fn require_spreading(world: &mut World, survivors: &[ServerId]) -> Verdict {
         let handheld = &world.handhelds[device];
         world.is_wired(device) && handheld.status(world.now).is_some_and(|status| is_served(status.server))
     });
-    for &survivor in &survivors[..2] {
-        let homes: Vec<_> =
-            topology.scopes.keys().copied().filter(|&scope| topology.is_host(survivor, scope)).collect();
-        let home = world.dice.pick(&homes).expect("every server hosts the root");
-        devices.push(world.add_device(home));
-    }
+    devices.extend(homes.iter().map(|&home| world.add_device(home)));
     world.run_for(CHECK_INTERVAL)?;
 
     let [bucket, _] = Bucket::all_in(topology.root);

@@ -48,6 +48,7 @@ impl Theme {
             Self::Access => add_access_changes(&mut plan),
             Self::Chase => add_chase(&mut plan, dice),
             Self::Ousting => plan = plan.in_two_regions(),
+            Self::Forgery if dice.percent(25) => plan = Plan { has_desertion: true, ..plan.in_two_regions() },
             Self::Forgery => {}
             Self::Twins => plan = Plan { has_disaster: true, ..plan.in_two_regions() },
         }

@@ -80,7 +80,8 @@ fn a_forced_voter_that_was_removed_meanwhile_hands_its_seam_over() {
 
 #[test]
 fn hosts_and_devices_agree_again_after_one_name_is_given_to_two_groups() {
-    assert_theme(Theme::Forgery, 40, &["server: differed from another host"]);
+    let paths = ["server: differed from another host", "fault: an outvoted host lost the others"];
+    assert_theme(Theme::Forgery, 40, &paths);
 }
 
 #[test]

@@ -90,8 +90,8 @@ impl Copier {
         let Some(copy) = self.copy.as_mut().filter(|copy| copy.scope == scope) else { return Ok(false) };
         let total_bytes = page.digest.bytes();
         let copying = |through| Stage::Copying { source: from, at: page.at, through, total_bytes };
-        match state.stage(scope) {
-            None if page.after.is_empty() => state.start_scope(scope, copying(Bytes::new()))?,
+        match state.copy_stage(scope) {
+            None if page.after.is_empty() => state.start_copy(scope, copying(Bytes::new()))?,
             Some(Stage::Copying { at, through, .. }) if *at == page.at && *through == page.after => {}
             _ => return Ok(false),
         }
@@ -100,23 +100,23 @@ impl Copier {
         copy.paid_until = copy.paid_until.max(Moment(now.0.saturating_sub(LULL_MAX))) + cost;
         (copy.ask_at, copy.progress_at) = (copy.ask_at.min(copy.paid_until), now);
         if let Some(through) = page.through {
-            return state.copy_in(scope, page.entries, copying(through)).map(|()| false);
+            return state.add_to_copy(scope, page.entries, copying(through)).map(|()| false);
         }
         // After a crash here, the copy resumes with an empty last page, and is checked then.
-        state.copy_in(scope, page.entries, copying(Bytes::from_static(&[0xff])))?;
+        state.add_to_copy(scope, page.entries, copying(Bytes::from_static(&[0xff])))?;
         self.copy = None;
-        if state.digest(scope) == Some(page.digest) {
+        if state.copy_digest(scope) == Some(page.digest) {
             tracing::info!(%scope, %from, total_bytes, "copied a scope");
-            state.copy_in(scope, Entries::new(), Stage::Replaying(page.frontier)).map(|()| true)
+            state.add_to_copy(scope, Entries::new(), Stage::Replaying(page.frontier)).map(|()| true)
         } else {
             tracing::error!(%scope, %from, "alarm: a copy does not add up to its source's digest; starting over");
-            state.drop_scope(scope).map(|()| false)
+            state.drop_copy(scope).map(|()| false)
         }
     }
 
     pub fn on_lost(&mut self, scope: Scope, lost: Position, state: &mut State) -> Result<()> {
-        match state.stage(scope) {
-            Some(Stage::Copying { at, .. }) if *at == lost => state.drop_scope(scope),
+        match state.copy_stage(scope) {
+            Some(Stage::Copying { at, .. }) if *at == lost => state.drop_copy(scope),
             _ => Ok(()),
         }
     }
@@ -130,12 +130,13 @@ impl Copier {
         context: &mut Context,
     ) -> Option<Moment> {
         let (now, state) = (context.now, context.state);
-        let needs_copy = |scope: &Scope| matches!(state.stage(*scope), None | Some(Stage::Copying { .. }));
+        let needs_copy =
+            |scope: &Scope| matches!(state.copy_stage(*scope), None | Some(Stage::Copying { .. }));
         let mut scopes = wanted.iter().copied().filter(needs_copy);
         self.copy.take_if(|copy| !scopes.clone().any(|scope| scope == copy.scope));
         if self.copy.is_none() {
             // A scope that no host offers must not keep the others waiting for ever.
-            let is_begun = |scope: &Scope| state.stage(*scope).is_some();
+            let is_begun = |scope: &Scope| state.copy_stage(*scope).is_some();
             let next = scopes
                 .clone()
                 .find(is_begun)
@@ -163,8 +164,8 @@ impl Copier {
     /// Gives up on a source that has gone silent.
     pub fn tick(&mut self, state: &mut State, now: Moment) -> Result<()> {
         match self.copy.take_if(|copy| now - copy.progress_at.max(copy.paid_until) > SOURCE_PATIENCE) {
-            Some(Copy { scope, .. }) if matches!(state.stage(scope), Some(Stage::Copying { .. })) => {
-                state.drop_scope(scope)
+            Some(Copy { scope, .. }) if matches!(state.copy_stage(scope), Some(Stage::Copying { .. })) => {
+                state.drop_copy(scope)
             }
             _ => Ok(()),
         }
@@ -178,7 +179,7 @@ impl Copy {
         lanes: &Lanes,
         context: &Context,
     ) -> Option<(ServerId, Ask)> {
-        if let Some(Stage::Copying { source, at, through, .. }) = context.state.stage(self.scope) {
+        if let Some(Stage::Copying { source, at, through, .. }) = context.state.copy_stage(self.scope) {
             return Some((*source, Ask::Next { at: *at, after: through.clone() }));
         }
         let mut hosts = lanes.hosts_of(self.scope, context.now);

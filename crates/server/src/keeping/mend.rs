@@ -3,12 +3,13 @@
 //! A dishonest device can bring that about, by uploading two different groups under one dot to two servers at once.
 //! Each host then keeps whichever it met first. Neither is more right, so the host that is outvoted gives up its copy:
 //!
-//! 1. It writes [`MENDED_KEY`]. Every host then sends devices the scope's shapes afresh, since any of them may have
-//!    been shown the rows that are about to go.
-//! 2. Once that is in its cut, it drops the scope and copies it from a host that won.
+//! 1. It copies the scope from a host that won, as a spare, and goes on serving its own rows.
+//! 2. When it needs no other host to bring the spare up to date, it writes [`MENDED_KEY`]. Every host then sends
+//!    devices the scope's shapes afresh, since any of them may have been shown the rows that are about to go.
+//! 3. Once that is in its cut, it installs the spare.
 //!
 //! Nothing that an honest device wrote is lost, because equal marks mean that the winners have all of that too. And
-//! a host yields only while every other that it hears has the scope on disk, so one copy is missing at a time.
+//! the other hosts may fail at any step, since this one always has one whole copy.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,12 +21,12 @@ use super::Checkpoint;
 use crate::disk::Result;
 use crate::event::Context;
 use crate::lanes::Lanes;
-use crate::state::{Applied, Digest, MENDED_KEY};
+use crate::state::{Applied, Digest, MENDED_KEY, State};
 
 /// The pause after one mending doubles with each, so that a device cannot keep a server copying.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(3600);
-/// How many hosts must take part, if a scope has so many. Two are then left while one copies.
+/// How many hosts must take part, if a scope has so many. Fewer could not outvote each other.
 const HOSTS_MIN: usize = 3;
 
 #[derive(Default)]
@@ -44,55 +45,75 @@ struct Mending {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
-    Announcing,
-    Dropping,
     Copying,
+    Announcing,
+    Installing,
 }
 
 impl Mender {
-    /// The edit that announces a mending, if it is this server's turn to yield.
+    /// Begins a mending if it is this server's turn to yield. Returns the edit that announces one, when that is due.
     pub fn tick(
         &mut self,
         lanes: &Lanes,
         checkpoints: &BTreeMap<ServerId, Checkpoint>,
         context: &Context,
     ) -> Result<Option<Edit>> {
-        self.mending.take_if(|it| it.step == Step::Copying && context.state.hosts(it.scope));
-        if context.now < self.resume_at || self.mending.is_some_and(|it| it.step != Step::Announcing) {
+        let (state, now) = (context.state, context.now);
+        let Some(Mending { scope, step, .. }) = &mut self.mending else {
+            if self.resume_at <= now {
+                self.begin(lanes, checkpoints, context);
+            }
+            return Ok(None);
+        };
+        let is_ready = state.whole_spare(*scope).is_some_and(|spare| state.frontier().covers(spare));
+        if *step != Step::Copying || !is_ready {
             return Ok(None);
         }
+        *step = Step::Announcing;
+        let op = Op::Write { replaces: state.row(*scope, MENDED_KEY)?.dots(), value: Bytes::new() };
+        Ok(Some(Edit { scope: *scope, key: MENDED_KEY.to_owned(), op }))
+    }
+
+    fn begin(&mut self, lanes: &Lanes, checkpoints: &BTreeMap<ServerId, Checkpoint>, context: &Context) {
         let outvoted =
             |scope| Some((scope, winner_over(context.me, &poll(scope, lanes, checkpoints, context)?)?));
-        let Some((scope, source)) = context.state.scopes().find_map(outvoted) else { return Ok(None) };
+        let Some((scope, source)) = context.state.scopes().find_map(outvoted) else { return };
         tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
         self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
         self.resume_at = context.now + self.pause;
-        self.mending = Some(Mending { scope, source, step: Step::Announcing });
-        let op = Op::Write { replaces: context.state.row(scope, MENDED_KEY)?.dots(), value: Bytes::new() };
-        Ok(Some(Edit { scope, key: MENDED_KEY.to_owned(), op }))
+        self.mending = Some(Mending { scope, source, step: Step::Copying });
     }
 
-    /// The announcement may have been long on its way, so the source is looked for again.
-    pub fn on_cut(&mut self, applied: &Applied, lanes: &Lanes, now: Moment) {
-        if let Some(mending) =
-            self.mending.take_if(|it| it.step == Step::Announcing && applied.mended.contains(&it.scope))
-            && lanes.hosts_of(mending.scope, now).contains(&mending.source)
+    pub fn on_cut(&mut self, applied: &Applied) {
+        if let Some(Mending { scope, step: step @ Step::Announcing, .. }) = &mut self.mending
+            && applied.mended.contains(scope)
         {
-            self.mending = Some(Mending { step: Step::Dropping, ..mending });
+            *step = Step::Installing;
         }
     }
 
-    /// The scope to drop now, if any. A scope that is no longer `wanted` here needs no mending.
-    pub fn take_outvoted(&mut self, wanted: &[Scope]) -> Option<Scope> {
-        self.mending.take_if(|mending| !wanted.contains(&mending.scope));
-        let mending = self.mending.as_mut().filter(|mending| mending.step == Step::Dropping)?;
-        mending.step = Step::Copying;
-        Some(mending.scope)
+    /// Starts to install the spare, if it is time. Returns the scope that is then no longer hosted.
+    pub fn install(&mut self, lanes: &Lanes, state: &mut State) -> Result<Option<Scope>> {
+        // A scope that was dropped meanwhile needs no mending.
+        self.mending.take_if(|mending| !state.hosts(mending.scope));
+        let Some(Mending { scope, .. }) = self.mending.take_if(|it| it.step == Step::Installing) else {
+            return Ok(None);
+        };
+        if state.whole_spare(scope).is_some_and(|spare| spare.covers(&lanes.base())) {
+            state.start_installing(scope).map(|()| Some(scope))
+        } else {
+            state.drop_copy(scope).map(|()| None)
+        }
     }
 
-    /// Whom to copy a scope from, if it was dropped for being outvoted.
+    /// The scope that is being mended, if any.
+    pub fn scope(&self) -> Option<Scope> {
+        self.mending.map(|mending| mending.scope)
+    }
+
+    /// Whom to copy a scope from, if it is being mended.
     pub fn source_of(&self, scope: Scope) -> Option<ServerId> {
-        self.mending.filter(|it| it.scope == scope && it.step == Step::Copying).map(|it| it.source)
+        self.mending.filter(|mending| mending.scope == scope).map(|mending| mending.source)
     }
 }
 

@@ -111,28 +111,25 @@ impl Keeping {
         let mut progress = Progress::default();
         let topology = atlas.topology();
         let has_skipped = lanes.take_skipped();
-        let outvoted = self.mender.take_outvoted(wanted);
-        let is_unwanted = |scope: &Scope| has_skipped || !wanted.contains(scope) || outvoted == Some(*scope);
+        let is_unwanted = |scope: &Scope| has_skipped || !wanted.contains(scope);
         for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
             tracing::info!(%scope, "dropping a scope");
             progress.has_dropped |= state.hosts(scope);
             state.drop_scope(scope)?;
-            for checkpoint in self.syncing.iter_mut().chain([&mut self.checkpoint]) {
-                checkpoint.scopes.retain(|&other| other != scope);
-            }
-            if scope == topology.root {
-                self.floor = Floor::default();
-            }
+            self.on_unhosted(scope, topology.root);
+        }
+        if let Some(scope) = self.mender.install(lanes, state)? {
+            progress.has_dropped = true;
+            self.on_unhosted(scope, topology.root);
         }
         self.missing = wanted.iter().copied().filter(|&scope| !state.hosts(scope)).collect();
         for scope in self.missing.clone() {
-            // An outvoted host's own log would only give it the same rows again.
-            let may_replay = state.stage(scope).is_none() && self.mender.source_of(scope).is_none();
-            if may_replay && self.is_all_in_log(scope, atlas, &lanes.base()) {
+            if state.stage(scope).is_none() && self.is_all_in_log(scope, atlas, &lanes.base()) {
                 state.start_scope(scope, Stage::Replaying(lanes.base()))?;
             }
             if !progress.has_more {
-                progress.has_more = self.replay(scope, lanes, state)?;
+                progress.has_more =
+                    state.install_page(scope, self.tuning.page_bytes)? || self.replay(scope, lanes, state)?;
             }
             if state.hosts(scope) {
                 progress.has_gained = true;
@@ -142,7 +139,22 @@ impl Keeping {
                 }
             }
         }
+        self.missing.retain(|&scope| !state.hosts(scope));
         Ok(progress)
+    }
+
+    fn on_unhosted(&mut self, scope: Scope, root: Scope) {
+        for checkpoint in self.syncing.iter_mut().chain([&mut self.checkpoint]) {
+            checkpoint.scopes.retain(|&other| other != scope);
+        }
+        if scope == root {
+            self.floor = Floor::default();
+        }
+    }
+
+    /// The scopes that are on their way here, to be hosted or as a spare.
+    fn arriving(&self) -> Vec<Scope> {
+        self.missing.iter().copied().chain(self.mender.scope()).collect()
     }
 
     /// Whether a log that starts at `base` has a scope's whole history, so that there is nothing to copy.
@@ -168,12 +180,13 @@ impl Keeping {
 
     /// Does the part of the work that talks to others. Returns when it next wants to be called.
     pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Result<Option<Moment>> {
-        for &scope in &self.missing {
-            if let Some(Stage::Replaying(frontier)) = context.state.stage(scope) {
+        let arriving = self.arriving();
+        for &scope in &arriving {
+            if let Some(Stage::Replaying(frontier)) = context.state.copy_stage(scope) {
                 context.output.awaited.extend(frontier.beyond(context.state.frontier()));
             }
         }
-        let ask_at = self.copier.poll(&self.missing, |scope| self.mender.source_of(scope), lanes, context);
+        let ask_at = self.copier.poll(&arriving, |scope| self.mender.source_of(scope), lanes, context);
         Ok(if self.source.poll(self.tuning.page_bytes, context)? { Some(context.now) } else { ask_at })
     }
 
@@ -196,9 +209,9 @@ impl Keeping {
         }
     }
 
-    pub fn on_cut(&mut self, applied: &Applied, root: Scope, lanes: &Lanes, now: Moment) -> Result<()> {
+    pub fn on_cut(&mut self, applied: &Applied, root: Scope) -> Result<()> {
         self.doubts.unwritten.extend(&applied.forged);
-        self.mender.on_cut(applied, lanes, now);
+        self.mender.on_cut(applied);
         self.floor.on_cut(applied, root)
     }
 
@@ -226,13 +239,13 @@ impl Keeping {
             output.actions.push(Action::Sync(Volume::State));
         }
         // A scope on its way here will replay the log from an earlier cut, and so may one whose arrival a crash undoes.
-        if self.missing.is_empty() && !has_new_scope {
+        if self.arriving().is_empty() && !has_new_scope {
             lanes.prune(&self.floor.frontier.meet(&self.checkpoint.frontier))?;
         }
         Ok(())
     }
 
-    /// The edit that begins a [`mend`], or raises or lifts a [`doubt`], if a scope here needs one.
+    /// The edit that announces a [`mend`], or raises or lifts a [`doubt`], if a scope here needs one.
     pub fn mend(&mut self, lanes: &Lanes, context: &Context) -> Result<Option<Edit>> {
         let edit = self.doubts.tick(lanes, context)?;
         if edit.is_some() || context.output.counters.digests_differed == 0 {

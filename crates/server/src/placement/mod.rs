@@ -240,9 +240,9 @@ fn decree(current: &Placement, mut next: Placement, mut guards: Vec<Guard>) -> O
 }
 
 fn standing(is_serving: bool, seams: &Seams, context: &Context) -> Standing {
-    let copying = context.state.kept().filter(|(_, kept)| !kept.is_hosted()).map(|(scope, kept)| {
-        let status = kept.status(scope);
-        (scope, status.copying_bytes.map_or(100, |total| (100 * status.bytes / total.max(1)).min(100) as u8))
+    let copying = context.state.statuses().filter(|status| !status.hosted).map(|status| {
+        let percent = |total: u64| (100 * status.bytes / total.max(1)).min(100) as u8;
+        (status.scope, status.copying_bytes.map_or(100, percent))
     });
     Standing {
         version: context.topology.version,

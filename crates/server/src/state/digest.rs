@@ -1,7 +1,10 @@
 //! A running summary of a scope, by which its hosts would notice if they diverged.
 
+use seamline_core::Scope;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::layout;
 
 /// Sums of hashes, so that a change costs one subtraction and one addition, in any order.
 ///
@@ -32,6 +35,11 @@ impl Sum {
 }
 
 impl Digest {
+    /// The sum that a key of the store counts in.
+    pub(super) fn sum_for(&mut self, scope: Scope, stored: &[u8]) -> &mut Sum {
+        if layout::is_row(scope, stored) { &mut self.rows } else { &mut self.marks }
+    }
+
     /// The size of the scope's live data, before compression.
     pub fn bytes(&self) -> u64 {
         self.marks.bytes.wrapping_add(self.rows.bytes)

@@ -32,6 +32,8 @@ pub(crate) enum Stage {
     Replaying(Frontier),
     /// It is at the server's cut, and moves with it.
     Hosted,
+    /// Its rows and marks are arriving from its own [spare](super::spare), which is whole as of `frontier`.
+    Installing { through: Bytes, frontier: Frontier },
 }
 
 /// Marks and rows as they are stored, less the stamps, which mean nothing on another disk.
@@ -54,14 +56,12 @@ pub(crate) struct Recount {
 }
 
 impl Kept {
-    pub fn is_hosted(&self) -> bool {
-        matches!(self.stage, Stage::Hosted)
+    pub(super) fn empty(stage: Stage) -> Self {
+        Self { stage, digest: Digest::default(), graveyard: Graveyard::default() }
     }
 
-    pub fn status(&self, scope: Scope) -> ScopeStatus {
-        let copying_bytes =
-            if let Stage::Copying { total_bytes, .. } = self.stage { Some(total_bytes) } else { None };
-        ScopeStatus { scope, hosted: self.is_hosted(), bytes: self.digest.bytes(), copying_bytes }
+    pub fn is_hosted(&self) -> bool {
+        matches!(self.stage, Stage::Hosted)
     }
 }
 
@@ -98,8 +98,7 @@ impl Recount {
         let (scope, (entries, through)) =
             (self.snapshot.scope, self.snapshot.page(&self.through, bytes_max)?);
         for (key, value) in entries {
-            let Digest { rows, marks } = &mut self.digest;
-            if layout::is_row(scope, &key) { rows } else { marks }.add(&key, &value);
+            self.digest.sum_for(scope, &key).add(&key, &value);
         }
         match through {
             Some(through) => self.through = through,
@@ -139,6 +138,17 @@ impl State {
         self.scopes.iter().map(|(&scope, kept)| (scope, kept))
     }
 
+    /// Of each scope that is kept.
+    pub fn statuses(&self) -> impl Iterator<Item = ScopeStatus> {
+        self.kept().map(|(scope, kept)| {
+            let copying_bytes = match self.copy_stage(scope) {
+                Some(Stage::Copying { total_bytes, .. }) => Some(*total_bytes),
+                _ => self.spares.get(&scope).map(|spare| spare.digest.bytes()),
+            };
+            ScopeStatus { scope, hosted: kept.is_hosted(), bytes: kept.digest.bytes(), copying_bytes }
+        })
+    }
+
     pub fn stage(&self, scope: Scope) -> Option<&Stage> {
         self.scopes.get(&scope).map(|kept| &kept.stage)
     }
@@ -162,6 +172,7 @@ impl State {
     /// Deletes a scope from this disk.
     pub fn drop_scope(&mut self, scope: Scope) -> Result<()> {
         self.scopes.remove(&scope);
+        self.spares.remove(&scope);
         self.cached_marks.clear();
         self.store.write(vec![(layout::kept(scope), None)])?;
         let (from, to) = layout::everything_in(scope);
@@ -171,22 +182,19 @@ impl State {
     /// Starts a scope afresh, empty.
     pub fn start_scope(&mut self, scope: Scope, stage: Stage) -> Result<()> {
         self.drop_scope(scope)?;
-        self.scopes.insert(scope, Kept { stage, digest: Digest::default(), graveyard: Graveyard::default() });
+        self.scopes.insert(scope, Kept::empty(stage));
         self.store.write(vec![self.kept_change(scope)])
     }
 
     /// Stores a page of a copy, and moves on to `stage`.
     pub fn copy_in(&mut self, scope: Scope, entries: Entries, stage: Stage) -> Result<()> {
-        let (first, end) = layout::marks_and_rows(scope);
         let kept = self.kept_mut(scope);
         let mut changes = Changes::with_capacity(entries.len() + 1);
-        for (key, value) in entries.into_iter().filter(|(key, _)| (&first[..]..&end[..]).contains(&&key[..]))
-        {
+        for (key, value) in entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
+            kept.digest.sum_for(scope, &key).add(&key, &value);
             let stored = if layout::is_row(scope, &key) {
-                kept.digest.rows.add(&key, &value);
                 [&codec::encode(&Stamp::default())[..], &value].concat()
             } else {
-                kept.digest.marks.add(&key, &value);
                 value.into()
             };
             changes.push((key.into(), Some(stored)));

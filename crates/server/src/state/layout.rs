@@ -10,6 +10,7 @@
 //! | `/<scope>/r<key>` | a row, and the stamp of its last change |
 //! | `/<scope>/m<writer>` | a mark |
 //! | `/<scope>/t<slot>` | a tombstone that waits to be collected |
+//! | `/<scope>/u<key in the store>` | a mark or row of a [spare](super::spare) |
 
 use seamline_core::{Scope, WriterId, codec};
 use serde::de::DeserializeOwned;
@@ -55,12 +56,22 @@ pub(super) fn grave(scope: Scope, slot: u64) -> Vec<u8> {
     in_scope(scope, b't', &slot.to_be_bytes())
 }
 
+/// These come after all else that a scope has.
+pub(super) fn spare(scope: Scope, stored: &[u8]) -> Vec<u8> {
+    in_scope(scope, b'u', stored)
+}
+
 pub(super) fn kept(scope: Scope) -> Vec<u8> {
     [KEPT, scope.as_str().as_bytes()].concat()
 }
 
 pub(super) fn is_row(scope: Scope, stored: &[u8]) -> bool {
     stored[scope.as_str().len() + 2] == b'r'
+}
+
+pub(super) fn is_mark_or_row(scope: Scope, stored: &[u8]) -> bool {
+    let rest = stored.strip_prefix(b"/").and_then(|rest| rest.strip_prefix(scope.as_str().as_bytes()));
+    matches!(rest, Some([b'/', b'm' | b'r', ..]))
 }
 
 /// The range of keys that a copy of a scope consists of.

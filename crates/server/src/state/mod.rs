@@ -11,6 +11,7 @@ mod layout;
 mod merge;
 mod namesakes;
 mod orphans;
+mod spare;
 mod uses;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub(crate) const DOUBTED_KEY: &str = "$doubted";
 pub(crate) struct State {
     store: Box<dyn Store>,
     scopes: BTreeMap<Scope, Kept>,
+    spares: BTreeMap<Scope, Kept>,
     history: History,
     frontier: Frontier,
     /// None until the first batch of this run's lane is applied.
@@ -77,9 +79,10 @@ impl State {
             stored.into_iter().map(|(scope, kept)| Some((scope.ok()?, kept.ok()?))).collect::<Option<_>>();
         let scopes = scopes
             .ok_or_else(|| DiskError::Damaged(Volume::State, "a scope's record is malformed".into()))?;
-        Ok(Self {
+        let mut state = Self {
             store,
             scopes,
+            spares: BTreeMap::new(),
             history,
             frontier,
             position: None,
@@ -87,7 +90,8 @@ impl State {
             namesakes: Namesakes::new(),
             tombstones,
             incarnation: Incarnation::FIRST,
-        })
+        };
+        state.drop_old_spares().map(|()| state)
     }
 
     /// Must be called before anything is merged, if the cluster was ever restored. See [`late`], [`orphans`] and [`uses`].

@@ -1,0 +1,105 @@
+//! Where a copy goes as it arrives.
+//!
+//! Usually that is the scope's own place, which is empty. But a scope that is hosted must go on serving, whatever
+//! becomes of the copy's source. So its copy is a *spare*, stored beside it. Once whole, the spare is *installed*: moved
+//! over the old rows a page at a time. That needs no other server, and goes on after a restart. A spare that a restart
+//! finds before then is deleted.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use seamline_core::Scope;
+
+use super::kept::Kept;
+use super::{Digest, Entries, Stage, State, layout};
+use crate::disk::Result;
+use crate::lanes::Frontier;
+
+impl State {
+    fn copy(&self, scope: Scope) -> Option<&Kept> {
+        if self.hosts(scope) { &self.spares } else { &self.scopes }.get(&scope)
+    }
+
+    pub fn copy_stage(&self, scope: Scope) -> Option<&Stage> {
+        self.copy(scope).map(|copy| &copy.stage)
+    }
+
+    pub fn copy_digest(&self, scope: Scope) -> Option<Digest> {
+        self.copy(scope).map(|copy| copy.digest)
+    }
+
+    pub fn start_copy(&mut self, scope: Scope, stage: Stage) -> Result<()> {
+        if !self.hosts(scope) {
+            return self.start_scope(scope, stage);
+        }
+        self.drop_spare(scope)?;
+        self.spares.insert(scope, Kept::empty(stage));
+        Ok(())
+    }
+
+    /// Stores a page of a copy, and moves the copy on to `stage`.
+    pub fn add_to_copy(&mut self, scope: Scope, entries: Entries, stage: Stage) -> Result<()> {
+        let Some(spare) = self.spares.get_mut(&scope) else { return self.copy_in(scope, entries, stage) };
+        spare.stage = stage;
+        let entries = entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key));
+        let change = |(key, value): (Bytes, Bytes)| {
+            spare.digest.sum_for(scope, &key).add(&key, &value);
+            (layout::spare(scope, &key), Some(value.into()))
+        };
+        self.store.write(entries.map(change).collect())
+    }
+
+    pub fn drop_copy(&mut self, scope: Scope) -> Result<()> {
+        if self.hosts(scope) { self.drop_spare(scope) } else { self.drop_scope(scope) }
+    }
+
+    pub(super) fn drop_spare(&mut self, scope: Scope) -> Result<()> {
+        self.spares.remove(&scope);
+        self.store.clear(&layout::spare(scope, &[]), &layout::spare(scope, &[0xff]))
+    }
+
+    /// The frontier of a scope's spare, if it is whole.
+    pub fn whole_spare(&self, scope: Scope) -> Option<&Frontier> {
+        if let Stage::Replaying(frontier) = &self.spares.get(&scope)?.stage { Some(frontier) } else { None }
+    }
+
+    /// Gives up a scope's rows for its spare, which must be whole.
+    pub fn start_installing(&mut self, scope: Scope) -> Result<()> {
+        let frontier = self.whole_spare(scope).expect("only a whole spare is installed").clone();
+        self.spares.remove(&scope);
+        self.cached_marks.clear();
+        self.scopes.insert(scope, Kept::empty(Stage::Installing { through: Bytes::new(), frontier }));
+        self.store.write(vec![self.kept_change(scope)])
+    }
+
+    /// Installs about `bytes_max` of a spare, if the scope is at that stage. Returns whether it was.
+    pub fn install_page(&mut self, scope: Scope, bytes_max: usize) -> Result<bool> {
+        let Some(Stage::Installing { through, frontier }) = self.stage(scope).cloned() else {
+            return Ok(false);
+        };
+        let start = layout::spare(scope, &[]);
+        if through.is_empty() {
+            self.store.clear(&layout::everything_in(scope).0, &start)?;
+        }
+        let (from, end) = ([&start[..], &through, &[0]].concat(), layout::spare(scope, &[0xff]));
+        let (mut entries, mut bytes) = (Entries::new(), 0);
+        self.store.scan(&from, &end, &mut |key, value| {
+            entries.push((Bytes::copy_from_slice(&key[start.len()..]), Bytes::copy_from_slice(value)));
+            bytes += key.len() + value.len();
+            if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        if let Some(through) = entries.last().map(|(key, _)| key.clone()) {
+            self.copy_in(scope, entries, Stage::Installing { through, frontier })?;
+        } else {
+            self.copy_in(scope, entries, Stage::Replaying(frontier))?;
+            self.drop_spare(scope)?;
+        }
+        Ok(true)
+    }
+
+    /// Deletes what an earlier run left of spares that are not being installed.
+    pub(super) fn drop_old_spares(&mut self) -> Result<()> {
+        let idle = self.kept().filter(|(_, kept)| !matches!(kept.stage, Stage::Installing { .. }));
+        idle.map(|(scope, _)| scope).collect::<Vec<_>>().into_iter().try_for_each(|it| self.drop_spare(it))
+    }
+}
