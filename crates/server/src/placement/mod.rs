@@ -130,6 +130,10 @@ impl Placing {
         if self.report_at <= context.now || standing != self.own {
             for peer in context.peers() {
                 context.tell_peer(peer, PlacementMessage::Report(standing.clone()).into());
+                // With an empty disk and an old configuration, it may know of nobody who is still here to report to.
+                if self.silent_since.contains_key(&peer) && self.report_at <= context.now {
+                    context.tell_peer(peer, PlacementMessage::Atlas(Box::new(context.atlas.clone())).into());
+                }
             }
             (self.own, self.report_at) = (standing, context.now + REPORT_INTERVAL);
         }
