@@ -112,6 +112,7 @@ def figures(row):
     counters, traffic = row["status"]["counters"], row["status"]["traffic"]
     found = {name.replace("bytes", "KiB"): row[name] / 1024 for name in row if name.endswith("_bytes")}
     found["live_KiB"] = sum(scope["bytes"] for scope in row["status"]["scopes"]) / 1024
+    found["lanes"] = row["status"]["lanes"]
     found["gossip_bytes_per_s"] = traffic["gossip_bytes"] / row["up_s"]
     if "start_ms" in row:
         found["start_ms"] = row["start_ms"]

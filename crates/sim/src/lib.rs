@@ -13,6 +13,7 @@
 //! | `oracle` | what really happened, and whether the store agrees |
 //! | `metadata` | a calm run that measures what causality costs |
 
+mod churn;
 mod coverage;
 mod dice;
 mod disaster;

@@ -26,7 +26,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{forgery, schism};
+use crate::{churn, forgery, schism};
 
 /// Long enough for the most patient device to give up on a silent server, twice over.
 pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
@@ -93,8 +93,10 @@ fn tell(world: &mut World) -> Verdict {
         standoff(world)?;
     }
     heal(world)?;
-    if world.plan.theme == Theme::Forgery {
-        forgery::require_mending(world)?;
+    match world.plan.theme {
+        Theme::Forgery => forgery::require_mending(world)?,
+        Theme::Churn => churn::churn(world)?,
+        _ => {}
     }
     audit(world, false)?;
     if world.plan.famine.is_some() {

@@ -26,11 +26,13 @@ pub enum Theme {
     Forgery,
     /// The cluster is restored, and then every device is, from a copy that has groups which the cluster lost.
     Twins,
+    /// Servers restart often and the floor rises quickly, so that dead lanes are retired amid the faults.
+    Churn,
 }
 
 impl Theme {
-    const ALL: [Self; 6] =
-        [Self::General, Self::Access, Self::Chase, Self::Ousting, Self::Forgery, Self::Twins];
+    const ALL: [Self; 7] =
+        [Self::General, Self::Access, Self::Chase, Self::Ousting, Self::Forgery, Self::Twins, Self::Churn];
 
     /// The first of its seeds.
     pub fn first_seed(self) -> u64 {
@@ -51,6 +53,7 @@ impl Theme {
             Self::Forgery if dice.percent(25) => plan = Plan { has_desertion: true, ..plan.in_two_regions() },
             Self::Forgery => {}
             Self::Twins => plan = Plan { has_disaster: true, ..plan.in_two_regions() },
+            Self::Churn => plan = with_churn(plan, dice),
         }
         plan
     }
@@ -61,6 +64,18 @@ fn add_access_changes(plan: &mut Plan) {
     // That may undo the root's latest changes, and with them an edition that devices have committed under.
     plan.changes.retain(|&change| change != Change::ForceRashly);
     plan.changes.extend(AccessChange::ALL.map(Change::Access));
+}
+
+/// Each step of a retirement needs every server, so the faults leave gaps.
+fn with_churn(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = if plan.topology.servers.len() < 3 { plan.in_two_regions() } else { plan };
+    plan.faults.extend(vec![Fault::ServerKilled; plan.faults.len() / 4 + 1]);
+    plan.faults.extend([Fault::ServerRolledBack; 4]);
+    plan.fault_gap = dice.millis(700..=4000);
+    plan.turmoil_time = dice.millis(15_000..=30_000);
+    plan.action_gap = dice.millis(60..=200);
+    plan.tuning.checkpoint_interval = dice.millis(100..=800);
+    plan
 }
 
 /// The devices share a home and their shapes, so whichever host one turns to has the recent changes in memory.

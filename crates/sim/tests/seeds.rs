@@ -90,6 +90,11 @@ fn hosts_agree_when_an_old_copy_of_a_device_brings_what_a_restore_lost() {
 }
 
 #[test]
+fn dead_lanes_are_retired_and_nothing_is_lost_with_them() {
+    assert_theme(Theme::Churn, 30, &["server: retired dead lanes", "server: carried a straggler's groups"]);
+}
+
+#[test]
 fn the_seeds_that_once_failed_are_clean() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     assert_clean(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());

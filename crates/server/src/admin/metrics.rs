@@ -12,6 +12,7 @@ pub(super) fn render(Report { serving, status, disk, traffic }: &Report) -> Resu
     metrics.gauge("repaired", "Whether it holds again all that it ever acknowledged", status.repaired)?;
     metrics.gauge("disk_in_trouble", "Whether its disk keeps it from running", disk.trouble.is_some())?;
     metrics.gauge("sessions", "Connected devices", status.sessions as f64)?;
+    metrics.gauge("lanes", "How many lanes its cut lists, live or dead", status.lanes as f64)?;
     metrics.gauge("log_bytes", "The size of its lane log", status.log_bytes as f64)?;
     metrics.gauge("placement_version", "The placement that it knows", status.placement as f64)?;
 

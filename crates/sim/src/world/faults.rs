@@ -326,6 +326,19 @@ impl World {
         self.host(server).backup = Some(backup);
     }
 
+    /// Wipes a server, whose old disk is kept, and a device. Returns whether that was allowed.
+    pub fn mislay_disks(&mut self, server: ServerId, device: usize) -> bool {
+        self.back_up(server);
+        let is_wiped = self.harm_server(Fault::ServerWiped, server, Duration::ZERO).is_some();
+        is_wiped && self.harm_device(Fault::DeviceWiped, device, Duration::ZERO).is_some()
+    }
+
+    pub fn restore_disk(&mut self, server: ServerId, down_time: Duration) {
+        if self.roll_back(server, down_time).is_some() {
+            self.coverage.note("fault: a mislaid disk came back");
+        }
+    }
+
     pub(super) fn roll_back(&mut self, server: ServerId, down_time: Duration) -> Option<&'static str> {
         let backup = self.hosts[&server].backup.as_ref()?.copy();
         self.claim_casualty(server).then(|| self.replace_disk(server, backup, down_time))?;
