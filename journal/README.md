@@ -29,7 +29,8 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 **Real machines**
 
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
-- [Retiring rights, and why dead lanes stay](retiring-rights.md)
+- [Retiring rights](retiring-rights.md)
+- [Retiring dead lanes](retiring-lanes.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)

@@ -1,4 +1,4 @@
-# Retiring rights, and why dead lanes stay
+# Retiring rights
 
 ## The problem
 
@@ -37,18 +37,9 @@ existed, where it used to be refused. At first any device could. Now the seam ke
 We looked at narrowing that exception further, by reasoning only. A row for each life and lender, or the highest number retired, leaves a forger to pick a key that fits. Only a row for each retired right is exact, and that is the
 growth which this entry removed. Nor does a made-up right take a unit from anyone: no seam reads it, so it gains nothing over an order with no spend at all. We left it.
 
-## Dead lanes: not collected
+## Dead lanes
 
-A dead lane's last position is in every frontier, not only in its row. It answers the question "do you have this batch?", which a device that was away or a server with an old
-disk may ask at any time. To forget it, a server must tell a forgotten lane from one that it has not heard of *yet*, and lane ids are random. We found two ways, and built neither.
-
-- **Number each server's starts, and take all below a horizon as had.** An old disk reuses a number. Two servers that come back with old disks while cut off from the rest give
-  receipts in such a lane, and everyone else then skips its batches as had. Today that costs nothing. Numbering by the clock has the same hole, and lets a clock decide safety.
-- **Take a forgotten lane as not had.** That errs on the safe side. But a device with an old bookmark can then be served only after a roll call of the whole cluster, so one absent
-  server delays it. And an old disk's pull must be answered by learning lanes again, or all the others conclude that they are below the floor and drop their scopes.
-
-The second looks workable, and touches every frontier in the protocol. What it would save is about 65 bytes a start: 350 kB if 30 servers restart daily for half a year. A start of a
-server thus costs what an opening of a device does, give or take: one small row. **So a cluster still grows with its restarts.**
+At first we left them, at about 65 bytes a start: 350 kB if 30 servers restart daily for half a year. Both ways that we saw to forget one were unsafe or slow. [A third](retiring-lanes.md) is now built.
 
 ## What else the soak showed
 
