@@ -266,6 +266,12 @@ async fn dead_servers_a_leaderless_seam_and_a_pending_sale_all_show() {
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
     let items = json!([{ "item": "tent", "count": 5 }]);
     till.until(json!({ "op": "create_items", "scope": "south", "items": items }), json!({})).await;
+    // Otherwise a view from before the first election could pass for one from after the deaths.
+    let is_led = async || {
+        let shown: Value = serde_json::from_str(&status(&cluster, "--json").await).unwrap();
+        !shown["scopes"][1]["leader"].is_null()
+    };
+    eventually("south's leader to show", is_led).await;
     cluster.kill(4).await;
     cluster.kill(5).await;
     let tent = json!({ "scope": "south", "item": "tent", "count": 2, "price": 1 });
