@@ -19,7 +19,7 @@ use crate::lanes::{Frontier, Step};
 use crate::placement::{Atlas, PLACEMENT_KEY, Placement};
 use crate::seam::decide::{Book, Decree, Draft, decided_value};
 use crate::seam::{CHARTER_KEY, with_rows};
-use crate::state::{Stage, State};
+use crate::state::{Readiness, State};
 
 /// How many rows go into one decision.
 const ROWS_PER_DECISION: usize = 1024;
@@ -40,7 +40,7 @@ impl Backup {
         let mut next = || pieces.next().ok_or_else(|| damaged("it has no end"))?.map(|piece| piece.0);
         let mut state = open_state(scratch)?;
         state.expect_orphans(label.topology.incarnation);
-        let loading = || Stage::Replaying(Frontier::default());
+        let loading = || Readiness::Replaying(Frontier::default());
         label.digests.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
         let listed = |scope| {
             let is_listed = label.digests.contains_key(&scope);
@@ -88,7 +88,7 @@ impl Backup {
         let sites = topology.scopes.keys().copied().filter(|&scope| scope != topology.root);
         for scope in sites.chain([topology.root]) {
             if !self.state.hosts(scope) {
-                self.state.start_scope(scope, Stage::Hosted)?;
+                self.state.start_scope(scope, Readiness::Hosted)?;
             }
             let sequence = self.state.mark(scope, WriterId::of_seam(scope))?;
             let sequence = sequence.max(topology.incarnation.first_sequence());
@@ -125,12 +125,12 @@ impl Backup {
         }
         for &scope in topology.scopes.keys().filter(|&&scope| topology.is_host(server, scope)) {
             let snapshot = self.state.snapshot(scope).expect("every scope was loaded");
-            state.start_scope(scope, Stage::Hosted)?;
+            state.start_scope(scope, Readiness::Hosted)?;
             let mut next = Some(Bytes::new());
             while let Some(after) = next {
                 let entries;
                 (entries, next) = snapshot.page(&after, Tuning::default().page_bytes)?;
-                state.copy_in(scope, entries, Stage::Hosted)?;
+                state.copy_in(scope, entries, Readiness::Hosted)?;
             }
             assert_eq!(state.digest(scope), Some(snapshot.digest), "a copy adds up to its source");
         }

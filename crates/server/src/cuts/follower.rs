@@ -169,7 +169,7 @@ mod tests {
     use crate::SessionId;
     use crate::cuts::watches::Watches;
     use crate::lanes::{Frontier, Step};
-    use crate::state::Stage as ScopeStage;
+    use crate::state::Readiness;
     use crate::storage::Database;
 
     #[test]
@@ -177,7 +177,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut state = State::open(Box::new(Database::open(directory.path())?), 1)?;
         let shape = Shape::new("site".parse().unwrap(), "");
-        state.start_scope(shape.scope, ScopeStage::Replaying(Frontier::default()))?;
+        state.start_scope(shape.scope, Readiness::Replaying(Frontier::default()))?;
         state.replay(shape.scope, Vec::new(), Frontier::default())?;
         let mut watches = Watches::default();
         watches.add(&shape, (SessionId(1), ShapeId(1)), Duration::ZERO, state.stamp());

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::Result;
 use crate::event::Context;
 use crate::lanes::{Frontier, Lanes};
-use crate::state::{Digest, Entries, Stage, State};
+use crate::state::{Digest, Entries, Readiness, State};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// How much of a lull may be made up for afterwards.
@@ -89,10 +89,10 @@ impl Copier {
     ) -> Result<bool> {
         let Some(copy) = self.copy.as_mut().filter(|copy| copy.scope == scope) else { return Ok(false) };
         let total_bytes = page.digest.bytes();
-        let copying = |through| Stage::Copying { source: from, at: page.at, through, total_bytes };
-        match state.copy_stage(scope) {
+        let copying = |through| Readiness::Copying { source: from, at: page.at, through, total_bytes };
+        match state.copy_readiness(scope) {
             None if page.after.is_empty() => state.start_copy(scope, copying(Bytes::new()))?,
-            Some(Stage::Copying { at, through, .. }) if *at == page.at && *through == page.after => {}
+            Some(Readiness::Copying { at, through, .. }) if *at == page.at && *through == page.after => {}
             _ => return Ok(false),
         }
         let bytes: usize = page.entries.iter().map(|(key, value)| key.len() + value.len()).sum();
@@ -107,7 +107,7 @@ impl Copier {
         self.copy = None;
         if state.copy_digest(scope) == Some(page.digest) {
             tracing::info!(%scope, %from, total_bytes, "copied a scope");
-            state.add_to_copy(scope, Entries::new(), Stage::Replaying(page.frontier)).map(|()| true)
+            state.add_to_copy(scope, Entries::new(), Readiness::Replaying(page.frontier)).map(|()| true)
         } else {
             tracing::error!(%scope, %from, "alarm: a copy does not add up to its source's digest; starting over");
             state.drop_copy(scope).map(|()| false)
@@ -115,8 +115,8 @@ impl Copier {
     }
 
     pub fn on_lost(&mut self, scope: Scope, lost: Position, state: &mut State) -> Result<()> {
-        match state.copy_stage(scope) {
-            Some(Stage::Copying { at, .. }) if *at == lost => state.drop_copy(scope),
+        match state.copy_readiness(scope) {
+            Some(Readiness::Copying { at, .. }) if *at == lost => state.drop_copy(scope),
             _ => Ok(()),
         }
     }
@@ -131,12 +131,12 @@ impl Copier {
     ) -> Option<Moment> {
         let (now, state) = (context.now, context.state);
         let needs_copy =
-            |scope: &Scope| matches!(state.copy_stage(*scope), None | Some(Stage::Copying { .. }));
+            |scope: &Scope| matches!(state.copy_readiness(*scope), None | Some(Readiness::Copying { .. }));
         let mut scopes = wanted.iter().copied().filter(needs_copy);
         self.copy.take_if(|copy| !scopes.clone().any(|scope| scope == copy.scope));
         if self.copy.is_none() {
             // A scope that no host offers must not keep the others waiting for ever.
-            let is_begun = |scope: &Scope| state.copy_stage(*scope).is_some();
+            let is_begun = |scope: &Scope| state.copy_readiness(*scope).is_some();
             let next = scopes
                 .clone()
                 .find(is_begun)
@@ -164,7 +164,9 @@ impl Copier {
     /// Gives up on a source that has gone silent.
     pub fn tick(&mut self, state: &mut State, now: Moment) -> Result<()> {
         match self.copy.take_if(|copy| now - copy.progress_at.max(copy.paid_until) > SOURCE_PATIENCE) {
-            Some(Copy { scope, .. }) if matches!(state.copy_stage(scope), Some(Stage::Copying { .. })) => {
+            Some(Copy { scope, .. })
+                if matches!(state.copy_readiness(scope), Some(Readiness::Copying { .. })) =>
+            {
                 state.drop_copy(scope)
             }
             _ => Ok(()),
@@ -179,7 +181,8 @@ impl Copy {
         lanes: &Lanes,
         context: &Context,
     ) -> Option<(ServerId, Ask)> {
-        if let Some(Stage::Copying { source, at, through, .. }) = context.state.copy_stage(self.scope) {
+        if let Some(Readiness::Copying { source, at, through, .. }) = context.state.copy_readiness(self.scope)
+        {
             return Some((*source, Ask::Next { at: *at, after: through.clone() }));
         }
         let mut hosts = lanes.hosts_of(self.scope, context.now);

@@ -39,7 +39,7 @@ use crate::event::{Context, Output};
 use crate::lanes::{Frontier, Lanes};
 use crate::placement::{Atlas, PLACEMENT_KEY};
 use crate::seam::decide::Decree;
-use crate::state::{Applied, Stage, State};
+use crate::state::{Applied, Readiness, State};
 use crate::{Action, Tuning};
 
 /// The least time between two attempts to raise the floor.
@@ -127,8 +127,8 @@ impl Keeping {
         }
         self.missing = wanted.iter().copied().filter(|&scope| !state.hosts(scope)).collect();
         for scope in self.missing.clone() {
-            if state.stage(scope).is_none() && self.is_all_in_log(scope, atlas, &lanes.base()) {
-                state.start_scope(scope, Stage::Replaying(lanes.base()))?;
+            if state.readiness(scope).is_none() && self.is_all_in_log(scope, atlas, &lanes.base()) {
+                state.start_scope(scope, Readiness::Replaying(lanes.base()))?;
             }
             if !progress.has_more {
                 progress.has_more =
@@ -170,8 +170,8 @@ impl Keeping {
 
     /// Replays a page of the log into a scope, if it is at that stage. Returns whether there is more.
     fn replay(&self, scope: Scope, lanes: &mut Lanes, state: &mut State) -> Result<bool> {
-        let mut frontier = match state.stage(scope) {
-            Some(Stage::Replaying(frontier)) if state.frontier().covers(frontier) => frontier.clone(),
+        let mut frontier = match state.readiness(scope) {
+            Some(Readiness::Replaying(frontier)) if state.frontier().covers(frontier) => frontier.clone(),
             // While a copy is ahead of the server's own cut, it is the server that has to catch up.
             _ => return Ok(false),
         };
@@ -185,7 +185,7 @@ impl Keeping {
     pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Result<Option<Moment>> {
         let arriving = self.arriving();
         for &scope in &arriving {
-            if let Some(Stage::Replaying(frontier)) = context.state.copy_stage(scope) {
+            if let Some(Readiness::Replaying(frontier)) = context.state.copy_readiness(scope) {
                 context.output.awaited.extend(frontier.beyond(context.state.frontier()));
             }
         }

@@ -19,13 +19,13 @@ use crate::lanes::Frontier;
 /// What is known about one scope on this disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Kept {
-    pub stage: Stage,
+    pub readiness: Readiness,
     pub digest: Digest,
     pub(super) graveyard: Graveyard,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Stage {
+pub(crate) enum Readiness {
     /// Its rows and marks are arriving from a snapshot that `source` took at the cut `at`.
     Copying { source: ServerId, at: Position, through: Bytes, total_bytes: u64 },
     /// It is whole as of this frontier, and the log is bringing it to the server's own cut.
@@ -56,12 +56,12 @@ pub(crate) struct Recount {
 }
 
 impl Kept {
-    pub(super) fn empty(stage: Stage) -> Self {
-        Self { stage, digest: Digest::default(), graveyard: Graveyard::default() }
+    pub(super) fn empty(readiness: Readiness) -> Self {
+        Self { readiness, digest: Digest::default(), graveyard: Graveyard::default() }
     }
 
     pub fn is_hosted(&self) -> bool {
-        matches!(self.stage, Stage::Hosted)
+        matches!(self.readiness, Readiness::Hosted)
     }
 }
 
@@ -141,16 +141,16 @@ impl State {
     /// Of each scope that is kept.
     pub fn statuses(&self) -> impl Iterator<Item = ScopeStatus> {
         self.kept().map(|(scope, kept)| {
-            let copying_bytes = match self.copy_stage(scope) {
-                Some(Stage::Copying { total_bytes, .. }) => Some(*total_bytes),
+            let copying_bytes = match self.copy_readiness(scope) {
+                Some(Readiness::Copying { total_bytes, .. }) => Some(*total_bytes),
                 _ => self.spares.get(&scope).map(|spare| spare.digest.bytes()),
             };
             ScopeStatus { scope, hosted: kept.is_hosted(), bytes: kept.digest.bytes(), copying_bytes }
         })
     }
 
-    pub fn stage(&self, scope: Scope) -> Option<&Stage> {
-        self.scopes.get(&scope).map(|kept| &kept.stage)
+    pub fn readiness(&self, scope: Scope) -> Option<&Readiness> {
+        self.scopes.get(&scope).map(|kept| &kept.readiness)
     }
 
     pub fn digest(&self, scope: Scope) -> Option<Digest> {
@@ -180,14 +180,14 @@ impl State {
     }
 
     /// Starts a scope afresh, empty.
-    pub fn start_scope(&mut self, scope: Scope, stage: Stage) -> Result<()> {
+    pub fn start_scope(&mut self, scope: Scope, readiness: Readiness) -> Result<()> {
         self.drop_scope(scope)?;
-        self.scopes.insert(scope, Kept::empty(stage));
+        self.scopes.insert(scope, Kept::empty(readiness));
         self.store.write(vec![self.kept_change(scope)])
     }
 
-    /// Stores a page of a copy, and moves on to `stage`.
-    pub fn copy_in(&mut self, scope: Scope, entries: Entries, stage: Stage) -> Result<()> {
+    /// Stores a page of a copy, and moves on to `readiness`.
+    pub fn copy_in(&mut self, scope: Scope, entries: Entries, readiness: Readiness) -> Result<()> {
         let kept = self.kept_mut(scope);
         let mut changes = Changes::with_capacity(entries.len() + 1);
         for (key, value) in entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
@@ -199,7 +199,7 @@ impl State {
             };
             changes.push((key.into(), Some(stored)));
         }
-        kept.stage = stage;
+        kept.readiness = readiness;
         changes.push(self.kept_change(scope));
         self.store.write(changes)
     }
@@ -213,7 +213,7 @@ impl State {
         let kept = self.kept_mut(scope);
         // The stamps of copied rows say nothing, so no device can be sent only what changed since an earlier cut.
         kept.graveyard.horizon = stamp;
-        kept.stage = if is_level { Stage::Hosted } else { Stage::Replaying(frontier) };
+        kept.readiness = if is_level { Readiness::Hosted } else { Readiness::Replaying(frontier) };
         changes.push(self.kept_change(scope));
         self.store.write(changes)
     }

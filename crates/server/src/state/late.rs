@@ -89,7 +89,7 @@ mod tests {
 
     use super::*;
     use crate::lanes::Frontier;
-    use crate::state::{Digest, Stage};
+    use crate::state::{Digest, Readiness};
     use crate::storage::Database;
 
     const KEYS: [&str; 3] = ["one", "other", "count"];
@@ -117,7 +117,7 @@ mod tests {
     fn merged(backup: &[Group], late: &[Group], together: usize) -> Result<(Vec<Row>, Option<Digest>)> {
         let directory = tempfile::tempdir().unwrap();
         let mut state = State::open(Box::new(Database::open(directory.path())?), 10)?;
-        state.start_scope(scope(), Stage::Replaying(Frontier::default()))?;
+        state.start_scope(scope(), Readiness::Replaying(Frontier::default()))?;
         state.replay(scope(), backup.to_vec(), Frontier::default())?;
         state.expect_orphans(Incarnation(1));
         for step in late.chunks(together) {

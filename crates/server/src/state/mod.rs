@@ -20,7 +20,7 @@ use std::ops::ControlFlow;
 pub(crate) use digest::Digest;
 use foldhash::HashMap;
 pub(crate) use history::Stamp;
-pub(crate) use kept::{Entries, Recount, ScopeSnapshot, Stage};
+pub(crate) use kept::{Entries, Readiness, Recount, ScopeSnapshot};
 pub(crate) use late::late_marker;
 pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;

@@ -74,7 +74,7 @@ mod tests {
 
     use super::*;
     use crate::lanes::Frontier;
-    use crate::state::Stage;
+    use crate::state::Readiness;
     use crate::storage::Database;
 
     fn dot(writer: u8, sequence: u64) -> Dot {
@@ -100,7 +100,7 @@ mod tests {
                 let directory = tempfile::tempdir().unwrap();
                 let mut state = State::open(Box::new(Database::open(directory.path())?), 10)?;
                 state.expect_orphans(Incarnation(1));
-                state.start_scope(scope, Stage::Replaying(Frontier::default()))?;
+                state.start_scope(scope, Readiness::Replaying(Frontier::default()))?;
                 for step in order.map(|index| groups[index].clone()).chunks(together) {
                     state.replay(scope, step.to_vec(), Frontier::default())?;
                 }

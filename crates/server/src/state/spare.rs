@@ -11,7 +11,7 @@ use bytes::Bytes;
 use seamline_core::Scope;
 
 use super::kept::Kept;
-use super::{Digest, Entries, Stage, State, layout};
+use super::{Digest, Entries, Readiness, State, layout};
 use crate::disk::Result;
 use crate::lanes::Frontier;
 
@@ -20,27 +20,27 @@ impl State {
         if self.hosts(scope) { &self.spares } else { &self.scopes }.get(&scope)
     }
 
-    pub fn copy_stage(&self, scope: Scope) -> Option<&Stage> {
-        self.copy(scope).map(|copy| &copy.stage)
+    pub fn copy_readiness(&self, scope: Scope) -> Option<&Readiness> {
+        self.copy(scope).map(|copy| &copy.readiness)
     }
 
     pub fn copy_digest(&self, scope: Scope) -> Option<Digest> {
         self.copy(scope).map(|copy| copy.digest)
     }
 
-    pub fn start_copy(&mut self, scope: Scope, stage: Stage) -> Result<()> {
+    pub fn start_copy(&mut self, scope: Scope, readiness: Readiness) -> Result<()> {
         if !self.hosts(scope) {
-            return self.start_scope(scope, stage);
+            return self.start_scope(scope, readiness);
         }
         self.drop_spare(scope)?;
-        self.spares.insert(scope, Kept::empty(stage));
+        self.spares.insert(scope, Kept::empty(readiness));
         Ok(())
     }
 
-    /// Stores a page of a copy, and moves the copy on to `stage`.
-    pub fn add_to_copy(&mut self, scope: Scope, entries: Entries, stage: Stage) -> Result<()> {
-        let Some(spare) = self.spares.get_mut(&scope) else { return self.copy_in(scope, entries, stage) };
-        spare.stage = stage;
+    /// Stores a page of a copy, and moves the copy on to `readiness`.
+    pub fn add_to_copy(&mut self, scope: Scope, entries: Entries, readiness: Readiness) -> Result<()> {
+        let Some(spare) = self.spares.get_mut(&scope) else { return self.copy_in(scope, entries, readiness) };
+        spare.readiness = readiness;
         let entries = entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key));
         let change = |(key, value): (Bytes, Bytes)| {
             spare.digest.sum_for(scope, &key).add(&key, &value);
@@ -60,7 +60,11 @@ impl State {
 
     /// The frontier of a scope's spare, if it is whole.
     pub fn whole_spare(&self, scope: Scope) -> Option<&Frontier> {
-        if let Stage::Replaying(frontier) = &self.spares.get(&scope)?.stage { Some(frontier) } else { None }
+        if let Readiness::Replaying(frontier) = &self.spares.get(&scope)?.readiness {
+            Some(frontier)
+        } else {
+            None
+        }
     }
 
     /// Gives up a scope's rows for its spare, which must be whole.
@@ -68,13 +72,13 @@ impl State {
         let frontier = self.whole_spare(scope).expect("only a whole spare is installed").clone();
         self.spares.remove(&scope);
         self.cached_marks.clear();
-        self.scopes.insert(scope, Kept::empty(Stage::Installing { through: Bytes::new(), frontier }));
+        self.scopes.insert(scope, Kept::empty(Readiness::Installing { through: Bytes::new(), frontier }));
         self.store.write(vec![self.kept_change(scope)])
     }
 
     /// Installs about `bytes_max` of a spare, if the scope is at that stage. Returns whether it was.
     pub fn install_page(&mut self, scope: Scope, bytes_max: usize) -> Result<bool> {
-        let Some(Stage::Installing { through, frontier }) = self.stage(scope).cloned() else {
+        let Some(Readiness::Installing { through, frontier }) = self.readiness(scope).cloned() else {
             return Ok(false);
         };
         let start = layout::spare(scope, &[]);
@@ -89,9 +93,9 @@ impl State {
             if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         if let Some(through) = entries.last().map(|(key, _)| key.clone()) {
-            self.copy_in(scope, entries, Stage::Installing { through, frontier })?;
+            self.copy_in(scope, entries, Readiness::Installing { through, frontier })?;
         } else {
-            self.copy_in(scope, entries, Stage::Replaying(frontier))?;
+            self.copy_in(scope, entries, Readiness::Replaying(frontier))?;
             self.drop_spare(scope)?;
         }
         Ok(true)
@@ -99,7 +103,7 @@ impl State {
 
     /// Deletes what an earlier run left of spares that are not being installed.
     pub(super) fn drop_old_spares(&mut self) -> Result<()> {
-        let idle = self.kept().filter(|(_, kept)| !matches!(kept.stage, Stage::Installing { .. }));
+        let idle = self.kept().filter(|(_, kept)| !matches!(kept.readiness, Readiness::Installing { .. }));
         idle.map(|(scope, _)| scope).collect::<Vec<_>>().into_iter().try_for_each(|it| self.drop_spare(it))
     }
 }
