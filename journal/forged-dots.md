@@ -31,7 +31,7 @@ checking devices only in a round with no such fault. That was wrong, as a review
 ## When the other hosts fail meanwhile
 
 At first the outvoted host dropped its rows and then copied. In seed 4000001640 the others failed in between, and its devices had no service. Unrelated changes then made that seed pass, so the simulator now
-fails the other hosts at that very moment, in a quarter of the theme's runs.
+fails the other hosts at that very moment, in about a fifth of the theme's runs. With the old order put back, 20 of its first 200 seeds fail in that way.
 
 - *Give a scope two places in the store, and switch between them.* There would be no gap at all, but every key, and so every digest, would depend on the place. Only reasoned about.
 - **Store the copy beside the scope, and move it over when it is whole** (`state/spare.rs`). Chosen. The rows are written twice, and the host does not serve the scope while it moves them, but that waits for no other server.

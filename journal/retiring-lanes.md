@@ -31,8 +31,20 @@ A removed server does not vote, and two of them may have shown a lane's end that
 ## Checks
 
 The simulator has a theme for it, with a device that is away throughout, and a disk with batches of its own that comes back as their lane is retired. It fails if the number of lanes does not return to what it was.
+It found nothing wrong with retiring in 1,500 seeds, and four mutants of it are each caught within 22: not repeating a straggler's groups, numbering from one's own disk, passing a horizon without copying, and never agreeing.
+The rule about removed servers has only a unit test.
 
-The theme found one bug, which was older: a wiped server whose configuration named none of today's members never heard of them.
+The theme did find one bug, which was older: a wiped server whose configuration named none of today's members never heard of them.
+
+## The memory that crept
+
+The soak's server that never restarts gained 2 MiB, and we did not know why. Its dead lanes were far too small for that, so we guessed at something kept for each peer connection. That was wrong.
+
+From the fifth minute to the last, its mappings showed 0.85 MiB more in Rust's allocator and 0.9 MiB in the C library's, which RocksDB uses. With lanes retired, those were 0.4 and 0.2 MiB. Our explanation, which we did not test apart, is that
+each cut writes the list of lanes that have advanced since the start, and the layer in memory keeps every write until the next checkpoint: 200 lanes, some hundreds of times over.
+
+What is left is not a leak. Under `heaptrack`, through 200 restarts, the live heap gained 37 KiB in the last 11 minutes, and nearly all of that was one buffer of zstd's doubling. With ten times as many checkpoints,
+the resident size stopped growing after seven minutes.
 
 ## What it costs
 
