@@ -129,22 +129,28 @@ impl<T: DeserializeOwned> Receiver<T> {
             if let Some(received) = self.take_frame()? {
                 return Ok(received);
             }
-            self.buffer.reserve(READ_BYTES_MIN);
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(LinkError::Closed);
-            }
+            self.read_more().await?;
         }
     }
 
-    /// How many bytes have arrived of messages not yet returned. While this grows, the other end is alive.
-    pub fn buffered_bytes(&self) -> usize {
-        self.buffer.len()
+    /// Like [`Self::receive`], but also returns when only a part of a message has come: the other end is alive.
+    pub async fn receive_or_progress(&mut self) -> Result<Option<T>, LinkError> {
+        if let Some((message, _)) = self.take_frame()? {
+            return Ok(Some(message));
+        }
+        self.read_more().await?;
+        Ok(self.take_frame()?.map(|(message, _)| message))
     }
 
     /// Throws away whatever arrives until the other end closes. Closing a socket with unread input resets
     /// the connection, which can destroy the last message sent on it.
     pub async fn drain(&mut self) {
         tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.ok();
+    }
+
+    async fn read_more(&mut self) -> Result<(), LinkError> {
+        self.buffer.reserve(READ_BYTES_MIN);
+        if self.stream.read_buf(&mut self.buffer).await? == 0 { Err(LinkError::Closed) } else { Ok(()) }
     }
 
     fn take_frame(&mut self) -> Result<Option<(T, usize)>, LinkError> {

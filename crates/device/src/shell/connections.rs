@@ -1,0 +1,92 @@
+//! The connection to a server, and the attempts at one.
+//!
+//! The driver reads and writes it itself. A message thus wakes one task, and a catch-up that the device is not ready
+//! for waits in the network and not in its memory.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+
+use seamline_core::ServerId;
+use seamline_core::protocol::{ToDevice, ToServer};
+use seamline_link::{Dialer, LinkError, Receiver, Sender};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep_until};
+
+use crate::ConnectionId;
+
+type Halves = (Sender<ToServer>, Receiver<ToDevice>);
+
+/// What happened on a connection.
+pub(super) enum News {
+    Connected,
+    Message(ToDevice),
+    Failed(LinkError),
+}
+
+#[derive(Default)]
+pub(super) struct Connections {
+    handshakes: JoinSet<(ConnectionId, Result<Halves, LinkError>)>,
+    dialling: BTreeMap<ConnectionId, AbortHandle>,
+    /// A replica closes all but one as soon as it hears of them.
+    open: BTreeMap<ConnectionId, Halves>,
+}
+
+impl Connections {
+    pub fn dial(&mut self, id: ConnectionId, dialer: Dialer, server: ServerId, address: String) {
+        let handshake = self.handshakes.spawn(async move { (id, dialer.connect(server, &address).await) });
+        self.dialling.insert(id, handshake);
+    }
+
+    /// Has [`Self::next`] send a message. Returns how many bytes are then unsent.
+    pub fn queue(&mut self, id: ConnectionId, message: &ToServer) -> usize {
+        let Some((sender, _)) = self.open.get_mut(&id) else { return 0 };
+        sender.queue(message);
+        sender.queued_bytes()
+    }
+
+    pub fn close(&mut self, id: ConnectionId) {
+        self.dialling.remove(&id).inspect(|handshake| handshake.abort());
+        self.open.remove(&id);
+    }
+
+    /// Sends what is queued until there is news, but reads nothing before `rest_until`. Safe to cancel.
+    pub async fn next(&mut self, rest_until: Option<Instant>) -> (ConnectionId, News) {
+        loop {
+            let talking = async {
+                let Some((&id, halves)) = self.open.iter_mut().next() else { return pending().await };
+                (id, talk(halves, rest_until).await.map_or_else(News::Failed, News::Message))
+            };
+            let ended = tokio::select! {
+                biased;
+                Some(ended) = self.handshakes.join_next(), if !self.handshakes.is_empty() => ended,
+                news = talking => return news,
+            };
+            // One that was closed may have ended first all the same.
+            match ended.ok().filter(|(id, _)| self.dialling.remove(id).is_some()) {
+                Some((id, Ok(halves))) => {
+                    self.open.insert(id, halves);
+                    return (id, News::Connected);
+                }
+                Some((id, Err(error))) => return (id, News::Failed(error)),
+                None => {}
+            }
+        }
+    }
+}
+
+/// On a slow link, each part of a large message counts as a heartbeat.
+async fn talk((sender, receiver): &mut Halves, rest_until: Option<Instant>) -> Result<ToDevice, LinkError> {
+    loop {
+        let listening = async {
+            if let Some(until) = rest_until {
+                sleep_until(until).await;
+            }
+            receiver.receive_or_progress().await
+        };
+        tokio::select! {
+            biased;
+            flushed = sender.flush(), if !sender.is_flushed() => flushed?,
+            message = listening => return Ok(message?.unwrap_or(ToDevice::Heartbeat)),
+        }
+    }
+}
