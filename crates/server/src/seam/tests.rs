@@ -56,6 +56,12 @@ fn seat(number: u64) -> Want {
     Want::Seats(vec![format!("seat {number}")])
 }
 
+fn claim_of(customer: u64, want: Want, for_later: bool) -> (Claimant, Claim) {
+    let device = DeviceId(customer % 3000);
+    let claimant = Claimant { device, holder: HolderId::of_life(device, LifeId(0)), home: scope() };
+    (claimant, Claim { id: ClaimId(customer), scope: scope(), item: ITEM.into(), want, extra: 0, for_later })
+}
+
 impl Fleet {
     fn with_seats(seats: u64, hosts: usize) -> Self {
         let map = SeatMap(vec![(0..seats).map(|number| format!("seat {number}")).collect()]);
@@ -104,16 +110,7 @@ impl Fleet {
     fn claim(&mut self, want: Want, for_later: bool) {
         let (customer, now) = (self.customers.len(), self.now());
         self.customers.push(Customer { asked_ms: self.ms, answer: None });
-        let (device, desk) = (DeviceId(customer as u64 % 3000), customer % DESKS);
-        let claimant = Claimant { device, holder: HolderId::of_life(device, LifeId(0)), home: scope() };
-        let claim = Claim {
-            id: ClaimId(customer as u64),
-            scope: scope(),
-            item: ITEM.into(),
-            want,
-            extra: 0,
-            for_later,
-        };
+        let ((claimant, claim), desk) = (claim_of(customer as u64, want, for_later), customer % DESKS);
         let hosted = (desk < self.hosts).then_some(Hosted { rows: &self.rows, mark: self.mark });
         self.desks[desk].claim(now, customer, claimant, claim, hosted);
     }
@@ -334,6 +331,35 @@ fn a_rush_for_one_seat_is_not_all_kept_waiting() {
     fleet.run(500);
     let waiters = fleet.answers().iter().filter(|(waited_ms, _)| *waited_ms > 0).count();
     assert_eq!((fleet.granted(), waiters), (1, 3 * DESKS));
+}
+
+#[test]
+fn a_far_crowd_waits_for_a_refunded_seat_only_if_nobody_nearer_takes_it() {
+    for has_near_customer in [true, false] {
+        let mut fleet = Fleet::with_seats(1, DESKS);
+        let rush = |fleet: &mut Fleet, ms| {
+            for _ in 0..ms {
+                fleet.claim(Want::Count(1), false);
+                fleet.run(1);
+            }
+        };
+        rush(&mut fleet, 1000);
+        let earlier = fleet.forwarded;
+        let winner = (0..).find(|&customer| fleet.told(customer) == Some(Answer::Granted)).unwrap();
+        fleet.close(winner as u64, true);
+        rush(&mut fleet, 30);
+        if has_near_customer {
+            let (claimant, claim) = claim_of(1 << 20, Want::Count(1), false);
+            fleet.leader.take_request(
+                fleet.now(),
+                (ServerId(0), Docket(u64::MAX)),
+                Request::Claim(claimant, claim),
+            );
+        }
+        rush(&mut fleet, 1000);
+        assert_eq!(fleet.granted(), if has_near_customer { 1 } else { 2 });
+        assert_eq!(fleet.forwarded == earlier, has_near_customer);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use seamline_core::Moment;
 use seamline_core::rights::{Claim, Item, LastUnits, Refusal, SeatMap, Want};
 
+use super::crowd::Crowd;
 use crate::seam::decide::{Booked, Rows, Seatings, Shelf, Verdict, decided_value};
 use crate::seam::message::Docket;
 
@@ -52,6 +53,7 @@ pub struct Counter {
     pub parked: VecDeque<(Docket, u64)>,
     /// The age of the oldest unit whose sale customers are waiting for, and when they began to.
     unsettled: Option<(Option<u64>, Moment)>,
+    pub crowd: Crowd,
     pub used_at: Moment,
     pub returned_at: Option<Moment>,
 }
@@ -71,7 +73,24 @@ impl Counter {
         hosted: Option<Hosted<'_>>,
         seatings: &mut Seatings,
     ) -> Triage {
-        if self.forwarded_claims == 0 && self.returned_at.is_some_and(|at| now - at < RETURN_LAG) {
+        let triage = self.judge(now, claim, hosted, seatings);
+        if claim.want.count() > 0 && matches!(triage, Triage::Refuse(_)) {
+            self.crowd.note_refusal(now);
+        }
+        triage
+    }
+
+    fn judge(
+        &mut self,
+        now: Moment,
+        claim: &Claim,
+        hosted: Option<Hosted<'_>>,
+        seatings: &mut Seatings,
+    ) -> Triage {
+        // A far crowd for seats can wait for the cut, so none of it need wait to check what the desk believes.
+        let is_seated = hosted.is_some() && matches!(&self.stored, Some((_, Some(item))) if item.seated);
+        let may_check = self.forwarded_claims == 0 && !(is_seated && self.crowd.is_far(now));
+        if may_check && self.returned_at.is_some_and(|at| now - at < RETURN_LAG) {
             return Triage::Forward;
         }
         let is_news =
@@ -81,7 +100,7 @@ impl Counter {
             self.read(&claim.item, cut);
         }
         let (item, awaited) = match (&self.hint, &self.stored) {
-            (Some(hint), _) if now - hint.heard_at >= HINT_CHECK_AGE && self.forwarded_claims == 0 => {
+            (Some(hint), _) if now - hint.heard_at >= HINT_CHECK_AGE && may_check => {
                 return Triage::Forward;
             }
             (Some(hint), _) => (&hint.shelf.item, hint.shelf.awaited),
@@ -102,7 +121,9 @@ impl Counter {
                 Triage::Refuse(Shelf::none_free(item, &claim.want))
             };
         }
+        let yields = item.seated && self.crowd.yields(now, &item.free);
         match Shelf::judge(item, awaited, seating.as_deref(), claim) {
+            Verdict::Grant(_) if yields => Triage::Refuse(Refusal::HeldByOthers),
             Verdict::Grant(_) | Verdict::Wait => match self.within(supply, claim) {
                 // One refunded seat must not make a whole rush wait to hear who got it.
                 Triage::Park if item.seated && self.parked.len() as u64 > supply => {

@@ -5,6 +5,7 @@
 //! could succeed. So the seam's traffic grows with the seats, not with the requests.
 
 mod counter;
+mod crowd;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -165,6 +166,9 @@ impl<Client> Desk<Client> {
         }
         for (docket, answer) in answers.answers {
             let Some(Pending { client, request, sent_at, .. }) = self.release(docket) else { continue };
+            if let (Request::Claim(_, claim), Some(sent_at)) = (&request, sent_at) {
+                self.counter(&claim.item).crowd.note_round_trip(now - sent_at);
+            }
             match (&request, &answer) {
                 (Request::Stock(..), _) => {
                     self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
