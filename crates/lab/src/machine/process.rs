@@ -12,15 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::process::{
-    Pid, Resource, Rlimit, Signal, getpriority_process, kill_process, prlimit, setpriority_process,
-};
+use nix::sys::personality::{self, Persona};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, setpriority_process};
 use tokio::task::spawn_blocking;
 
 use super::{Cores, Nursery, copy_tree, usage};
 
-/// In steps of `nice`. Ten make a thread weigh about a tenth of an ordinary one.
-const LOWER_PRIORITY_STEPS: i32 = 10;
+/// The lowest priority. At a tenth of the ordinary weight, a few ready devices on each core still kept the proxy waiting.
+const NICEST: i32 = 19;
 
 /// What a process must be started with, so that faults can reach it later. Most need neither.
 #[derive(Debug, Clone, Default)]
@@ -107,6 +106,20 @@ impl Process {
         Ok(pipes)
     }
 
+    /// Starts one of thousands that would each have a processor of their own. It gives way to all else, and has its code
+    /// at the same addresses as the others, so that they share what a core has learnt of its branches.
+    pub fn start_in_crowd(&mut self, arguments: &[OsString]) -> Result<(ChildStdin, ChildStdout)> {
+        // A child takes this from the thread that starts it. Some containers forbid it, which costs only CPU.
+        let usual = personality::get().and_then(|usual| personality::set(usual | Persona::ADDR_NO_RANDOMIZE));
+        let started = self.start(arguments);
+        let _ = usual.and_then(personality::set);
+        if let Some(child) = &self.child {
+            // It fails only for a process that has already died.
+            let _ = setpriority_process(Some(Pid::from_child(child)), NICEST);
+        }
+        started
+    }
+
     fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
         if self.exposure.to_full_disk {
@@ -141,15 +154,6 @@ impl Process {
         self.signal(Signal::KILL);
         while self.child.is_some() && self.exited().is_none() {
             tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    }
-
-    /// Has this run, and the threads that it goes on to start, give way to others when the CPU is short.
-    pub fn lower_priority(&self) {
-        if let Some(child) = &self.child {
-            let own = getpriority_process(None).unwrap_or(0);
-            // It fails only for a process that has already died.
-            let _ = setpriority_process(Some(Pid::from_child(child)), own + LOWER_PRIORITY_STEPS);
         }
     }
 

@@ -26,9 +26,8 @@ impl Driver {
         arguments.extend(self.admission.token.iter().flat_map(|token| ["--token".into(), token.into()]));
         arguments.extend(["--data".into(), process.path("data").into()]);
         arguments.extend(["--witness".into(), process.path("witness").into()]);
-        let terminal = Terminal::new(self.supervisor.process.start(&arguments)?)?;
         // Real handhelds take no CPU from the servers or from the network, which here is the lab.
-        self.supervisor.process.lower_priority();
+        let terminal = Terminal::new(self.supervisor.process.start_in_crowd(&arguments)?)?;
         self.run = Some(Run { terminal, is_ready: false, is_connected: false, open: HashMap::new() });
         Ok(())
     }
