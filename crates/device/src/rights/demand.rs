@@ -82,15 +82,21 @@ struct Observed {
 impl Forecast {
     pub(crate) fn level(&self, topology: &Topology) -> Result<Level, Error> {
         check_item(self.scope, &self.item, topology)?;
-        let low = match self.expect {
-            Expect::Units(units) => {
+        self.expect.level()
+    }
+}
+
+impl Expect {
+    pub(crate) fn level(self) -> Result<Level, Error> {
+        let low = match self {
+            Self::Units(units) => {
                 return Ok(Level { low: units.min(UNITS_MAX), high: units.min(UNITS_MAX) });
             }
-            Expect::Rate { units_per_hour, hours } if units_per_hour >= 0.0 && hours >= 0.0 => {
+            Self::Rate { units_per_hour, hours } if units_per_hour >= 0.0 && hours >= 0.0 => {
                 let mean = units_per_hour * hours;
                 ((mean + HEADROOM_DEVIATIONS * mean.sqrt()).ceil() as u64).min(UNITS_MAX)
             }
-            Expect::Rate { .. } => {
+            Self::Rate { .. } => {
                 return Err(Error::InvalidArgument("a forecast's rate and hours cannot be negative".into()));
             }
         };

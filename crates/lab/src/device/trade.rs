@@ -18,8 +18,6 @@ const SALE_FOR_OTHER_SITE_ONE_IN: u32 = 50;
 const REFUND_OF_OTHER_SITE_ONE_IN: u32 = 10;
 /// How long a customer waits for another site's order to be found.
 const LOOKUP_TIMEOUT_MS: u64 = 5000;
-/// How much trade a till stocks up for. It is the same in every workload: a till cannot know what is coming.
-const PREPARE_HOURS: f64 = 0.05;
 
 /// This share of picks is among the latest sales, of which the newest is likeliest. The rest are of any.
 const RECENT_SHARE: f64 = 0.8;
@@ -89,19 +87,16 @@ impl Trader {
 
     /// Has a till get ready for its assortment, knowing only its popularity and the till's own mean rate.
     pub fn preparation(&self, world: &World) -> Option<Value> {
-        let traffic = &world.workload.traffic;
-        let (mix, [fewest, most]) = (traffic.mix, traffic.basket);
-        let lines_per_action =
-            (mix.sale * (fewest + most) as f64 / 2.0 + mix.upgrade) / (mix.total() - mix.scan);
-        let lines_per_hour = world.fleet[self.device].actions_per_s * lines_per_action * 3600.0;
+        let lines_per_hour = world.lines_per_s(self.device) * 3600.0;
         // A seat is one of a kind, and many stalls offer it. No till should sit on it.
         let unseated = self.shelf.as_ref()?.demand().filter(|&(item, _)| world.catalog[item].seat.is_none());
         let items = unseated.map(|(item, share)| {
             let listing = world.catalog.listing(Line::Item(item));
             json!({"scope": world.scope_of(listing.owner), "item": listing.item, "per_hour": lines_per_hour * share})
         });
-        (lines_per_hour > 0.0)
-            .then(|| json!({"op": "prepare", "items": items.collect::<Vec<_>>(), "hours": PREPARE_HOURS}))
+        (lines_per_hour > 0.0).then(
+            || json!({"op": "prepare", "items": items.collect::<Vec<_>>(), "hours": World::PREPARE_HOURS}),
+        )
     }
 
     /// Fills in an action and returns its request, with the sale that it picked. None if there is nothing

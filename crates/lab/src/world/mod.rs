@@ -68,6 +68,9 @@ pub(crate) fn zipf_weight(rank: usize, exponent: f64) -> f64 {
 }
 
 impl World {
+    /// How much trade a till stocks up for. It is the same in every workload: a till cannot know what is coming.
+    pub const PREPARE_HOURS: f64 = 0.05;
+
     /// The world of a workload that is spread over so many hosts.
     pub fn new(workload: Workload, hosts: usize) -> anyhow::Result<Self> {
         let fleet = Arc::new(Fleet::new(&workload, hosts));
@@ -83,6 +86,14 @@ impl World {
             .collect();
         let catalog = Catalog::new(&workload, &flash_sites)?;
         Ok(Self { workload, fleet, catalog, flash_sites })
+    }
+
+    /// The mean rate at which a till is asked for units.
+    pub fn lines_per_s(&self, till: DeviceIndex) -> f64 {
+        let (mix, [fewest, most]) = (self.workload.traffic.mix, self.workload.traffic.basket);
+        let lines_per_action =
+            (mix.sale * (fewest + most) as f64 / 2.0 + mix.upgrade) / (mix.total() - mix.scan);
+        self.fleet[till].actions_per_s * lines_per_action
     }
 
     /// Some processes, in a few words.
