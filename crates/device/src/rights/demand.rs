@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Moment, Scope, Topology};
+use seamline_core::{Moment, Scope, Topology, knob};
 use serde::{Deserialize, Serialize};
 
 use super::ItemId;
@@ -75,6 +75,9 @@ struct Observed {
     at: Moment,
     /// Seats are held only when the app asks, and only a grant shows that an item has none.
     is_counted: bool,
+    /// The faded time for which it has been asked for.
+    span_s: f64,
+    low_again: u64,
     shortages: u32,
     rest_until: Moment,
 }
@@ -129,6 +132,11 @@ impl Demand {
     pub fn asked(&mut self, now: Moment, item: &ItemId, units: u64) {
         let observed = self.observe(now, item);
         let fade = observed.fade(now);
+        observed.span_s = if observed.requests > 0.0 {
+            observed.span_s * fade + MEMORY.as_secs_f64() * (1.0 - fade)
+        } else {
+            0.0
+        };
         observed.requests = observed.requests * fade + 1.0;
         observed.units = observed.units * fade + units as f64;
         observed.at = now;
@@ -149,7 +157,8 @@ impl Demand {
         let observed = self.observe(now, item);
         if observed.rest_until <= now {
             let earlier = observed.rest_until;
-            let until = now + REST_MIN * (1 << observed.shortages.min(REST_DOUBLINGS_MAX));
+            let until =
+                now + REST_MIN * (1 << observed.shortages.min(knob!("DBL", REST_DOUBLINGS_MAX) as u32));
             (observed.rest_until, observed.shortages) = (until, observed.shortages.saturating_add(1));
             self.rests.remove(&(earlier, item.clone()));
             self.rests.insert((until, item.clone()));
@@ -159,6 +168,18 @@ impl Demand {
     /// Whether an item should get no claim of its own for now. A customer's claim may still ask for extra.
     pub fn is_resting(&self, now: Moment, item: &ItemId) -> bool {
         self.observed.get(item).is_some_and(|observed| now < observed.rest_until)
+    }
+
+    pub fn note_spare(&mut self, now: Moment, item: &ItemId, spare: u64) {
+        self.observe(now, item).low_again = (spare as f64 * knob!("HALF", 0)).ceil() as u64;
+    }
+    pub fn is_half(&mut self, item: &ItemId, spare: u64) -> bool {
+        self.observed.get_mut(item).is_some_and(|o| {
+            spare < o.low_again && {
+                o.low_again = 0;
+                true
+            }
+        })
     }
 
     /// How many more units to ask for, given how many are spare.
@@ -211,10 +232,17 @@ impl Observed {
 
     fn level(&self, now: Moment) -> Level {
         let fade = self.fade(now);
-        if !self.is_counted || self.requests * fade < REQUESTS_MIN {
+        if (!self.is_counted && knob!("RM", 1.5) > 1.0) || self.requests * fade < knob!("RM", REQUESTS_MIN) {
             return Level::default();
         }
-        let recent = ((self.units * fade).round() as u64).min(UNITS_MAX);
-        Level { low: recent, high: 2 * recent }
+        let span = self.span_s * fade + MEMORY.as_secs_f64() * (1.0 - fade);
+        let scale = if self.requests * fade < REQUESTS_MIN {
+            1.0
+        } else {
+            (knob!("HZ", 0) / (span + knob!("SP", 30))).max(1.0)
+        };
+        let mean = self.units * fade * scale;
+        let low = ((mean + knob!("SD", 0) * mean.sqrt()).round() as u64).min(UNITS_MAX);
+        Level { low, high: low + (low as f64 * knob!("HI", 1)).ceil() as u64 }
     }
 }

@@ -186,7 +186,9 @@ impl Till {
             && let Some(item) = self.to_restock.pop_first()
         {
             self.has_stock_news = true;
-            if !self.demand.is_resting(now, &item) && self.extra(now, &item) > 0 {
+            if (!self.demand.is_resting(now, &item) || self.demand.is_half(&item, self.holdings.spare(&item)))
+                && self.extra(now, &item) > 0
+            {
                 self.claim(now, item, Want::Count(0), true, None);
             }
         }
@@ -313,6 +315,7 @@ impl Till {
     fn note_grant(&mut self, now: Moment, item: &ItemId, claim: &Claim, granted: u64) {
         if granted < claim.want.count().saturating_add(claim.extra) {
             self.demand.was_short(now, item);
+            self.demand.note_spare(now, item, self.holdings.spare(item).saturating_sub(claim.want.count()));
         } else if claim.extra > 0 {
             self.demand.was_plentiful(now, item);
         }

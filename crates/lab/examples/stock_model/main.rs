@@ -39,7 +39,8 @@ const SETUP_MS: u64 = 30_000;
 enum Input {
     Start,
     Customer(Kind),
-    Right(Box<Right>),
+    Granted(Box<Right>),
+    Recalled(Box<Right>),
     Refused(ClaimId, Refusal),
     Wake,
     Connected(bool),
@@ -104,8 +105,11 @@ fn main() -> Result<()> {
     let mut shop = Shop::new(&world);
     let tills = world.fleet.devices_where(|device| device.is_till());
     for &till in &tills {
-        // In no order of site, as in the lab.
-        agenda.after(u64::from(till.0) * 7919 % (SETUP_MS / 2), Event::Till(till, Input::Start));
+        // Site by site, as in the lab.
+        agenda.after(
+            SETUP_MS / 2 * u64::from(till.0) / world.fleet.devices.len() as u64,
+            Event::Till(till, Input::Start),
+        );
     }
     let outage = plan_outages(&world, &mut agenda);
     for step in 0..clock_ms(world.workload.duration_s) / STEP_MS {

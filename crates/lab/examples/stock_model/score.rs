@@ -8,6 +8,8 @@ use seamline_lab::world::{DeviceIndex, ItemIndex, Kind, Owner, SiteIndex, World}
 const GRACE_MS: u64 = 5000;
 /// A sale needs about 70 ms more to reach the gates, so a slower answer misses 250 ms.
 const SLOW_ANSWER_MS: u64 = 180;
+/// What any claim on the root takes here.
+const ROOT_ANSWER_MS: u64 = 210;
 /// Offline sales are sorted by how many such outages their scarcest item would last the fleet.
 const LASTS_OUTAGES: [f64; 4] = [0.25, 1.0, 4.0, f64::INFINITY];
 
@@ -47,9 +49,11 @@ pub struct Score<'a> {
     fill_bound: Share,
     refused: Share,
     false_refusals: Share,
-    /// By site.
-    slow: Vec<Share>,
+    slow: Share,
+    /// By site, how long each sale waited for its answer.
+    answers_ms: Vec<Vec<u64>>,
     root_seats: Share,
+    diag: [u64; 8], //DIAG
 }
 
 impl Share {
@@ -72,7 +76,7 @@ impl<'a> Score<'a> {
             world.catalog.items.iter().map(|item| Stock { unsold: item.stock as i64, ..Stock::default() });
         let (stranded, refusals, lasts_outages, fill, fill_bound, refused, false_refusals, root_seats) =
             Default::default();
-        let (stock, slow) = (stock.collect(), vec![Share::default(); world.fleet.sites.len()]);
+        let (stock, answers_ms) = (stock.collect(), vec![Vec::new(); world.fleet.sites.len()]);
         Self {
             world,
             stock,
@@ -83,7 +87,9 @@ impl<'a> Score<'a> {
             fill_bound,
             refused,
             false_refusals,
-            slow,
+            slow: Share::default(),
+            answers_ms,
+            diag: [0; 8], //DIAG
             root_seats,
         }
     }
@@ -138,8 +144,29 @@ impl<'a> Score<'a> {
             return self.note_offline(request, true);
         }
         let has_root_seat = request.seats.iter().any(|&seat| self.world.catalog[seat].owner == Owner::Tour);
-        self.slow[request.site.0].add(has_root_seat || now_ms - request.asked_ms > SLOW_ANSWER_MS);
+        let answer_ms = (now_ms - request.asked_ms).max(if has_root_seat { ROOT_ANSWER_MS } else { 0 });
+        self.answers_ms[request.site.0].push(answer_ms);
+        self.slow.add(answer_ms > SLOW_ANSWER_MS);
         self.root_seats.add(has_root_seat);
+        if now_ms - request.asked_ms > SLOW_ANSWER_MS {
+            //DIAG
+            let item = request
+                .items
+                .iter()
+                .min_by_key(|i| {
+                    (self.world.catalog[**i].owner != Owner::Tour, self.stock[i.0 as usize].unsold)
+                })
+                .unwrap(); //DIAG
+            let st = self.stock[item.0 as usize]; //DIAG
+            let b = if self.world.catalog[*item].owner != Owner::Tour {
+                0
+            } else if st.empty_ms > 0 {
+                1
+            } else {
+                2 + [100, 300, 1000, 3000, 10000].partition_point(|&x| x < st.unsold - st.stranded)
+            }; //DIAG
+            self.diag[b] += 1; //DIAG
+        } //DIAG
         self.refused.add(false);
         self.false_refusals.add(false);
     }
@@ -162,7 +189,7 @@ impl<'a> Score<'a> {
         }
     }
 
-    pub fn print(&self, [site_claims, root_claims]: [u64; 2]) {
+    pub fn print(mut self, [site_claims, root_claims]: [u64; 2]) {
         let (fill, bound) = (Share::sum(&self.fill), self.fill_bound.percent());
         if fill.whole > 0.0 {
             println!("offline fill: {:.1}%, and no policy could expect over {bound:.1}%", fill.percent());
@@ -172,9 +199,13 @@ impl<'a> Score<'a> {
             println!("  lasts up to {lasts} outages: {:.1}% of {sales:.0}% of sales", share.percent());
         }
         println!("refused: {:.2}%, falsely {:.2}%", self.refused.percent(), self.false_refusals.percent());
-        let worst = self.slow.iter().map(|site| site.percent()).fold(0.0, f64::max);
-        let (slow, seats) = (Share::sum(&self.slow).percent(), self.root_seats.percent());
-        println!("slow sales: {slow:.2}%, at the worst site {worst:.2}%, for the root's seats {seats:.2}%");
+        let (slow, seats) = (self.slow.percent(), self.root_seats.percent());
+        println!("slow sales: {slow:.2}%, for the root's seats {seats:.2}%");
+        let mut p99_ms = Vec::from_iter(self.answers_ms.iter_mut().filter_map(|site| quantile(site, 0.99)));
+        if let (Some(median), Some(worst)) = (quantile(&mut p99_ms, 0.5), quantile(&mut p99_ms, 1.0)) {
+            println!("slowest hundredth of answers: {median} ms at the median site, {worst} at the worst");
+        }
+        println!("{:.2?}", self.diag.map(|n| 100.0 * n as f64 / self.slow.whole)); //DIAG
         println!("claims: {site_claims} at sites, {root_claims} at the root");
     }
 
@@ -183,7 +214,19 @@ impl<'a> Score<'a> {
             let lasts = request.items.iter().filter_map(|item| self.lasts_outages.get(item).copied());
             let lasts = lasts.fold(f64::INFINITY, f64::min);
             self.fill[LASTS_OUTAGES.partition_point(|&bound| bound < lasts)].add(is_filled);
+            if !is_filled && (1.0..4.0).contains(&lasts) && seamline_core::knob!("MISS", 0) > 0.0 {
+                let i = request.items.iter().find(|i| self.lasts_outages.get(i) == Some(&lasts)).unwrap();
+                eprintln!(
+                    "MISS {} site {} {:?} {lasts:.1}",
+                    i.0, request.site.0, self.world.catalog[*i].owner
+                );
+            } //DIAG
             self.fill_bound.add(lasts.min(1.0));
         }
     }
+}
+
+fn quantile(values: &mut [u64], share: f64) -> Option<u64> {
+    let place = (values.len().checked_sub(1)? as f64 * share) as usize;
+    Some(*values.select_nth_unstable(place).1)
 }

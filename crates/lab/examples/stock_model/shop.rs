@@ -97,14 +97,16 @@ impl<'a> Shop<'a> {
                     counter.write(outbox, agenda);
                 }
                 (input, Some((missed, _))) => {
-                    if let Input::Right(right) = &input
-                        && !right.recalled
-                    {
+                    if let Input::Granted(right) = &input {
                         score.strand(index, &right.grant.item, right.units.len() as i64);
                     }
                     missed.push(input);
                 }
-                (Input::Right(right), None) => counter.take_right(*right, agenda),
+                (Input::Granted(right), None) => {
+                    counter.left.insert(right.grant.right_key(), right.units.clone());
+                    counter.take_right(*right, agenda);
+                }
+                (Input::Recalled(right), None) => counter.take_right(*right, agenda),
                 (Input::Refused(claim, refusal), None) => {
                     counter.till.claim_refused(agenda.now(), claim, refusal)
                 }
@@ -121,6 +123,9 @@ impl<'a> Shop<'a> {
             self.shelves.entry((site, stall)).or_insert_with(|| Shelf::of_stall(world, site, stall)).clone();
         let mut till = Till::new(ClaimId(0));
         for (item, share) in shelf.demand().filter(|&(item, _)| world.catalog[item].seat.is_none()) {
+            if item.0 as f64 > seamline_core::knob!("COLD", 1e9) {
+                continue;
+            } //DIAG
             let units_per_hour = world.lines_per_s(index) * share * 3600.0;
             let level = Expect::Rate { units_per_hour, hours: World::PREPARE_HOURS }.level();
             till.demand.plan(self.need(item, seams).item_id(), level.expect("no rate is negative"));
@@ -176,6 +181,8 @@ impl<'a> Shop<'a> {
             seats.iter().for_each(|&seat| counter.shelf.withdraw(seat));
         }
         let is_stocked = seats.is_empty() && items.iter().all(|&item| counter.shelf.displays(item));
+        let mut items = items;
+        items.retain(|item| (item.0 as f64) < seamline_core::knob!("COLD", 1e9)); //DIAG
         let request = Request {
             kind,
             site: counter.stall.0,
@@ -265,9 +272,6 @@ impl Counter {
 
     fn take_right(&mut self, right: Right, agenda: &Agenda) {
         let key = right.grant.right_key();
-        if !right.recalled {
-            self.left.insert(key.clone(), right.units.clone());
-        }
         if let Some(left) = self.left.get(&key).cloned() {
             self.till.rights_changed(agenda.now(), vec![(key, Some((right, left)))]);
         }

@@ -43,12 +43,23 @@ impl Draft<'_> {
             return Outcome::Refused(Refusal::Unavailable);
         }
         self.ask_ahead(claim);
+        if !claim.for_later || seamline_core::knob!("LATER", 0) > 0.0 {
+            self.recall_early(&claim.item);
+        }
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
-        match Shelf::judge(item, awaited, seating.as_deref(), claim) {
+        let outcome = match Shelf::judge(item, awaited, seating.as_deref(), claim) {
             // A device that gets less than it asks for stops asking for a while, and the root may have it all.
             Verdict::Grant(_)
-                if item.slice.is_some() && claim.for_later && !policy::can_fill(item, claim) =>
+                if item.slice.as_ref().is_some_and(|slice| !slice.call.is_rationed)
+                    && claim.for_later
+                    && !policy::can_fill(
+                        item,
+                        &Claim {
+                            extra: (claim.extra as f64 * seamline_core::knob!("PART", 1)).ceil() as u64,
+                            ..claim.clone()
+                        },
+                    ) =>
             {
                 Outcome::Refused(Refusal::HeldByOthers)
             }
@@ -63,18 +74,28 @@ impl Draft<'_> {
                     _ => None,
                 };
                 let units = if named.is_some() { 0 } else { u64::MAX };
-                self.recall(&claim.item, Recall { seats: named.unwrap_or_default(), units });
+                self.recall(
+                    &claim.item,
+                    Recall { seats: named.unwrap_or_default(), units, ..Recall::default() },
+                );
                 Outcome::Waiting
             }
             Verdict::Unsettled => Outcome::Waiting,
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
+        };
+        if outcome != Outcome::Waiting {
+            self.top_up(&claim.item, claimant.home);
+            self.gather_surplus(&claim.item);
         }
+        outcome
     }
 
     fn grant(&mut self, claimant: Claimant, claim: &Claim, wanted: &Units) -> Outcome {
         let item = self.item(&claim.item).expect("the claim was judged by it");
         let spare = &item.free - wanted;
-        let extra = spare.lowest(policy::extra_units(item, spare.len(), claim.extra));
+        // A site's ration covers its tills.
+        let asked = if item.deal.is_rationed(claimant.home) { 0 } else { claim.extra };
+        let extra = spare.lowest(policy::extra_units(item, spare.len(), asked));
         let units = wanted | &extra;
         if units.is_empty() {
             // What is free is being kept for waiting customers.
@@ -88,22 +109,22 @@ impl Draft<'_> {
         let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
-        let (sites, sequence) = (self.cut.sites().len(), self.sequence());
+        let sequence = self.sequence();
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
         item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
-        if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
-            self.recall(&claim.item, Recall::default());
-        } else if let units @ 1.. = policy::early_recall_units(item)
-            && !claim.for_later
-        {
-            self.recall(&claim.item, Recall { units, ..Recall::default() });
-        }
-        self.top_up(&claim.item, home);
         self.write_loan_and_right(&loan);
         Outcome::Granted
+    }
+
+    pub(super) fn recall_early(&mut self, name: &str) {
+        let Some(item) = self.item(name) else { return };
+        if let units @ 1.. = policy::early_recall_units(item) {
+            let spares_slices = Outlook::of(item).dealt > 0;
+            self.recall(name, Recall { units, spares_slices, ..Recall::default() });
+        }
     }
 
     pub(super) fn write_loan_and_right(&mut self, loan: &Loan) {

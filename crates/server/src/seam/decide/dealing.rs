@@ -101,17 +101,28 @@ impl Draft<'_> {
     pub(super) fn top_up(&mut self, name: &str, site: Scope) {
         let (sites, sequence) = (self.cut.sites(), self.sequence());
         let Some(item) = self.item(name).filter(|_| sites.contains(&site)) else { return };
-        let (slice, count) = (item.deal.slice(site), policy::slice_units(item, sites.len()));
-        if count == 0 || !slice.has_reply() || has_doubtful_units(item, site) {
+        let slice = item.deal.slice(site);
+        if !slice.has_reply() || has_doubtful_units(item, site) {
             return;
         }
+        let Some((count, call)) = policy::deal(item, sites.len(), &slice.reply, sequence) else { return };
         // What the site has given back it will never lend again, so that would be lost to both seams.
         let units = (&item.free - &slice.dealt).lowest(count);
-        if !units.is_empty() {
+        if !units.is_empty() || count == 0 {
             let item = self.item_mut(name);
             item.free = &item.free - &units;
             let slice = item.deal.slice_mut(site);
-            (slice.dealt, slice.call) = (&slice.dealt | &units, Call::to_lend(sequence, units.len()));
+            (slice.dealt, slice.call) = (&slice.dealt | &units, call);
+            self.notify_site(name, site);
+        }
+    }
+
+    /// Gathers the slices of the sites that sell an item so slowly that the others would run out before them.
+    pub(super) fn gather_surplus(&mut self, name: &str) {
+        let (sites, sequence) = (self.cut.sites().len(), self.sequence());
+        let Some(item) = self.item(name) else { return };
+        for (site, recall_units) in policy::surpluses(item, sites) {
+            self.item_mut(name).deal.slice_mut(site).call = Call::to_gather(sequence, recall_units);
             self.notify_site(name, site);
         }
     }
@@ -133,7 +144,7 @@ impl Draft<'_> {
                     !slice.is_gathered() || (recall_units == u64::MAX && slice.call.recall_units < u64::MAX),
                 )
             };
-            is_news.then_some((site, Call { sequence, low_units: None, recall_units }))
+            is_news.then_some((site, Call::to_gather(sequence, recall_units)))
         };
         let calls: Vec<_> = item.deal.sites().into_iter().filter_map(call).collect();
         for &(site, call) in &calls {
@@ -145,7 +156,7 @@ impl Draft<'_> {
 
     /// Gathers the slices to which units were dealt on before it was known that a forced site had lent them too.
     pub(super) fn gather_doubtful(&mut self, name: &str) {
-        let call = Call { sequence: self.sequence(), low_units: None, recall_units: 0 };
+        let call = Call::to_gather(self.sequence(), 0);
         let Some(item) = self.item(name).filter(|item| !item.deal.lent_too().is_empty()) else { return };
         let mut sites = item.deal.sites();
         sites.retain(|&site| !item.deal.slice(site).is_gathered() && has_doubtful_units(item, site));

@@ -19,6 +19,8 @@ pub(super) struct Recall {
     pub seats: Units,
     /// And the largest, until they come to so many units.
     pub units: u64,
+    /// Whether sites may go on lending their slices.
+    pub spares_slices: bool,
 }
 
 impl Draft<'_> {
@@ -27,9 +29,9 @@ impl Draft<'_> {
     pub(super) fn recall(&mut self, name: &str, more: Recall) {
         let Some(item) = self.item(name) else { return };
         let Lent { count, seats } = &item.idle;
-        let units = Outlook::of(item).share(more.units, *count);
+        let units = if more.spares_slices { more.units } else { Outlook::of(item).share(more.units, *count) };
         let has_loans = units > 0 || more.seats.iter().any(|seat| seats.contains(seat));
-        if self.gather(name, more.units) || has_loans {
+        if (!more.spares_slices && self.gather(name, more.units)) || has_loans {
             let item = self.item_mut(name);
             item.recalling = true;
             let loans = item.open_loans as usize;
@@ -37,7 +39,7 @@ impl Draft<'_> {
                 self.bytes += loans.min(u32::MAX as usize) * RECALL_BYTES;
             }
             let recall = self.recalls.entry(name.to_owned()).or_default();
-            *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(units) };
+            (recall.seats, recall.units) = (&recall.seats | &more.seats, recall.units.max(units));
         }
     }
 
@@ -54,7 +56,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn make_recalls(&mut self) {
-        for (name, Recall { seats, mut units }) in std::mem::take(&mut self.recalls) {
+        for (name, Recall { seats, mut units, .. }) in std::mem::take(&mut self.recalls) {
             let mut loans = self.read_all::<Loan>(&Loan::open_prefix(&name));
             loans.retain(|loan| loan.terms == Terms::ForLater);
             loans.sort_by_key(|loan| Reverse(loan.out.len()));

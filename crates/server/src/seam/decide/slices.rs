@@ -36,9 +36,13 @@ impl Draft<'_> {
     pub(super) fn ask_ahead(&mut self, claim: &Claim) {
         let Some(item @ Item { slice: Some(slice), .. }) = self.item(&claim.item) else { return };
         let left = item.free.len().saturating_sub(claim.want.count().saturating_add(claim.extra));
-        let is_low = |low_units| left <= low_units || !policy::can_fill(item, claim);
+        let is_low = |low_units| match slice.call.is_rationed {
+            true => item.free.len() + item.idle.count <= low_units,
+            false => left <= low_units || !policy::can_fill(item, claim),
+        };
         if slice.call.low_units.is_some_and(is_low) && !slice.has_reply() {
-            self.reply(&claim.item, Totals::default());
+            let totals = item.totals();
+            self.reply(&claim.item, totals);
         }
     }
 
@@ -66,13 +70,15 @@ impl Draft<'_> {
                 self.audit_if_out_twice(&name, &free);
                 if lets_lend {
                     self.top_up(&name, from);
+                    self.gather_surplus(&name);
+                    self.recall_early(&name);
                 }
                 self.gather_doubtful(&name);
             }
             Some(slice) => {
                 let is_unanswered = slice.reply.call_sequence < copy.call.sequence;
                 take_dealt(self.item_mut(&name), &copy);
-                if is_unanswered {
+                if is_unanswered && copy.is_gathered() {
                     self.recall(&name, Recall { units: copy.call.recall_units, ..Recall::default() });
                 }
             }
@@ -87,8 +93,9 @@ impl Draft<'_> {
     fn reply(&mut self, name: &str, totals: Totals) {
         let sequence = self.sequence();
         let Some((owner, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
-        let slice = self.item_mut(name).slice.get_or_insert_default();
-        slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals };
+        let books = self.item_mut(name);
+        let (free, slice) = (books.free.len(), books.slice.get_or_insert_default());
+        slice.reply = Reply { sequence, call_sequence: slice.call.sequence, free, totals };
         let slice = Slice::clone(slice);
         self.notify(owner, item.to_owned(), slice);
     }
