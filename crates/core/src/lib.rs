@@ -33,12 +33,3 @@ pub use row::{Row, Usage, Version};
 pub use scope::{InvalidScope, Scope, Shape};
 pub use topology::{InvalidTopology, ServerInfo, Topology};
 pub use units::Units;
-
-#[allow(missing_docs)]
-#[macro_export]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($n).map_or($d as f64, |v| v.parse().unwrap()))
-    }};
-}

@@ -225,6 +225,16 @@ impl Call {
         Self { sequence, low_units: Some(dealt_units / 2), ..Self::default() }
     }
 
+    /// The call to a site that will then hold its whole ration. It asks again when a quarter has gone.
+    pub fn to_ration(sequence: u64, held_units: u64) -> Self {
+        Self {
+            sequence,
+            low_units: Some(held_units - held_units.div_ceil(4)),
+            is_rationed: true,
+            recall_units: 0,
+        }
+    }
+
     /// The call that gathers a slice.
     pub fn to_gather(sequence: u64, recall_units: u64) -> Self {
         Self { sequence, recall_units, ..Self::default() }

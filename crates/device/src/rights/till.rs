@@ -161,7 +161,7 @@ impl Till {
 
     pub fn claim_refused(&mut self, now: Moment, claim: ClaimId, reason: Refusal) {
         let Some(Open { claim, owner, .. }) = self.end_claim(claim) else { return };
-        self.demand.was_short(now, &(claim.scope, claim.item));
+        self.demand.was_refused(now, &(claim.scope, claim.item), reason);
         if let Some((id, need)) = owner {
             self.refuse(id, Refused { need, reason });
         }
@@ -186,9 +186,7 @@ impl Till {
             && let Some(item) = self.to_restock.pop_first()
         {
             self.has_stock_news = true;
-            if (!self.demand.is_resting(now, &item) || self.demand.is_half(&item, self.holdings.spare(&item)))
-                && self.extra(now, &item) > 0
-            {
+            if !self.demand.is_resting(now, &item) && self.extra(now, &item) > 0 {
                 self.claim(now, item, Want::Count(0), true, None);
             }
         }
@@ -315,7 +313,6 @@ impl Till {
     fn note_grant(&mut self, now: Moment, item: &ItemId, claim: &Claim, granted: u64) {
         if granted < claim.want.count().saturating_add(claim.extra) {
             self.demand.was_short(now, item);
-            self.demand.note_spare(now, item, self.holdings.spare(item).saturating_sub(claim.want.count()));
         } else if claim.extra > 0 {
             self.demand.was_plentiful(now, item);
         }

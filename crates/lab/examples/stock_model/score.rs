@@ -53,7 +53,6 @@ pub struct Score<'a> {
     /// By site, how long each sale waited for its answer.
     answers_ms: Vec<Vec<u64>>,
     root_seats: Share,
-    diag: [u64; 8], //DIAG
 }
 
 impl Share {
@@ -89,7 +88,6 @@ impl<'a> Score<'a> {
             false_refusals,
             slow: Share::default(),
             answers_ms,
-            diag: [0; 8], //DIAG
             root_seats,
         }
     }
@@ -148,25 +146,6 @@ impl<'a> Score<'a> {
         self.answers_ms[request.site.0].push(answer_ms);
         self.slow.add(answer_ms > SLOW_ANSWER_MS);
         self.root_seats.add(has_root_seat);
-        if now_ms - request.asked_ms > SLOW_ANSWER_MS {
-            //DIAG
-            let item = request
-                .items
-                .iter()
-                .min_by_key(|i| {
-                    (self.world.catalog[**i].owner != Owner::Tour, self.stock[i.0 as usize].unsold)
-                })
-                .unwrap(); //DIAG
-            let st = self.stock[item.0 as usize]; //DIAG
-            let b = if self.world.catalog[*item].owner != Owner::Tour {
-                0
-            } else if st.empty_ms > 0 {
-                1
-            } else {
-                2 + [100, 300, 1000, 3000, 10000].partition_point(|&x| x < st.unsold - st.stranded)
-            }; //DIAG
-            self.diag[b] += 1; //DIAG
-        } //DIAG
         self.refused.add(false);
         self.false_refusals.add(false);
     }
@@ -205,7 +184,6 @@ impl<'a> Score<'a> {
         if let (Some(median), Some(worst)) = (quantile(&mut p99_ms, 0.5), quantile(&mut p99_ms, 1.0)) {
             println!("slowest hundredth of answers: {median} ms at the median site, {worst} at the worst");
         }
-        println!("{:.2?}", self.diag.map(|n| 100.0 * n as f64 / self.slow.whole)); //DIAG
         println!("claims: {site_claims} at sites, {root_claims} at the root");
     }
 
@@ -214,13 +192,6 @@ impl<'a> Score<'a> {
             let lasts = request.items.iter().filter_map(|item| self.lasts_outages.get(item).copied());
             let lasts = lasts.fold(f64::INFINITY, f64::min);
             self.fill[LASTS_OUTAGES.partition_point(|&bound| bound < lasts)].add(is_filled);
-            if !is_filled && (1.0..4.0).contains(&lasts) && seamline_core::knob!("MISS", 0) > 0.0 {
-                let i = request.items.iter().find(|i| self.lasts_outages.get(i) == Some(&lasts)).unwrap();
-                eprintln!(
-                    "MISS {} site {} {:?} {lasts:.1}",
-                    i.0, request.site.0, self.world.catalog[*i].owner
-                );
-            } //DIAG
             self.fill_bound.add(lasts.min(1.0));
         }
     }

@@ -134,68 +134,6 @@ impl<'a> Seams<'a> {
     }
 
     pub fn decide(&mut self, agenda: &mut Agenda) {
-        if agenda.now_ms % (seamline_core::knob!("EVERY", 1000) as u64) == 0
-            && seamline_core::knob!("ITEM", -1) > -1.0
-        {
-            //DIAG
-            let name = if seamline_core::knob!("ITEM", -1) > 0.0 {
-                format!("item{}", seamline_core::knob!("ITEM", 0))
-            } else {
-                format!(
-                    "item{}",
-                    self.world
-                        .catalog
-                        .items
-                        .iter()
-                        .position(|i| i.owner == seamline_lab::world::Owner::Tour && i.seat.is_none())
-                        .unwrap()
-                )
-            }; //DIAG
-            let get = |s: Scope, n: &str| {
-                self.rows[&s]
-                    .others
-                    .get(&Item::key(n))
-                    .and_then(Row::value)
-                    .map(|v| codec::decode::<Item>(v).unwrap())
-            }; //DIAG
-            if let Some(i) = get(self.root, &name) {
-                //DIAG
-                print!(
-                    "{} {name} root f{} i{} r{} o{} max{} {} {} c{} |",
-                    agenda.now_ms,
-                    i.free.len(),
-                    i.idle.count,
-                    i.recalled.count,
-                    i.open_loans,
-                    i.open_loans_max,
-                    if i.recalling { "R" } else { "" },
-                    if i.last_units.is_some() { "L" } else { "" },
-                    self.claims[1]
-                ); //DIAG
-                for &s in self
-                    .sites
-                    .iter()
-                    .enumerate()
-                    .filter(|(n, _)| [0, 1, 35, seamline_core::knob!("SITE", 20) as usize].contains(n))
-                    .map(|(_, s)| s)
-                {
-                    if let Some(i) = get(s, &Slice::name(self.root, &name)) {
-                        let c = i.slice.as_ref().unwrap().call;
-                        print!(
-                            " f{} i{} r{} o{} low{:?}{}{} |",
-                            i.free.len(),
-                            i.idle.count,
-                            i.recalled.count,
-                            i.open_loans,
-                            c.low_units.map_or(-1, |x| x as i64),
-                            if false { "*" } else { "" },
-                            if i.recalling { "R" } else { "" }
-                        );
-                    }
-                } //DIAG
-                println!(); //DIAG
-            } //DIAG
-        } //DIAG
         for scope in self.sites.clone().into_iter().chain([self.root]) {
             let sites = if scope == self.root { &self.sites[..] } else { &[] };
             let cut = Cut { rows: &self.rows, scope, sites };
@@ -306,8 +244,8 @@ impl Leader {
                 Outcome::Refused(refusal) => refused.push((asked, refusal)),
             }
         }
-        for item in draft.recalled_items() {
-            self.recalls.entry(item.clone()).or_default().0 = until_ms;
+        for item in draft.plan_recalls() {
+            self.recalls.entry(item).or_default().0 = until_ms;
         }
         (draft.finish(), refused)
     }

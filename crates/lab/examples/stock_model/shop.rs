@@ -123,9 +123,6 @@ impl<'a> Shop<'a> {
             self.shelves.entry((site, stall)).or_insert_with(|| Shelf::of_stall(world, site, stall)).clone();
         let mut till = Till::new(ClaimId(0));
         for (item, share) in shelf.demand().filter(|&(item, _)| world.catalog[item].seat.is_none()) {
-            if item.0 as f64 > seamline_core::knob!("COLD", 1e9) {
-                continue;
-            } //DIAG
             let units_per_hour = world.lines_per_s(index) * share * 3600.0;
             let level = Expect::Rate { units_per_hour, hours: World::PREPARE_HOURS }.level();
             till.demand.plan(self.need(item, seams).item_id(), level.expect("no rate is negative"));
@@ -181,8 +178,6 @@ impl<'a> Shop<'a> {
             seats.iter().for_each(|&seat| counter.shelf.withdraw(seat));
         }
         let is_stocked = seats.is_empty() && items.iter().all(|&item| counter.shelf.displays(item));
-        let mut items = items;
-        items.retain(|item| (item.0 as f64) < seamline_core::knob!("COLD", 1e9)); //DIAG
         let request = Request {
             kind,
             site: counter.stall.0,

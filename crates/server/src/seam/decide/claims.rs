@@ -43,24 +43,12 @@ impl Draft<'_> {
             return Outcome::Refused(Refusal::Unavailable);
         }
         self.ask_ahead(claim);
-        if !claim.for_later || seamline_core::knob!("LATER", 0) > 0.0 {
-            self.recall_early(&claim.item);
-        }
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
+        let root_may_have_more = item.slice.as_ref().is_some_and(|slice| !slice.call.is_rationed);
         let outcome = match Shelf::judge(item, awaited, seating.as_deref(), claim) {
-            // A device that gets less than it asks for stops asking for a while, and the root may have it all.
-            Verdict::Grant(_)
-                if item.slice.as_ref().is_some_and(|slice| !slice.call.is_rationed)
-                    && claim.for_later
-                    && !policy::can_fill(
-                        item,
-                        &Claim {
-                            extra: (claim.extra as f64 * seamline_core::knob!("PART", 1)).ceil() as u64,
-                            ..claim.clone()
-                        },
-                    ) =>
-            {
+            // A device that gets less than it asks for stops asking for a while.
+            Verdict::Grant(_) if root_may_have_more && claim.for_later && !policy::can_fill(item, claim) => {
                 Outcome::Refused(Refusal::HeldByOthers)
             }
             Verdict::Grant(wanted) => self.grant(claimant, claim, &wanted),
@@ -76,16 +64,15 @@ impl Draft<'_> {
                 let units = if named.is_some() { 0 } else { u64::MAX };
                 self.recall(
                     &claim.item,
-                    Recall { seats: named.unwrap_or_default(), units, ..Recall::default() },
+                    Recall { seats: named.unwrap_or_default(), units, spares_slices: false },
                 );
                 Outcome::Waiting
             }
             Verdict::Unsettled => Outcome::Waiting,
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
         };
-        if outcome != Outcome::Waiting {
+        if outcome != Outcome::Waiting && awaited == 0 {
             self.top_up(&claim.item, claimant.home);
-            self.gather_surplus(&claim.item);
         }
         outcome
     }
@@ -93,7 +80,7 @@ impl Draft<'_> {
     fn grant(&mut self, claimant: Claimant, claim: &Claim, wanted: &Units) -> Outcome {
         let item = self.item(&claim.item).expect("the claim was judged by it");
         let spare = &item.free - wanted;
-        // A site's ration covers its tills.
+        // A site's ration is for its tills too.
         let asked = if item.deal.is_rationed(claimant.home) { 0 } else { claim.extra };
         let extra = spare.lowest(policy::extra_units(item, spare.len(), asked));
         let units = wanted | &extra;
@@ -115,16 +102,11 @@ impl Draft<'_> {
         count_in(item, &loan);
         item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
+        if !claim.for_later {
+            self.recall_early(&claim.item);
+        }
         self.write_loan_and_right(&loan);
         Outcome::Granted
-    }
-
-    pub(super) fn recall_early(&mut self, name: &str) {
-        let Some(item) = self.item(name) else { return };
-        if let units @ 1.. = policy::early_recall_units(item) {
-            let spares_slices = Outlook::of(item).dealt > 0;
-            self.recall(name, Recall { units, spares_slices, ..Recall::default() });
-        }
     }
 
     pub(super) fn write_loan_and_right(&mut self, loan: &Loan) {

@@ -1,4 +1,4 @@
-//! The root's side of dealt stock: it deals slices while an item is plentiful, and gathers them when it is not.
+//! The root's side of dealt stock: it deals slices as they run low, and gathers them when it needs their units.
 //!
 //! [`Slice`] has the safety argument. Here units leave the item's free set only as they join a slice's `dealt`, and
 //! come back only as they join its `given_back`.
@@ -6,7 +6,7 @@
 use seamline_core::Scope;
 use seamline_core::rights::{Call, Deal, Item, Slice, Totals};
 
-use super::{Draft, policy};
+use super::{Draft, rations};
 
 /// Where an item's units are that its seam cannot grant now, but that may be unsold.
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Outlook {
 
 /// Deals every site the same from a new item, if there is enough.
 pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
-    if let units_each @ 1.. = policy::slice_units(item, sites.len()) {
+    if let units_each @ 1.. = rations::first_units(item, sites.len()) {
         item.deal = Deal::Even { sites, first_unit: item.next_unit - item.stock, units_each };
         item.free = &item.free - &item.deal.away();
     }
@@ -97,15 +97,22 @@ fn has_doubtful_units(item: &Item, site: Scope) -> bool {
 }
 
 impl Draft<'_> {
-    /// Deals a site more if it has asked, or has no slice to lend from, and the item is plentiful.
+    /// Answers a site that has asked for more, or has no slice to lend from, and gathers the sites that have too much.
     pub(super) fn top_up(&mut self, name: &str, site: Scope) {
+        self.deal(name, site);
+        self.gather_surplus(name);
+    }
+
+    fn deal(&mut self, name: &str, site: Scope) {
         let (sites, sequence) = (self.cut.sites(), self.sequence());
         let Some(item) = self.item(name).filter(|_| sites.contains(&site)) else { return };
         let slice = item.deal.slice(site);
         if !slice.has_reply() || has_doubtful_units(item, site) {
             return;
         }
-        let Some((count, call)) = policy::deal(item, sites.len(), &slice.reply, sequence) else { return };
+        let Some((count, call)) = rations::next_deal(item, sites.len(), &slice.reply, sequence) else {
+            return;
+        };
         // What the site has given back it will never lend again, so that would be lost to both seams.
         let units = (&item.free - &slice.dealt).lowest(count);
         if !units.is_empty() || count == 0 {
@@ -117,11 +124,10 @@ impl Draft<'_> {
         }
     }
 
-    /// Gathers the slices of the sites that sell an item so slowly that the others would run out before them.
-    pub(super) fn gather_surplus(&mut self, name: &str) {
+    fn gather_surplus(&mut self, name: &str) {
         let (sites, sequence) = (self.cut.sites().len(), self.sequence());
         let Some(item) = self.item(name) else { return };
-        for (site, recall_units) in policy::surpluses(item, sites) {
+        for (site, recall_units) in rations::surpluses(item, sites) {
             self.item_mut(name).deal.slice_mut(site).call = Call::to_gather(sequence, recall_units);
             self.notify_site(name, site);
         }

@@ -12,6 +12,7 @@ mod decrees;
 mod frozen;
 mod last_units;
 mod policy;
+mod rations;
 mod recalls;
 mod refunds;
 mod returns;

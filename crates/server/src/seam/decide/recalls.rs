@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use seamline_core::Units;
 use seamline_core::rights::{Item, Lent, Loan, Terms};
 
-use super::Draft;
 use super::claims::{count_in, count_out};
 use super::dealing::Outlook;
+use super::{Draft, policy};
 
 /// About what recalling one loan adds to a decision. Counted beforehand, so that a decision takes few large recalls.
 const RECALL_BYTES: usize = 256;
@@ -25,7 +25,7 @@ pub(super) struct Recall {
 
 impl Draft<'_> {
     /// Notes loans to recall when the decision is closed. Finding them takes a scan, so it is done once for
-    /// all the claims that need it. Any recall, even of no loans, also gathers the item's slices.
+    /// all the claims that need it. Even a recall of no loans gathers the item's slices, unless it spares them.
     pub(super) fn recall(&mut self, name: &str, more: Recall) {
         let Some(item) = self.item(name) else { return };
         let Lent { count, seats } = &item.idle;
@@ -43,9 +43,21 @@ impl Draft<'_> {
         }
     }
 
-    /// The items of which this decision recalls something.
-    pub fn recalled_items(&self) -> impl Iterator<Item = &String> {
-        self.recalls.keys()
+    /// Recalls what the policy wants back before any customer has to wait.
+    pub(super) fn recall_early(&mut self, name: &str) {
+        let Some(item) = self.item(name) else { return };
+        if let units @ 1.. = policy::early_recall_units(item) {
+            let spares_slices = Outlook::of(item).dealt > 0;
+            self.recall(name, Recall { units, spares_slices, ..Recall::default() });
+        }
+    }
+
+    /// Follows the last request. Returns the items of which this decision recalls something.
+    pub fn plan_recalls(&mut self) -> Vec<String> {
+        for name in self.changed_items.clone() {
+            self.eke_out(&name);
+        }
+        self.recalls.keys().cloned().collect()
     }
 
     /// Stops customers from waiting for rights that have not come back. Those stay with their holders.

@@ -3,7 +3,7 @@
 //! A site keeps its slice as an item of its own, under [`Slice::name`], so loans, returns and recalls work on it as
 //! on any other. But it never keeps a customer waiting: a claim that it refuses goes on to the root.
 
-use seamline_core::rights::{Claim, Item, Notice, Reply, Slice, Totals};
+use seamline_core::rights::{Call, Claim, Item, Notice, Reply, Slice, Totals};
 use seamline_core::{Scope, codec};
 
 use super::book::decided_value;
@@ -36,14 +36,23 @@ impl Draft<'_> {
     pub(super) fn ask_ahead(&mut self, claim: &Claim) {
         let Some(item @ Item { slice: Some(slice), .. }) = self.item(&claim.item) else { return };
         let left = item.free.len().saturating_sub(claim.want.count().saturating_add(claim.extra));
-        let is_low = |low_units| match slice.call.is_rationed {
-            true => item.free.len() + item.idle.count <= low_units,
-            false => left <= low_units || !policy::can_fill(item, claim),
-        };
-        if slice.call.low_units.is_some_and(is_low) && !slice.has_reply() {
+        let is_low = |low_units| left <= low_units || !policy::can_fill(item, claim);
+        if slice.call.low_units.is_some_and(is_low) && !slice.call.is_rationed && !slice.has_reply() {
             let totals = item.totals();
             self.reply(&claim.item, totals);
         }
+    }
+
+    /// Keeps some of a rationed slice free, and asks for more when it has shrunk. This cannot wait for a claim,
+    /// because desks send none to a slice that has run dry.
+    pub(super) fn eke_out(&mut self, name: &str) {
+        let Some(item @ Item { slice: Some(slice), .. }) = self.item(name) else { return };
+        let Call { low_units: Some(low_units), is_rationed: true, .. } = slice.call else { return };
+        if item.free.len() + item.idle.count <= low_units && !slice.has_reply() {
+            let totals = item.totals();
+            self.reply(name, totals);
+        }
+        self.recall_early(name);
     }
 
     /// Gives the root what is free of a gathered slice, and tells it what is still out.
@@ -70,7 +79,7 @@ impl Draft<'_> {
                 self.audit_if_out_twice(&name, &free);
                 if lets_lend {
                     self.top_up(&name, from);
-                    self.gather_surplus(&name);
+                    self.recall_early(&name);
                     self.recall_early(&name);
                 }
                 self.gather_doubtful(&name);
