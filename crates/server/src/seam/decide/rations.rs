@@ -12,10 +12,14 @@ use seamline_core::rights::{Call, Deal, Item, Reply, Slice};
 const FIRST_UNITS_MIN: u64 = 4;
 /// With less than this for each site, the root sells the rest itself.
 const DEAL_UNITS_MIN: u64 = 2;
+/// A deal is an even share of what the root has, as if there were so many more sites. With few, it would be most of it.
+const SPARE_SHARES: u64 = 3;
 /// The sites that sell an item, with their tills, may hold so many times what the root has free.
 const RATION_FACTOR: u64 = 4;
 /// A rationed site is gathered when it holds so many rations.
 const SURPLUS_RATIONS: u64 = 3;
+/// Any other is when it has so many even shares of what the root has.
+const SURPLUS_SHARES: u64 = 2;
 /// A surplus this small is not worth a gathering.
 const SURPLUS_UNITS_MIN: u64 = 4;
 
@@ -27,7 +31,7 @@ pub fn first_units(item: &Item, sites: usize) -> u64 {
 
 /// How many more units to deal to a site that has asked, and the call to go with them. None if it is to get no answer.
 pub fn next_deal(item: &Item, sites: usize, asked: &Reply, sequence: u64) -> Option<(u64, Call)> {
-    let share = even_share(item, sites);
+    let share = item.free.len() / (sites as u64 + SPARE_SHARES);
     // What has been gathered for a waiting customer must not be dealt again.
     let is_awaited = item.recalling && !item.deal.sites().into_iter().any(|site| item.deal.lets_lend(site));
     if item.seated || item.last_units.is_some() || is_awaited || share < DEAL_UNITS_MIN {
@@ -45,22 +49,17 @@ pub fn next_deal(item: &Item, sites: usize, asked: &Reply, sequence: u64) -> Opt
 /// A site that has not asked for more still has the units at which it was told to.
 pub fn surpluses(item: &Item, sites: usize) -> Vec<(Scope, u64)> {
     let Deal::Listed(slices) = &item.deal else { return Vec::new() };
-    let (share, ration) = (even_share(item, sites), ration(item));
+    let (share, ration) = (item.free.len() / sites.max(1) as u64, ration(item));
     let surplus = |(&site, slice): (&Scope, &Slice)| {
         let held = slice.call.low_units.filter(|_| !slice.has_reply())?;
         let (allowed, recall_units) = if slice.call.is_rationed {
             (ration.saturating_mul(SURPLUS_RATIONS), held / 2)
         } else {
-            (share, 0)
+            (share * SURPLUS_SHARES, 0)
         };
         (held.saturating_sub(allowed) > SURPLUS_UNITS_MIN).then_some((site, recall_units))
     };
     slices.iter().filter_map(surplus).collect()
-}
-
-/// The root counts as one more site, so that it never deals all that it has.
-fn even_share(item: &Item, sites: usize) -> u64 {
-    item.free.len() / (sites as u64 + 1)
 }
 
 /// Only the sites that have asked for more count, so one that sells an item alone may have most of it.
