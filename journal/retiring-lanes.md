@@ -31,10 +31,11 @@ A removed server does not vote, and two of them may have shown a lane's end that
 ## Checks
 
 The simulator has a theme for it, with a device that is away throughout, and a disk with batches of its own that comes back as their lane is retired. It fails if the number of lanes does not return to what it was.
-It found nothing wrong with retiring in 1,500 seeds, and four mutants of it are each caught within 22: not repeating a straggler's groups, numbering from one's own disk, passing a horizon without copying, and never agreeing.
+Four mutants are each caught within 22: not repeating a straggler's groups, numbering from one's own disk, passing a horizon without copying, and never agreeing.
 The rule about removed servers has only a unit test.
 
-The theme did find one bug, which was older: a wiped server whose configuration named none of today's members never heard of them.
+The theme found two bugs, both older. A wiped server whose configuration named none of today's members never heard of them. And once logs were too long, the floor left a far server behind at every raise, only
+because its report was still on its way, so that nothing could be retired (4 seeds in 3,500).
 
 ## The memory that crept
 

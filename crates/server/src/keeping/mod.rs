@@ -48,6 +48,8 @@ const RAISE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Keeping {
     floor: Floor,
     raise_at: Moment,
+    /// The edition that the last attempt to raise it began from.
+    tried_edition: u64,
     /// The last checkpoint of this run, the one under way, and when the next is due.
     checkpoint: Checkpoint,
     syncing: Option<Checkpoint>,
@@ -77,6 +79,7 @@ impl Keeping {
         Ok(Self {
             floor: Floor::load(state, root)?,
             raise_at: now,
+            tried_edition: 0,
             checkpoint: Checkpoint::default(),
             syncing: None,
             checkpoint_at: now,
@@ -269,8 +272,11 @@ impl Keeping {
         // With its own checkpoint among them, the decree comes after all that it lets servers forget.
         let checkpoints = self.checkpoints(lanes, context);
         let votes = (context.atlas.era(), &lanes.votes(&self.checkpoint, context));
-        let is_long = lanes.log_bytes() > self.tuning.log_bytes_max;
-        let writes = self.floor.raise(&checkpoints, votes, context.me, context.topology, is_long)?;
+        // At the first attempt, a far server's report on this edition may merely be on its way.
+        let edition = self.floor.edition.number;
+        let has_waited = std::mem::replace(&mut self.tried_edition, edition) == edition;
+        let is_pressed = has_waited && lanes.log_bytes() > self.tuning.log_bytes_max;
+        let writes = self.floor.raise(&checkpoints, votes, context.me, context.topology, is_pressed)?;
         // It counted on these hosts and scopes, so it must not be agreed after they have changed.
         let placement = (PLACEMENT_KEY.to_owned(), context.atlas.placement.row_value());
         Some(Decree { guards: vec![self.floor.guard(), placement], writes })
