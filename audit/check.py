@@ -168,6 +168,12 @@ class Audit:
             if group.name and run in self.kept_runs:
                 self.expect("saved_survives", self.is_final(group), group, group.name)
 
+    def check_holder(self, run):
+        """`no_leak` excuses a holder that is gone, so it would not see a power cut that was taken for a restore."""
+        parent = self.runs.get(run.parent)
+        if run.holder and parent and parent.holder and not parent.ended:
+            self.expect("cut_is_no_restore", run.holder == parent.holder and not run.is_restored, run.name)
+
     def judge(self):
         devices = {name.split("-")[0] for name in self.runs}
         is_complete = len(self.final) == len(SCOPES) and devices == {run.name.split("-")[0] for run in self.finals}
@@ -177,6 +183,7 @@ class Audit:
             names = {}
             for run in self.runs.values():
                 self.check_groups(run, names)
+                self.check_holder(run)
                 self.check_views(run)
         return self.verdict
 

@@ -66,6 +66,7 @@ class Run:
     phase: str
     ended: str = None
     holder: str = None
+    is_restored: bool = False
     pauses: int = 0
     groups: list = field(default_factory=list)
     deferred: list = field(default_factory=list)
@@ -117,7 +118,7 @@ class RunReader:
 
     def event(self, at, line):
         if line["event"] == "ready":
-            self.run.holder = line["holder"]
+            self.run.holder, self.run.is_restored = line["holder"], line["restored"]
         elif line["event"] == "rows":
             watch = line["watch"]
             rows = self.live_rows[watch] = {} if line.get("initial") else self.live_rows[watch]
