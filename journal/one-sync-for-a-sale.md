@@ -60,6 +60,7 @@ None comes near the factor of two that it would take. Real handhelds don't share
 - The witness file is now 64 kB and holds sales, so it cannot be a counter in a keystore. Lose it between a power cut and the next open, and the last sales are lost with it, unless they were uploaded.
 - A copy that is restored within seconds, in the same run, may be brought up to date by the witness file instead of being found out. It then is no longer a copy, and rightly keeps its rights.
 - A damaged witness file strands the device's rights, and so may a write to it that a power cut tears. Damage *and* a power cut also lose the sales after the damage, unless they were uploaded.
+- Damage to the journal looks like a torn end, so what follows it is lost, as if the device had been restored. Damage to the database is an error.
 - The journal is 130 lines of our own storage code, where we had wanted none. A property test cuts the power at every step.
 - The database's format has changed several times. Nothing was released with an earlier one, so there is no conversion.
 

@@ -32,7 +32,10 @@ pub(super) struct Packed<'a> {
 
 impl Block {
     pub fn unpack(bytes: &[u8]) -> Result<Self, StorageError> {
-        decompress(bytes).map(Self)
+        match bytes.split_last_chunk() {
+            Some((packed, checksum)) if *checksum == checksum_of(packed) => decompress(packed).map(Self),
+            _ => Err(StorageError::Damaged("some records do not match their checksum".into())),
+        }
     }
 
     /// Its records, in key order.
@@ -69,8 +72,15 @@ pub(super) fn pack<'a>(mut pairs: &[Pair<'a>]) -> impl Iterator<Item = Packed<'a
         (run, pairs) = pairs.split_at(pairs.iter().position(fills).map_or(pairs.len(), |last| last + 1));
         let blobs: Vec<_> = run.iter().map(|(key, value)| (Blob::new(key), Blob::new(value))).collect();
         let (first, last) = (run.first()?.0, run.last()?.0);
-        Some(Packed { first, last, bytes: compress(&codec::encode(&blobs)) })
+        let mut bytes = compress(&codec::encode(&blobs));
+        bytes.extend(checksum_of(&bytes));
+        Some(Packed { first, last, bytes })
     })
+}
+
+/// SQLite has none, and a flipped bit in a right would sell another's unit.
+fn checksum_of(packed: &[u8]) -> [u8; 4] {
+    crc32c::crc32c(packed).to_le_bytes()
 }
 
 pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
@@ -94,10 +104,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn damage_is_an_error_or_other_records_but_never_a_panic(at: prop::sample::Index, byte: u8) {
+        fn damage_is_an_error(at: prop::sample::Index, flipped in 1..=u8::MAX) {
             let mut bytes = pack(&[(b"key/1", b"value"), (b"key/2", b"value")]).next().unwrap().bytes;
-            *at.get_mut(&mut bytes) = byte;
-            Block::unpack(&bytes).and_then(|block| block.pairs().map(drop)).ok();
+            *at.get_mut(&mut bytes) ^= flipped;
+            prop_assert!(Block::unpack(&bytes).is_err());
         }
     }
 }

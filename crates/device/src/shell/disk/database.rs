@@ -20,7 +20,7 @@ use super::block::{self, Block};
 use crate::{Error, Record, StorageError};
 
 /// Covers the schema, the journal, and the encoding of every record.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 /// Where a file's header has SQLite's `application_id`, which serves as the tag.
 const TAG_OFFSET: u64 = 68;
 
