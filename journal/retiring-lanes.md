@@ -41,10 +41,10 @@ because its report was still on its way, so that nothing could be retired (4 see
 
 The soak's server that never restarts gained 2 MiB, and we did not know why. Its dead lanes were far too small for that, so we guessed at something kept for each peer connection. That was wrong.
 
-From the fifth minute to the last, its mappings showed 0.85 MiB more in Rust's allocator and 0.9 MiB in the C library's, which RocksDB uses. With lanes retired, those were 0.4 and 0.2 MiB. Our explanation, which we did not test apart, is that
+From the fifth minute to the last, its mappings showed 0.85 MiB more in Rust's allocator and 0.9 MiB in the C library's, which RocksDB uses. With lanes retired, those were 0.3 to 0.5 MiB and about 0.2 MiB, in three soaks. Our explanation, which we did not test apart, is that
 each cut writes the list of lanes that have advanced since the start, and the layer in memory keeps every write until the next checkpoint: 200 lanes, some hundreds of times over.
 
-What is left is not a leak. Under `heaptrack`, through 200 restarts, the live heap gained 37 KiB in the last 11 minutes, and nearly all of that was one buffer of zstd's doubling. With ten times as many checkpoints,
+We found no leak in what is left. Under `heaptrack`, through 200 restarts, the live heap gained 37 KiB in the last 11 minutes, and nearly all of that was one buffer of zstd's doubling. With ten times as many checkpoints,
 the resident size stopped growing after seven minutes.
 
 ## What it costs
