@@ -72,6 +72,9 @@ Either the two uploads are put in order, or they commute. Only the last of these
 The cost is a mark for each late group and key, for good: some 2 million for a site that was four hours offline at the restore. It would grow without end for a gateway that ran on through the restore, so a device that hears of one
 begins a new run. As after a restart, it then no longer replaces its own earlier writes to keys that it does not watch.
 
+One loss stays, as a review pointed out. Once the old copy is shown a cut that has 43, it drops 5 to 42 and calls them received, whether or not it has uploaded them all. They are groups that the restore had
+already lost. To keep them, it would have to go on laying its later groups over a cut that has those too, and would show their additions twice.
+
 Any change moves a seed's timing, so seed 52235 passing proves nothing. The simulator has a theme for this (from 5000000000), whose first seed fails if either number is left out.
 
 ## A wrong guess

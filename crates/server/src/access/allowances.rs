@@ -21,6 +21,8 @@ use crate::state::Applied;
 const LINGER: Duration = Duration::from_secs(10);
 /// A device may use up this much of its rate of claims at once.
 const BURST: Duration = Duration::from_secs(1);
+/// What a cancellation takes of that time, whatever the role. Each is a write to a seam, and a shift ends with about two.
+const CANCELLATION_COST: Duration = Duration::from_millis(50);
 /// Stocking up leaves this fraction of a limit for waiting customers.
 const RESERVE_DIVISOR: u64 = 10;
 
@@ -91,6 +93,11 @@ impl Allowances {
             context.tell_device(session, ToDevice::Refused(refused));
         }
         Ok(claims)
+    }
+
+    /// Whether a cancellation may go on to a seam now. If not, the device will send it again.
+    pub fn admit_cancellation(&mut self, device: DeviceId, now: Moment) -> bool {
+        self.devices.entry(device).or_default().pay(CANCELLATION_COST, now)
     }
 
     /// Stops counting the claims that got nothing.

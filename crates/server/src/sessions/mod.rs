@@ -246,7 +246,9 @@ impl Sessions {
             }
             (&Phase::Open(holder), ToServer::Cancel(scope, before)) => {
                 let Identity { device, home, .. } = session.identity;
-                seams.on_cancel(scope, Claimant { device, holder, home }, before, context);
+                if self.allowances.admit_cancellation(device, context.now) {
+                    seams.on_cancel(scope, Claimant { device, holder, home }, before, context);
+                }
             }
             (Phase::Open(_), ToServer::Stock(request)) => {
                 seams.on_stock(id, &session.identity, request, context)

@@ -111,10 +111,13 @@ fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_
     let ([root, north, south], mut seams) = (scopes(), Seams::with(10_000));
     assert!(seams.rows[&north].is_empty(), "the first deal writes nothing at the sites");
     let mut sold_at_the_root = 0;
-    for _ in 0..2000 {
+    for sales_left in (0..2000).rev() {
         if seams.claim(north, north, 5) != Outcome::Granted {
             // The very last units may be partly here and partly there.
-            if seams.claim(root, north, 5) == Outcome::Waiting {
+            let outcome = seams.claim(root, north, 5);
+            if outcome != Outcome::Granted {
+                assert_eq!(outcome, Outcome::Waiting);
+                assert!(sales_left < 10, "a customer waited with {sales_left} sales to go");
                 seams.settle();
                 assert_eq!(seams.claim(root, north, 5), Outcome::Granted);
             }
