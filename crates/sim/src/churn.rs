@@ -13,7 +13,7 @@ use crate::workload::Action;
 use crate::world::World;
 
 /// Long enough for an edit to be sealed and synced, and too short for a server to notice that it is cut off.
-const SEALING_TIME: Duration = Duration::from_millis(300);
+pub(crate) const SEALING_TIME: Duration = Duration::from_millis(300);
 /// Long enough for a new lane to get into every cut, and too short for the one before it to be retired.
 const SPREADING_TIME: Duration = Duration::from_secs(1);
 
@@ -51,7 +51,7 @@ pub(crate) fn churn(world: &mut World) -> Verdict {
     heal(world)
 }
 
-fn restart(world: &mut World, server: ServerId) -> Verdict {
+pub(crate) fn restart(world: &mut World, server: ServerId) -> Verdict {
     world.cut_server_power(server, Duration::ZERO);
     wait(world, RECOVERY_TIME_MAX, unfit_server)
 }
@@ -59,6 +59,18 @@ fn restart(world: &mut World, server: ServerId) -> Verdict {
 /// How many lanes each running server's cut lists.
 fn lanes(world: &World) -> impl Iterator<Item = usize> {
     world.hosts.values().filter_map(|host| Some(host.status(world.now)?.lanes))
+}
+
+/// Goes on until the floor has risen so many more times at every server.
+pub(crate) fn raise_floor(world: &mut World, pacer: usize, raises: u64) -> Verdict {
+    wait(world, RECOVERY_TIME_MAX, unfit_server)?;
+    let goal = floors(world).max().unwrap_or(0) + raises;
+    work_until(world, pacer, |world| floors(world).all(|edition| edition >= goal))
+}
+
+/// The edition of each running server's floor.
+fn floors(world: &World) -> impl Iterator<Item = u64> {
+    world.hosts.values().filter_map(|host| Some(host.status(world.now)?.floor))
 }
 
 /// The floor rises only while there is work, so one device keeps editing.

@@ -23,6 +23,7 @@ mod metadata;
 mod oracle;
 mod plan;
 mod relapse;
+mod revival;
 mod schism;
 mod story;
 mod theme;

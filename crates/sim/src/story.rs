@@ -26,7 +26,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{churn, forgery, schism};
+use crate::{churn, forgery, revival, schism};
 
 /// Long enough for the most patient device to give up on a silent server, twice over.
 pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
@@ -74,6 +74,7 @@ pub fn run(seed: u64) -> Outcome {
 fn tell(world: &mut World) -> Verdict {
     found(world)?;
     match world.plan.theme {
+        Theme::Revival => return revival::revive(world),
         Theme::Ousting => schism::oust(world)?,
         Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
         _ => {}
@@ -338,7 +339,7 @@ pub(crate) fn copies(world: &mut World) -> Verdict<Copies> {
     Ok(copies)
 }
 
-fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
+pub(crate) fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
     let copies = copies(world)?;
     world.note_alarms();
     let survivors =

@@ -4,6 +4,8 @@
 
 use std::num::NonZeroUsize;
 
+use seamline_server::Tuning;
+
 use crate::dice::Dice;
 use crate::plan::Plan;
 use crate::workload::Action;
@@ -28,11 +30,21 @@ pub enum Theme {
     Twins,
     /// Servers restart often and the floor rises quickly, so that dead lanes are retired amid the faults.
     Churn,
+    /// Several servers come back with old or empty disks at once, while the others are paused.
+    Revival,
 }
 
 impl Theme {
-    const ALL: [Self; 7] =
-        [Self::General, Self::Access, Self::Chase, Self::Ousting, Self::Forgery, Self::Twins, Self::Churn];
+    const ALL: [Self; 8] = [
+        Self::General,
+        Self::Access,
+        Self::Chase,
+        Self::Ousting,
+        Self::Forgery,
+        Self::Twins,
+        Self::Churn,
+        Self::Revival,
+    ];
 
     /// The first of its seeds.
     pub fn first_seed(self) -> u64 {
@@ -54,6 +66,7 @@ impl Theme {
             Self::Forgery => {}
             Self::Twins => plan = Plan { has_disaster: true, ..plan.in_two_regions() },
             Self::Churn => plan = with_churn(plan, dice),
+            Self::Revival => plan = for_revival(plan, dice),
         }
         plan
     }
@@ -76,6 +89,12 @@ fn with_churn(plan: Plan, dice: &mut Dice) -> Plan {
     plan.action_gap = dice.millis(60..=200);
     plan.tuning.checkpoint_interval = dice.millis(100..=800);
     plan
+}
+
+/// Logs keep their usual length, so a server that was left alone still has all that the old disks lack.
+fn for_revival(plan: Plan, dice: &mut Dice) -> Plan {
+    let tuning = Tuning { checkpoint_interval: dice.millis(100..=800), ..Tuning::default() };
+    Plan { tuning, stock: Vec::new(), ..plan.in_two_regions() }
 }
 
 /// The devices share a home and their shapes, so whichever host one turns to has the recent changes in memory.

@@ -319,11 +319,15 @@ impl World {
         })
     }
 
-    /// Takes a copy of the disk, as a snapshot would.
+    /// A copy of a running server's disk.
+    pub fn snapshot(&mut self, server: ServerId) -> Volumes {
+        let copy = self.hosts[&server].volumes.copy();
+        copy.lose_power(&mut self.dice);
+        copy
+    }
+
     pub(super) fn back_up(&mut self, server: ServerId) {
-        let backup = self.hosts[&server].volumes.copy();
-        backup.lose_power(&mut self.dice);
-        self.host(server).backup = Some(backup);
+        self.host(server).backup = Some(self.snapshot(server));
     }
 
     /// Wipes a server, whose old disk is kept, and a device. Returns whether that was allowed.
@@ -374,7 +378,8 @@ impl World {
         has_backup
     }
 
-    fn replace_disk(&mut self, server: ServerId, volumes: Volumes, down_time: Duration) {
+    /// Unlike a fault, it does not wait for the last casualty to be whole.
+    pub fn replace_disk(&mut self, server: ServerId, volumes: Volumes, down_time: Duration) {
         self.cut_server_power(server, down_time);
         self.host(server).volumes = volumes;
     }
