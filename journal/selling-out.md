@@ -33,3 +33,10 @@ Seats are left out, since a rush's losers must hear within 100 ms.
 
 **A floor under the figure.** A refusal is counted as false if some unit was unsold throughout the next 5 s, and just after a sell-out some refund is always on its way to a new owner.
 So even a true "sold out" counts, once for each till. With 2,700 tills that is 0.8% of the sales of `peak.toml` for each such item.
+
+**A unit that was taken for sold.** Seed 6000001509 refused a customer as "sold out" while one unit had never been sold. A site had been forced a second before, which we suspected, and which had nothing to do with it.
+A till had been lent two units. It handed one back, and then sold the other, which closed the loan. Both returns came into one cut, and the leader took them in the order of their keys, which ended in a hash.
+So it closed the loan first, struck both units off as sold, and then took the one that came back for a new refund. No unit could be sold twice by that, but those who were waiting got a wrong answer.
+
+Now the key of a closing return sorts after its grant's others. Having the closing name all that was ever handed back would not depend on order, but a server checks that a return frees just what its group
+hands back. Scanning for a grant's other returns would cost every sale a seek. Both were only reasoned about. Other changes had already moved the seed off this path, so a test of the leader guards it.

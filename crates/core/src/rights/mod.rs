@@ -10,6 +10,7 @@
 //! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
+//! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |

@@ -148,9 +148,13 @@ impl Return {
     }
 
     /// Its key, in the lender's scope. Different returns have different keys, so none overwrites another.
+    ///
+    /// One that closes a grant sorts after the grant's others, and a seam takes returns in the order of their keys.
+    /// Otherwise it could close a loan with units still out that were handed back before, and take those for sold.
     pub fn key(&self) -> String {
         let [a, b, c, d, ..] = fingerprint(&[&codec::encode(&(&self.units, self.closes, &self.sold))]);
-        format!("{RETURN_PREFIX}{:x}/{:08x}", self.grant.number, u32::from_le_bytes([a, b, c, d]))
+        let last = if self.closes { "~" } else { "" };
+        format!("{RETURN_PREFIX}{:x}/{last}{:08x}", self.grant.number, u32::from_le_bytes([a, b, c, d]))
     }
 
     /// Its key as a refund.

@@ -44,7 +44,8 @@ struct Requests {
     /// Stock requests are large, and have a queue of their own so as not to hold up the tills.
     stock: Queue,
     others: Queue,
-    /// The keys of returns and notices that are in the cut and have not been acted on.
+    /// The keys of returns and notices that are in the cut and have not been acted on. They must be taken in
+    /// order, which puts the return that closes a loan after those that hand back part of it.
     returns: BTreeSet<String>,
     /// The items that an overruled decision has changed behind this epoch's back.
     contested: BTreeSet<String>,

@@ -182,10 +182,15 @@ impl Fleet {
 
     /// Has a customer's till close its loan, and return the unit or not.
     fn close(&mut self, customer: u64, returns_unit: bool) {
+        self.post_return(customer, |units| if returns_unit { units } else { Units::default() }, true);
+    }
+
+    /// Has a customer's till return those of its units that `choose` picks.
+    fn post_return(&mut self, customer: u64, choose: impl FnOnce(Units) -> Units, closes: bool) {
         let mut rights = self.rows.iter().filter(|(key, _)| key.starts_with(RIGHT_PREFIX));
         let theirs = |row| Right::from_row(row).filter(|(right, _)| right.grant.claim == ClaimId(customer));
         let (right, units) = rights.find_map(|(_, row)| theirs(row)).unwrap();
-        let notice = Return::new(right.grant, if returns_unit { units } else { Units::default() }, true);
+        let notice = Return::new(right.grant, choose(units), closes);
         let (edit, now) = (notice.edit(), self.now());
         self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, ITEM));
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
@@ -298,6 +303,23 @@ fn customers_hear_sold_out_once_the_last_sale_goes_through_although_a_refund_is_
     fleet.claim(Want::Count(1), false);
     fleet.run(2000);
     assert_eq!(fleet.told(14), Some(Answer::Refused(Refusal::HeldByOthers)));
+}
+
+#[test]
+fn a_unit_that_is_handed_back_just_before_its_loan_is_closed_is_not_taken_for_sold() {
+    // Both returns come into one cut. Their keys have a hash of their units, so any one unit may pass by luck.
+    for unit in 0..16 {
+        let mut fleet = Fleet::with(Supply::Count(16), DESKS);
+        fleet.claim(Want::Count(16), false);
+        fleet.run(300);
+        (1..14).for_each(|_| fleet.claim(Want::Count(1), false));
+        fleet.run(100);
+        fleet.post_return(0, |_| (unit..unit + 1).into(), false);
+        fleet.close(0, false);
+        fleet.run(2000);
+        let held = Some(Answer::Refused(Refusal::HeldByOthers));
+        assert_eq!((fleet.granted(), (1..14).filter(|&each| fleet.told(each) == held).count()), (2, 12));
+    }
 }
 
 #[test]
