@@ -45,7 +45,7 @@ About 330 µs, spread over 700 functions on 440 pages of code, none above 4%. Ea
 | no address randomisation | 9 to 13% less | kept, in the lab only. Processes then share a core's branch predictions. A real handheld gains nothing. |
 | link-time optimisation: thin; fat; fat and for size | 15; 20; 17% less | **fat is kept.** Servers also use 9% less. |
 
-The last row's plain build was incremental, which flatters it: against an ordinary one we had measured 9 to 18%. We turned it down then for its minutes of linking. The scripts now switch it off for tests, which
-does not build RocksDB again.
+The last row's plain build was incremental, and the others were of one code unit, both of which flatter it. What we kept, against an ordinary build, is 13% less for a till and 7% for a server.
+We had turned that down for its minutes of linking. The demo and the tests now switch it off, since it would cost them 50 minutes of CPU. We expected Cargo to share RocksDB between the two settings. It does not.
 
 We considered making the requests from a few web shops instead of from every till. It would cost a tenth as much, and would be an easier workload, not a faster store.
