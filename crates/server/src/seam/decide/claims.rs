@@ -72,7 +72,7 @@ impl Draft<'_> {
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
         };
         if outcome != Outcome::Waiting && awaited == 0 {
-            self.top_up(&claim.item, claimant.home);
+            self.top_up(&claim.item, claimant.home, !claim.for_later);
         }
         outcome
     }
@@ -102,9 +102,6 @@ impl Draft<'_> {
         count_in(item, &loan);
         item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
-        if !claim.for_later {
-            self.recall_early(&claim.item);
-        }
         self.write_loan_and_right(&loan);
         Outcome::Granted
     }

@@ -98,9 +98,13 @@ fn has_doubtful_units(item: &Item, site: Scope) -> bool {
 
 impl Draft<'_> {
     /// Answers a site that has asked for more, or has no slice to lend from, and gathers the sites that have too much.
-    pub(super) fn top_up(&mut self, name: &str, site: Scope) {
+    /// Nothing is recalled unless customers are buying, or tills that are stocking up would empty each other.
+    pub(super) fn top_up(&mut self, name: &str, site: Scope, is_for_customers: bool) {
         self.deal(name, site);
-        self.gather_surplus(name);
+        self.gather_surplus(name, is_for_customers);
+        if is_for_customers {
+            self.recall_early(name);
+        }
     }
 
     fn deal(&mut self, name: &str, site: Scope) {
@@ -124,10 +128,12 @@ impl Draft<'_> {
         }
     }
 
-    fn gather_surplus(&mut self, name: &str) {
+    fn gather_surplus(&mut self, name: &str, may_recall: bool) {
         let (sites, sequence) = (self.cut.sites().len(), self.sequence());
         let Some(item) = self.item(name) else { return };
-        for (site, recall_units) in rations::surpluses(item, sites) {
+        for (site, recall_units) in
+            rations::surpluses(item, sites).into_iter().filter(|it| may_recall || it.1 == 0)
+        {
             self.item_mut(name).deal.slice_mut(site).call = Call::to_gather(sequence, recall_units);
             self.notify_site(name, site);
         }

@@ -55,7 +55,7 @@ impl Draft<'_> {
     /// Follows the last request. Returns the items of which this decision recalls something.
     pub fn plan_recalls(&mut self) -> Vec<String> {
         for name in self.changed_items.clone() {
-            self.eke_out(&name);
+            self.review_ration(&name);
         }
         self.recalls.keys().cloned().collect()
     }

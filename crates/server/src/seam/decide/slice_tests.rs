@@ -164,6 +164,24 @@ fn a_site_whose_tills_hoard_is_rationed_and_recalls_from_them_without_stopping_t
 }
 
 #[test]
+fn tills_that_stock_up_do_not_have_each_others_rights_recalled() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(2000));
+    for number in 0..180 {
+        let claimant =
+            Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home: north };
+        let is_granted = [north, root, root].into_iter().any(|scope| {
+            let (id, item, want) = (ClaimId(number), name_at(scope), Want::Count(10));
+            let claim = Claim { id, scope, item, want, extra: 0, for_later: true };
+            let outcome = seams.decide(scope, |draft| draft.claim(claimant, &claim, 0));
+            seams.settle();
+            outcome == Outcome::Granted
+        });
+        assert!(is_granted);
+    }
+    assert_eq!((seams.item(root).recalled.count, seams.item(north).recalled.count), (0, 0));
+}
+
+#[test]
 fn what_an_overruled_root_dealt_is_not_free_at_the_root() {
     let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
     seams.claim(north, north, 200);

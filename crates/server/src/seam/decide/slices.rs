@@ -43,16 +43,14 @@ impl Draft<'_> {
         }
     }
 
-    /// Keeps some of a rationed slice free, and asks for more when it has shrunk. This cannot wait for a claim,
-    /// because desks send none to a slice that has run dry.
-    pub(super) fn eke_out(&mut self, name: &str) {
+    /// Asks for more of a rationed slice once it has shrunk, which it does as loans close.
+    pub(super) fn review_ration(&mut self, name: &str) {
         let Some(item @ Item { slice: Some(slice), .. }) = self.item(name) else { return };
         let Call { low_units: Some(low_units), is_rationed: true, .. } = slice.call else { return };
         if item.free.len() + item.idle.count <= low_units && !slice.has_reply() {
             let totals = item.totals();
             self.reply(name, totals);
         }
-        self.recall_early(name);
     }
 
     /// Gives the root what is free of a gathered slice, and tells it what is still out.
@@ -78,9 +76,9 @@ impl Draft<'_> {
                 let (free, lets_lend) = (item.free.clone(), item.deal.lets_lend(from));
                 self.audit_if_out_twice(&name, &free);
                 if lets_lend {
-                    self.top_up(&name, from);
-                    self.recall_early(&name);
-                    self.recall_early(&name);
+                    // A ration shrinks only by sales.
+                    let is_for_customers = self.item_mut(&name).deal.is_rationed(from);
+                    self.top_up(&name, from, is_for_customers);
                 }
                 self.gather_doubtful(&name);
             }
