@@ -22,6 +22,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [The grant policy](grant-policy.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
 - [Saying "sold out" of a best-seller, truthfully](selling-out.md)
+- [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [Telling a restart from a restore](device-witness.md)
 - [The rows of a sale](ticket-rows.md)

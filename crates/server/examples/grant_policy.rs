@@ -185,7 +185,7 @@ impl Festival {
                 outcomes.push(draft.claim(claimant, claim, awaited));
                 awaited += u64::from(outcomes.last() == Some(&Outcome::Waiting));
             }
-            if !draft.plan_recalls().is_empty() {
+            if draft.recalled_items().next().is_some() {
                 recall_ends_at = round + RECALL_WAIT_ROUNDS;
             }
         });

@@ -62,9 +62,6 @@ pub struct Call {
     /// The site may lend the slice, and asks for more when fewer units than this are free. With none, the slice
     /// is *gathered*: the site gives back what is free, and from then on whatever becomes free.
     pub low_units: Option<u64>,
-    /// Whether the site holds its share of a scarce item. It then makes do with that, recalling from some of its
-    /// tills for others, and what they hold counts towards `low_units` too.
-    pub is_rationed: bool,
     /// How many units of a gathered slice to recall from devices.
     pub recall_units: u64,
 }
@@ -76,8 +73,6 @@ pub struct Reply {
     pub sequence: u64,
     /// The [`Call`] that it follows. To a call that lets it lend, a site replies only to ask for more.
     pub call_sequence: u64,
-    /// How many units are free.
-    pub free: u64,
     /// What is out on the site's open loans.
     pub totals: Totals,
 }
@@ -163,11 +158,6 @@ impl Deal {
         }
     }
 
-    /// Whether a site is [rationed](Call::is_rationed).
-    pub fn is_rationed(&self, site: Scope) -> bool {
-        matches!(self, Self::Listed(slices) if slices.get(&site).is_some_and(|slice| slice.call.is_rationed))
-    }
-
     /// All the units that are with sites, free or not.
     pub fn away(&self) -> Units {
         match self {
@@ -222,22 +212,7 @@ impl Slice {
 impl Call {
     /// The call that goes with newly dealt units. The site asks again when half are left, so that more come in time.
     pub fn to_lend(sequence: u64, dealt_units: u64) -> Self {
-        Self { sequence, low_units: Some(dealt_units / 2), ..Self::default() }
-    }
-
-    /// The call to a site that will then hold its whole ration. It asks again when a quarter has gone.
-    pub fn to_ration(sequence: u64, held_units: u64) -> Self {
-        Self {
-            sequence,
-            low_units: Some(held_units - held_units.div_ceil(4)),
-            is_rationed: true,
-            recall_units: 0,
-        }
-    }
-
-    /// The call that gathers a slice.
-    pub fn to_gather(sequence: u64, recall_units: u64) -> Self {
-        Self { sequence, recall_units, ..Self::default() }
+        Self { sequence, low_units: Some(dealt_units / 2), recall_units: 0 }
     }
 }
 

@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::rights::Refusal;
 use seamline_core::{Moment, Scope, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +17,6 @@ use crate::Error;
 
 /// Demand fades by a factor of e in this time, so a steady seller holds one to two such spells of sales.
 const MEMORY: Duration = Duration::from_secs(300);
-/// An item that a till has only begun to sell is stocked as if it had sold at that rate for this long.
-const YOUNG_SPAN: Duration = Duration::from_secs(200);
-/// Added to the time for which it has been sold, so that two customers in a row are not taken for a rush.
-const SPAN_PADDING: Duration = Duration::from_secs(30);
 /// One customer is chance. A second, before the first has half faded, is demand.
 const REQUESTS_MIN: f64 = 1.5;
 /// Standard deviations of Poisson noise that a forecast's low mark covers.
@@ -29,8 +24,6 @@ const HEADROOM_DEVIATIONS: f64 = 3.0;
 /// How long an item that ran short is left alone. It doubles each time in a row.
 const REST_MIN: Duration = Duration::from_secs(15);
 const REST_DOUBLINGS_MAX: u32 = 5;
-/// The same while other devices hold it, since the seam will be recalling some of that.
-const SHARED_REST_DOUBLINGS_MAX: u32 = 1;
 /// How many items without a forecast are remembered.
 const OBSERVED_ITEMS_MAX: usize = 2048;
 const UNITS_MAX: u64 = 1 << 32;
@@ -79,8 +72,6 @@ struct Observed {
     /// Faded sums, as of `at`.
     requests: f64,
     units: f64,
-    /// The time since the first request, faded likewise.
-    span_s: f64,
     at: Moment,
     /// Seats are held only when the app asks, and only a grant shows that an item has none.
     is_counted: bool,
@@ -138,7 +129,6 @@ impl Demand {
     pub fn asked(&mut self, now: Moment, item: &ItemId, units: u64) {
         let observed = self.observe(now, item);
         let fade = observed.fade(now);
-        observed.span_s = if observed.requests > 0.0 { observed.faded_span_s(fade) } else { 0.0 };
         observed.requests = observed.requests * fade + 1.0;
         observed.units = observed.units * fade + units as f64;
         observed.at = now;
@@ -154,18 +144,12 @@ impl Demand {
         self.observe(now, item).shortages = 0;
     }
 
-    /// The seam granted less than was asked, or wants units back: asking again soon would only load it.
+    /// The seam refused, granted less than was asked, or wants units back: asking again soon would only load it.
     pub fn was_short(&mut self, now: Moment, item: &ItemId) {
-        self.was_refused(now, item, Refusal::HeldByOthers);
-    }
-
-    pub fn was_refused(&mut self, now: Moment, item: &ItemId, reason: Refusal) {
-        let doublings_max =
-            if reason == Refusal::HeldByOthers { SHARED_REST_DOUBLINGS_MAX } else { REST_DOUBLINGS_MAX };
         let observed = self.observe(now, item);
         if observed.rest_until <= now {
             let earlier = observed.rest_until;
-            let until = now + REST_MIN * (1 << observed.shortages.min(doublings_max));
+            let until = now + REST_MIN * (1 << observed.shortages.min(REST_DOUBLINGS_MAX));
             (observed.rest_until, observed.shortages) = (until, observed.shortages.saturating_add(1));
             self.rests.remove(&(earlier, item.clone()));
             self.rests.insert((until, item.clone()));
@@ -225,17 +209,12 @@ impl Observed {
         (-(now - self.at).div_duration_f64(MEMORY)).exp()
     }
 
-    fn faded_span_s(&self, fade: f64) -> f64 {
-        self.span_s * fade + MEMORY.as_secs_f64() * (1.0 - fade)
-    }
-
     fn level(&self, now: Moment) -> Level {
         let fade = self.fade(now);
         if !self.is_counted || self.requests * fade < REQUESTS_MIN {
             return Level::default();
         }
-        let youth = YOUNG_SPAN.as_secs_f64() / (self.faded_span_s(fade) + SPAN_PADDING.as_secs_f64());
-        let recent = ((self.units * fade * youth.max(1.0)).round() as u64).min(UNITS_MAX);
+        let recent = ((self.units * fade).round() as u64).min(UNITS_MAX);
         Level { low: recent, high: 2 * recent }
     }
 }

@@ -161,7 +161,7 @@ impl Till {
 
     pub fn claim_refused(&mut self, now: Moment, claim: ClaimId, reason: Refusal) {
         let Some(Open { claim, owner, .. }) = self.end_claim(claim) else { return };
-        self.demand.was_refused(now, &(claim.scope, claim.item), reason);
+        self.demand.was_short(now, &(claim.scope, claim.item));
         if let Some((id, need)) = owner {
             self.refuse(id, Refused { need, reason });
         }

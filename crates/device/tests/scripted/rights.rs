@@ -162,21 +162,6 @@ fn one_sale_hoards_nothing_and_steady_sales_never_wait() {
 }
 
 #[test]
-fn an_item_that_has_only_begun_to_sell_is_stocked_by_its_rate() {
-    let extra_after = |gap_ms| {
-        let mut bench = Bench::online();
-        bench.stock_up("cap", 0..1);
-        bench.sell("cap", 1).unwrap();
-        bench.receipt();
-        bench.wait_ms(gap_ms);
-        bench.connect();
-        bench.reserve(&[Need::count(home(), "cap", 1)]);
-        bench.claims().iter().map(|claim| claim.extra).sum::<u64>()
-    };
-    assert!(extra_after(10_000) > extra_after(150_000));
-}
-
-#[test]
 fn a_forecast_has_headroom_survives_a_restart_and_ends_with_the_shift() {
     let mut bench = Bench::online();
     bench.replica.prepare(&forecast("cap", Expect::Rate { units_per_hour: 25.0, hours: 4.0 })).unwrap();

@@ -244,8 +244,8 @@ impl Leader {
                 Outcome::Refused(refusal) => refused.push((asked, refusal)),
             }
         }
-        for item in draft.plan_recalls() {
-            self.recalls.entry(item).or_default().0 = until_ms;
+        for item in draft.recalled_items() {
+            self.recalls.entry(item.clone()).or_default().0 = until_ms;
         }
         (draft.finish(), refused)
     }

@@ -173,8 +173,8 @@ impl Leader {
             requests.decide(now, &mut draft, asked);
         }
         requests.is_anyone_waiting &= requests.has_work();
-        for item in draft.plan_recalls() {
-            requests.wait_for(&item, now).ends_at = now + RECALL_WAIT;
+        for item in draft.recalled_items() {
+            requests.wait_for(item, now).ends_at = now + RECALL_WAIT;
         }
         requests.add_shelves(&mut draft);
 

@@ -39,7 +39,7 @@ pub struct Draft<'a> {
     pub(super) cut: &'a dyn Rows,
     /// Kept decoded, so that a thousand claims on one item read and write its row once.
     items: BTreeMap<String, Item>,
-    pub(super) changed_items: BTreeSet<String>,
+    changed_items: BTreeSet<String>,
     edits: BTreeMap<(Scope, String), Op>,
     pub(super) bytes: usize,
     grants: u16,

@@ -45,10 +45,11 @@ impl Draft<'_> {
         self.ask_ahead(claim);
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
-        let root_may_have_more = item.slice.as_ref().is_some_and(|slice| !slice.call.is_rationed);
-        let outcome = match Shelf::judge(item, awaited, seating.as_deref(), claim) {
-            // A device that gets less than it asks for stops asking for a while.
-            Verdict::Grant(_) if root_may_have_more && claim.for_later && !policy::can_fill(item, claim) => {
+        match Shelf::judge(item, awaited, seating.as_deref(), claim) {
+            // A device that gets less than it asks for stops asking for a while, and the root may have it all.
+            Verdict::Grant(_)
+                if item.slice.is_some() && claim.for_later && !policy::can_fill(item, claim) =>
+            {
                 Outcome::Refused(Refusal::HeldByOthers)
             }
             Verdict::Grant(wanted) => self.grant(claimant, claim, &wanted),
@@ -62,27 +63,18 @@ impl Draft<'_> {
                     _ => None,
                 };
                 let units = if named.is_some() { 0 } else { u64::MAX };
-                self.recall(
-                    &claim.item,
-                    Recall { seats: named.unwrap_or_default(), units, spares_slices: false },
-                );
+                self.recall(&claim.item, Recall { seats: named.unwrap_or_default(), units });
                 Outcome::Waiting
             }
             Verdict::Unsettled => Outcome::Waiting,
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
-        };
-        if outcome != Outcome::Waiting && awaited == 0 {
-            self.top_up(&claim.item, claimant.home, !claim.for_later);
         }
-        outcome
     }
 
     fn grant(&mut self, claimant: Claimant, claim: &Claim, wanted: &Units) -> Outcome {
         let item = self.item(&claim.item).expect("the claim was judged by it");
         let spare = &item.free - wanted;
-        // A site's ration is for its tills too.
-        let asked = if item.deal.is_rationed(claimant.home) { 0 } else { claim.extra };
-        let extra = spare.lowest(policy::extra_units(item, spare.len(), asked));
+        let extra = spare.lowest(policy::extra_units(item, spare.len(), claim.extra));
         let units = wanted | &extra;
         if units.is_empty() {
             // What is free is being kept for waiting customers.
@@ -96,12 +88,20 @@ impl Draft<'_> {
         let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
-        let sequence = self.sequence();
+        let (sites, sequence) = (self.cut.sites().len(), self.sequence());
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
         item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
+        if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
+            self.recall(&claim.item, Recall::default());
+        } else if let units @ 1.. = policy::early_recall_units(item)
+            && !claim.for_later
+        {
+            self.recall(&claim.item, Recall { units, ..Recall::default() });
+        }
+        self.top_up(&claim.item, home);
         self.write_loan_and_right(&loan);
         Outcome::Granted
     }

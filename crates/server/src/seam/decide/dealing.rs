@@ -1,4 +1,4 @@
-//! The root's side of dealt stock: it deals slices as they run low, and gathers them when it needs their units.
+//! The root's side of dealt stock: it deals slices while an item is plentiful, and gathers them when it is not.
 //!
 //! [`Slice`] has the safety argument. Here units leave the item's free set only as they join a slice's `dealt`, and
 //! come back only as they join its `given_back`.
@@ -6,7 +6,7 @@
 use seamline_core::Scope;
 use seamline_core::rights::{Call, Deal, Item, Slice, Totals};
 
-use super::{Draft, rations};
+use super::{Draft, policy};
 
 /// Where an item's units are that its seam cannot grant now, but that may be unsold.
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Outlook {
 
 /// Deals every site the same from a new item, if there is enough.
 pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
-    if let units_each @ 1.. = rations::first_units(item, sites.len()) {
+    if let units_each @ 1.. = policy::slice_units(item, sites.len()) {
         item.deal = Deal::Even { sites, first_unit: item.next_unit - item.stock, units_each };
         item.free = &item.free - &item.deal.away();
     }
@@ -97,44 +97,21 @@ fn has_doubtful_units(item: &Item, site: Scope) -> bool {
 }
 
 impl Draft<'_> {
-    /// Answers a site that has asked for more, or has no slice to lend from, and gathers the sites that have too much.
-    /// Nothing is recalled unless customers are buying, or tills that are stocking up would empty each other.
-    pub(super) fn top_up(&mut self, name: &str, site: Scope, is_for_customers: bool) {
-        self.deal(name, site);
-        self.gather_surplus(name, is_for_customers);
-        if is_for_customers {
-            self.recall_early(name);
-        }
-    }
-
-    fn deal(&mut self, name: &str, site: Scope) {
+    /// Deals a site more if it has asked, or has no slice to lend from, and the item is plentiful.
+    pub(super) fn top_up(&mut self, name: &str, site: Scope) {
         let (sites, sequence) = (self.cut.sites(), self.sequence());
         let Some(item) = self.item(name).filter(|_| sites.contains(&site)) else { return };
-        let slice = item.deal.slice(site);
-        if !slice.has_reply() || has_doubtful_units(item, site) {
+        let (slice, count) = (item.deal.slice(site), policy::slice_units(item, sites.len()));
+        if count == 0 || !slice.has_reply() || has_doubtful_units(item, site) {
             return;
         }
-        let Some((count, call)) = rations::next_deal(item, sites.len(), &slice.reply, sequence) else {
-            return;
-        };
         // What the site has given back it will never lend again, so that would be lost to both seams.
         let units = (&item.free - &slice.dealt).lowest(count);
-        if !units.is_empty() || count == 0 {
+        if !units.is_empty() {
             let item = self.item_mut(name);
             item.free = &item.free - &units;
             let slice = item.deal.slice_mut(site);
-            (slice.dealt, slice.call) = (&slice.dealt | &units, call);
-            self.notify_site(name, site);
-        }
-    }
-
-    fn gather_surplus(&mut self, name: &str, may_recall: bool) {
-        let (sites, sequence) = (self.cut.sites().len(), self.sequence());
-        let Some(item) = self.item(name) else { return };
-        for (site, recall_units) in
-            rations::surpluses(item, sites).into_iter().filter(|it| may_recall || it.1 == 0)
-        {
-            self.item_mut(name).deal.slice_mut(site).call = Call::to_gather(sequence, recall_units);
+            (slice.dealt, slice.call) = (&slice.dealt | &units, Call::to_lend(sequence, units.len()));
             self.notify_site(name, site);
         }
     }
@@ -156,7 +133,7 @@ impl Draft<'_> {
                     !slice.is_gathered() || (recall_units == u64::MAX && slice.call.recall_units < u64::MAX),
                 )
             };
-            is_news.then_some((site, Call::to_gather(sequence, recall_units)))
+            is_news.then_some((site, Call { sequence, low_units: None, recall_units }))
         };
         let calls: Vec<_> = item.deal.sites().into_iter().filter_map(call).collect();
         for &(site, call) in &calls {
@@ -168,7 +145,7 @@ impl Draft<'_> {
 
     /// Gathers the slices to which units were dealt on before it was known that a forced site had lent them too.
     pub(super) fn gather_doubtful(&mut self, name: &str) {
-        let call = Call::to_gather(self.sequence(), 0);
+        let call = Call { sequence: self.sequence(), low_units: None, recall_units: 0 };
         let Some(item) = self.item(name).filter(|item| !item.deal.lent_too().is_empty()) else { return };
         let mut sites = item.deal.sites();
         sites.retain(|&site| !item.deal.slice(site).is_gathered() && has_doubtful_units(item, site));

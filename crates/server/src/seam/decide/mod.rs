@@ -12,7 +12,6 @@ mod decrees;
 mod frozen;
 mod last_units;
 mod policy;
-mod rations;
 mod recalls;
 mod refunds;
 mod returns;

@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use seamline_core::Units;
 use seamline_core::rights::{Item, Lent, Loan, Terms};
 
+use super::Draft;
 use super::claims::{count_in, count_out};
 use super::dealing::Outlook;
-use super::{Draft, policy};
 
 /// About what recalling one loan adds to a decision. Counted beforehand, so that a decision takes few large recalls.
 const RECALL_BYTES: usize = 256;
@@ -19,19 +19,17 @@ pub(super) struct Recall {
     pub seats: Units,
     /// And the largest, until they come to so many units.
     pub units: u64,
-    /// Whether sites may go on lending their slices.
-    pub spares_slices: bool,
 }
 
 impl Draft<'_> {
     /// Notes loans to recall when the decision is closed. Finding them takes a scan, so it is done once for
-    /// all the claims that need it. Even a recall of no loans gathers the item's slices, unless it spares them.
+    /// all the claims that need it. Any recall, even of no loans, also gathers the item's slices.
     pub(super) fn recall(&mut self, name: &str, more: Recall) {
         let Some(item) = self.item(name) else { return };
         let Lent { count, seats } = &item.idle;
-        let units = if more.spares_slices { more.units } else { Outlook::of(item).share(more.units, *count) };
+        let units = Outlook::of(item).share(more.units, *count);
         let has_loans = units > 0 || more.seats.iter().any(|seat| seats.contains(seat));
-        if (!more.spares_slices && self.gather(name, more.units)) || has_loans {
+        if self.gather(name, more.units) || has_loans {
             let item = self.item_mut(name);
             item.recalling = true;
             let loans = item.open_loans as usize;
@@ -39,25 +37,13 @@ impl Draft<'_> {
                 self.bytes += loans.min(u32::MAX as usize) * RECALL_BYTES;
             }
             let recall = self.recalls.entry(name.to_owned()).or_default();
-            (recall.seats, recall.units) = (&recall.seats | &more.seats, recall.units.max(units));
+            *recall = Recall { seats: &recall.seats | &more.seats, units: recall.units.max(units) };
         }
     }
 
-    /// Recalls what the policy wants back before any customer has to wait.
-    pub(super) fn recall_early(&mut self, name: &str) {
-        let Some(item) = self.item(name) else { return };
-        if let units @ 1.. = policy::early_recall_units(item) {
-            let spares_slices = Outlook::of(item).dealt > 0;
-            self.recall(name, Recall { units, spares_slices, ..Recall::default() });
-        }
-    }
-
-    /// Follows the last request. Returns the items of which this decision recalls something.
-    pub fn plan_recalls(&mut self) -> Vec<String> {
-        for name in self.changed_items.clone() {
-            self.review_ration(&name);
-        }
-        self.recalls.keys().cloned().collect()
+    /// The items of which this decision recalls something.
+    pub fn recalled_items(&self) -> impl Iterator<Item = &String> {
+        self.recalls.keys()
     }
 
     /// Stops customers from waiting for rights that have not come back. Those stay with their holders.
@@ -68,7 +54,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn make_recalls(&mut self) {
-        for (name, Recall { seats, mut units, .. }) in std::mem::take(&mut self.recalls) {
+        for (name, Recall { seats, mut units }) in std::mem::take(&mut self.recalls) {
             let mut loans = self.read_all::<Loan>(&Loan::open_prefix(&name));
             loans.retain(|loan| loan.terms == Terms::ForLater);
             loans.sort_by_key(|loan| Reverse(loan.out.len()));

@@ -39,9 +39,7 @@ impl Seams {
         let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
         let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
         cut.scan(NOTICE_PREFIX).iter().for_each(|(key, _)| draft.take_returns(key));
-        let answer = requests(&mut draft);
-        draft.plan_recalls();
-        (answer, draft.finish())
+        (requests(&mut draft), draft.finish())
     }
 
     fn merge(&mut self, group: Option<Group>) {
@@ -60,31 +58,16 @@ impl Seams {
 
     /// A customer's claim from a till of `home`, at the root or at that site.
     fn claim(&mut self, scope: Scope, home: Scope, count: u64) -> Outcome {
-        self.claim_extra(scope, home, count, 0)
-    }
-
-    fn claim_extra(&mut self, scope: Scope, home: Scope, count: u64, extra: u64) -> Outcome {
         self.claims += 1;
         let claimant =
             Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home };
         let (id, item, want) = (ClaimId(self.claims), name_at(scope), Want::Count(count));
-        let claim = Claim { id, scope, item, want, extra, for_later: count == 0 };
+        let claim = Claim { id, scope, item, want, extra: 0, for_later: false };
         self.decide(scope, |draft| draft.claim(claimant, &claim, 0))
     }
 
     fn free(&mut self, scope: Scope) -> Units {
-        self.item(scope).free
-    }
-
-    fn item(&mut self, scope: Scope) -> Item {
-        self.decide(scope, |draft| draft.item(&name_at(scope)).unwrap().clone())
-    }
-
-    /// Lets the seams answer each other's notices.
-    fn settle(&mut self) {
-        for _ in 0..2 {
-            scopes().into_iter().for_each(|scope| self.decide(scope, |_| ()));
-        }
+        self.decide(scope, |draft| draft.item(&name_at(scope)).unwrap().free.clone())
     }
 
     /// Has a seam make a decision, be forced on without it, and then come across it.
@@ -113,72 +96,13 @@ fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_
     let mut sold_at_the_root = 0;
     for sales_left in (0..2000).rev() {
         if seams.claim(north, north, 5) != Outcome::Granted {
-            // The very last units may be partly here and partly there.
-            let outcome = seams.claim(root, north, 5);
-            if outcome != Outcome::Granted {
-                assert_eq!(outcome, Outcome::Waiting);
-                assert!(sales_left < 10, "a customer waited with {sales_left} sales to go");
-                seams.settle();
-                assert_eq!(seams.claim(root, north, 5), Outcome::Granted);
-            }
+            assert_eq!(seams.claim(root, north, 5), Outcome::Granted);
             sold_at_the_root += 5;
         }
         [root, south, root].into_iter().for_each(|scope| seams.decide(scope, |_| ()));
     }
     assert!(sold_at_the_root < 200, "{sold_at_the_root}");
     assert!(scopes().iter().all(|&scope| seams.free(scope).is_empty()));
-}
-
-#[test]
-fn sites_that_sell_at_different_rates_lend_all_but_the_last_few_units_themselves() {
-    let ([root, north, south], mut seams) = (scopes(), Seams::with(2000));
-    let mut sold = 0;
-    for site in [north, north, north, north, south].into_iter().cycle() {
-        if seams.claim(site, site, 1) != Outcome::Granted && seams.claim(root, site, 1) != Outcome::Granted {
-            break;
-        }
-        sold += 1;
-        seams.settle();
-    }
-    let sold_at_the_root = seams.item(root).open_loans;
-    assert!(sold > 1980 && sold_at_the_root < 40, "{sold_at_the_root} of {sold}");
-}
-
-#[test]
-fn a_site_whose_tills_hoard_is_rationed_and_recalls_from_them_without_stopping_the_others() {
-    let ([root, north, south], mut seams) = (scopes(), Seams::with(2000));
-    for _ in 0..2000 {
-        seams.claim_extra(north, north, 1, 20);
-        seams.settle();
-        if seams.item(north).recalled.count > 0 {
-            break;
-        }
-    }
-    let (at_root, at_north) = (seams.item(root), seams.item(north));
-    assert!(at_root.deal.is_rationed(north) && at_north.recalled.count > 0 && !at_north.free.is_empty());
-    assert!(at_root.free.len() > 100 && !at_root.recalling);
-    assert_eq!(seams.claim_extra(root, north, 0, 20), Outcome::Refused(Refusal::HeldByOthers));
-    seams.claim(root, south, 1);
-    seams.settle();
-    assert_eq!(seams.claim(south, south, 1), Outcome::Granted);
-}
-
-#[test]
-fn tills_that_stock_up_do_not_have_each_others_rights_recalled() {
-    let ([root, north, _], mut seams) = (scopes(), Seams::with(2000));
-    for number in 0..180 {
-        let claimant =
-            Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home: north };
-        let is_granted = [north, root, root].into_iter().any(|scope| {
-            let (id, item, want) = (ClaimId(number), name_at(scope), Want::Count(10));
-            let claim = Claim { id, scope, item, want, extra: 0, for_later: true };
-            let outcome = seams.decide(scope, |draft| draft.claim(claimant, &claim, 0));
-            seams.settle();
-            outcome == Outcome::Granted
-        });
-        assert!(is_granted);
-    }
-    assert_eq!((seams.item(root).recalled.count, seams.item(north).recalled.count), (0, 0));
 }
 
 #[test]

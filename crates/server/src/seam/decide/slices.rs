@@ -3,7 +3,7 @@
 //! A site keeps its slice as an item of its own, under [`Slice::name`], so loans, returns and recalls work on it as
 //! on any other. But it never keeps a customer waiting: a claim that it refuses goes on to the root.
 
-use seamline_core::rights::{Call, Claim, Item, Notice, Reply, Slice, Totals};
+use seamline_core::rights::{Claim, Item, Notice, Reply, Slice, Totals};
 use seamline_core::{Scope, codec};
 
 use super::book::decided_value;
@@ -37,19 +37,8 @@ impl Draft<'_> {
         let Some(item @ Item { slice: Some(slice), .. }) = self.item(&claim.item) else { return };
         let left = item.free.len().saturating_sub(claim.want.count().saturating_add(claim.extra));
         let is_low = |low_units| left <= low_units || !policy::can_fill(item, claim);
-        if slice.call.low_units.is_some_and(is_low) && !slice.call.is_rationed && !slice.has_reply() {
-            let totals = item.totals();
-            self.reply(&claim.item, totals);
-        }
-    }
-
-    /// Asks for more of a rationed slice once it has shrunk, which it does as loans close.
-    pub(super) fn review_ration(&mut self, name: &str) {
-        let Some(item @ Item { slice: Some(slice), .. }) = self.item(name) else { return };
-        let Call { low_units: Some(low_units), is_rationed: true, .. } = slice.call else { return };
-        if item.free.len() + item.idle.count <= low_units && !slice.has_reply() {
-            let totals = item.totals();
-            self.reply(name, totals);
+        if slice.call.low_units.is_some_and(is_low) && !slice.has_reply() {
+            self.reply(&claim.item, Totals::default());
         }
     }
 
@@ -76,16 +65,14 @@ impl Draft<'_> {
                 let (free, lets_lend) = (item.free.clone(), item.deal.lets_lend(from));
                 self.audit_if_out_twice(&name, &free);
                 if lets_lend {
-                    // A ration shrinks only by sales.
-                    let is_for_customers = self.item_mut(&name).deal.is_rationed(from);
-                    self.top_up(&name, from, is_for_customers);
+                    self.top_up(&name, from);
                 }
                 self.gather_doubtful(&name);
             }
             Some(slice) => {
                 let is_unanswered = slice.reply.call_sequence < copy.call.sequence;
                 take_dealt(self.item_mut(&name), &copy);
-                if is_unanswered && copy.is_gathered() {
+                if is_unanswered {
                     self.recall(&name, Recall { units: copy.call.recall_units, ..Recall::default() });
                 }
             }
@@ -100,9 +87,8 @@ impl Draft<'_> {
     fn reply(&mut self, name: &str, totals: Totals) {
         let sequence = self.sequence();
         let Some((owner, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
-        let books = self.item_mut(name);
-        let (free, slice) = (books.free.len(), books.slice.get_or_insert_default());
-        slice.reply = Reply { sequence, call_sequence: slice.call.sequence, free, totals };
+        let slice = self.item_mut(name).slice.get_or_insert_default();
+        slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals };
         let slice = Slice::clone(slice);
         self.notify(owner, item.to_owned(), slice);
     }

@@ -68,7 +68,7 @@ impl Shelf {
         };
         let gatherable = Outlook::gatherable(item);
         let could_gather = gatherable > 0 && item.free.len() + gatherable >= claim.want.count();
-        if claim.for_later && could_gather && policy::is_worth_gathering_for(item, claim) {
+        if claim.for_later && could_gather && !policy::can_fill(item, claim) {
             return Verdict::Wait;
         }
         if claim.want.count() == 0 && item.free.is_empty() {

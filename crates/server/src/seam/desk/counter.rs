@@ -141,15 +141,6 @@ impl Counter {
                     Triage::Refuse(Refusal::HeldByOthers)
                 }
             }
-            // A slice that has run dry recalls from its tills only when it hears of a customer.
-            Verdict::Refuse(_)
-                if item.slice.is_some()
-                    && item.idle.count > 0
-                    && !claim.for_later
-                    && self.forwarded_claims == 0 =>
-            {
-                Triage::Forward
-            }
             // A seat that was added just now, perhaps.
             Verdict::Refuse(Refusal::UnknownSeat) if self.forwarded_claims == 0 => Triage::Forward,
             Verdict::Refuse(refusal) => Triage::Refuse(refusal),
