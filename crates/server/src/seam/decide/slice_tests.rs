@@ -94,7 +94,7 @@ fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_
     let ([root, north, south], mut seams) = (scopes(), Seams::with(10_000));
     assert!(seams.rows[&north].is_empty(), "the first deal writes nothing at the sites");
     let mut sold_at_the_root = 0;
-    for sales_left in (0..2000).rev() {
+    for _ in 0..2000 {
         if seams.claim(north, north, 5) != Outcome::Granted {
             assert_eq!(seams.claim(root, north, 5), Outcome::Granted);
             sold_at_the_root += 5;
