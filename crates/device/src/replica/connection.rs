@@ -130,11 +130,13 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn keep_connected(&mut self, now: Moment) {
-        if let Some(overdue) =
-            self.session.as_mut().and_then(|session| session.overdue(now, self.patience.get()))
+        if let Some(session) = &mut self.session
+            && let Some(overdue) = session.overdue(now, self.patience.get())
         {
+            let server = session.server;
             self.patience.ran_out(now);
             self.leave(now, overdue);
+            self.dialer.timed_out(server);
         }
         if self
             .session

@@ -57,6 +57,8 @@ struct Host {
     server: ServerId,
     address: String,
     failures: u32,
+    /// How many of those wore out the device's patience. Each costs more than the last, so it outweighs any refusals.
+    timeouts: u32,
     retry_at: Moment,
     /// Whether an attempt on it has failed since the device was last served.
     is_unreachable: bool,
@@ -90,7 +92,8 @@ impl Dialer {
     pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
         let host = |server| {
             let address = topology.servers.get(&server)?.address.clone();
-            Some(Host { server, address, failures: 0, retry_at: Moment::default(), is_unreachable: false })
+            let (failures, timeouts, retry_at, is_unreachable) = Default::default();
+            Some(Host { server, address, failures, timeouts, retry_at, is_unreachable })
         };
         self.hosts = topology.hosts(identity.home).into_iter().filter_map(host).collect();
         self.hosts.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
@@ -107,7 +110,7 @@ impl Dialer {
             silent = self.attempt_failed(now, overdue.connection);
         }
         let ready = self.idle_hosts().filter(|host| host.retry_at <= now && self.hedge_at <= now);
-        if let Some(host) = ready.min_by_key(|host| host.failures) {
+        if let Some(host) = ready.min_by_key(|host| (host.timeouts, host.failures)) {
             let (connection, server) = (ConnectionId(self.connections_made), host.server);
             outputs.push(Output::Connect { connection, server, address: host.address.clone() });
             let deadline = now + if host.failures % 3 == 2 { LONG_ATTEMPT_TIME } else { ATTEMPT_TIME };
@@ -168,13 +171,22 @@ impl Dialer {
             self.offline_at = now + FAILOVER_TIME;
             for host in &mut self.hosts {
                 host.is_unreachable = false;
-                host.failures = if served >= HEALTHY_TIME { 0 } else { host.failures };
+                if served >= HEALTHY_TIME {
+                    (host.failures, host.timeouts) = (0, 0);
+                }
             }
         }
         if self.is_guide(server) {
             self.ask_at = now + ASK_INTERVAL;
         }
         self.back_off(now, server);
+    }
+
+    /// The server that was just left had taken the connection, and then kept the device waiting too long.
+    pub fn timed_out(&mut self, server: ServerId) {
+        if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server) {
+            host.timeouts = host.timeouts.saturating_add(1);
+        }
     }
 
     /// From when a device that has no welcome counts as offline, and stops keeping customers waiting.

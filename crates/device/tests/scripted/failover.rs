@@ -64,6 +64,23 @@ fn a_host_that_swallows_packets_does_not_hold_up_the_next() {
 }
 
 #[test]
+fn a_host_that_has_only_refused_is_tried_before_a_paused_one_is_waited_for_again() {
+    let mut bench = Bench::new();
+    let refuser = bench.dialled[0].1;
+    for _ in 0..100 {
+        if let Some(index) = bench.dialled.iter().position(|&(_, server)| server == refuser) {
+            bench.replica.disconnected(bench.now, bench.dialled.remove(index).0, "refused");
+        }
+        bench.wait_ms(10);
+    }
+    for _paused_host in 0..2 {
+        bench.accept();
+        bench.wait_ms(1000);
+    }
+    assert_eq!(bench.dialled.last().unwrap().1, refuser);
+}
+
+#[test]
 fn a_slow_link_stops_flapping() {
     let mut bench = Bench::online();
     let mut reconnections = 0;
