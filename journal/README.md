@@ -32,7 +32,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 
 - [Forgetting, and coming back from below the floor](floor-and-rebuild.md)
 - [Retiring rights](retiring-rights.md)
-- [Retiring dead lanes](retiring-lanes.md)
+- [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)

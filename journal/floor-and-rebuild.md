@@ -21,7 +21,8 @@ itself: copy, then replay the local log to the server's own cut. Marks make the 
 ## Dead lanes are never final
 
 We first meant to *retire* a dead lane: record its last number and forget it. But a lane can grow after its server has died. Two servers that were cut off together may hold batches of it, with receipts given, that nobody
-else has seen. So at first a lane was only ever left *unmentioned*, while it stood at the floor, which kept one position for each restart. [Retiring](retiring-lanes.md) came later, and needs every server.
+else has seen. So a lane is only ever left *unmentioned*, while it stands at the floor. What remains is one position for each restart, about 12 bytes, in memory, in pulls and at the head of each log file.
+We later [built retiring all the same](retiring-lanes.md), and took it out again.
 
 ## Digests that can be compared
 

@@ -39,7 +39,7 @@ growth which this entry removed. Nor does a made-up right take a unit from anyon
 
 ## Dead lanes
 
-At first we left them, at about 65 bytes a start: 350 kB if 30 servers restart daily for half a year. Both ways that we saw to forget one were unsafe or slow. [A third](retiring-lanes.md) is now built.
+They stay, at about 65 bytes a start: 350 kB if 30 servers restart daily for half a year. Both ways that we saw to forget one were unsafe or slow. [A third](retiring-lanes.md) was built, lost edits, and was removed.
 
 ## What else the soak showed
 

@@ -93,11 +93,6 @@ pub struct Dot {
 pub struct LaneId {
     /// The server that opened it.
     pub server: ServerId,
-    /// How many servers had been removed from the cluster by then. Those cannot have any of it.
-    pub era: u32,
-    /// Counts that server's starts, so that all its lanes up to some start can be forgotten at once. It is 0 if the
-    /// server could not find out the count. Such a lane is never forgotten.
-    pub generation: u32,
     /// Drawn at random at every start, so that an old disk never reuses a [`Position`].
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
@@ -191,7 +186,7 @@ impl fmt::Display for Dot {
 
 impl fmt::Display for LaneId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}.{}-{:016x}", self.server, self.era, self.generation, self.nonce)
+        write!(f, "{}-{:016x}", self.server, self.nonce)
     }
 }
 

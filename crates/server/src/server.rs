@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use seamline_core::protocol::Goodbye;
-use seamline_core::{Group, LaneId, Moment, Scope, ServerId, Topology};
+use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::backup::{self, Backups};
 use crate::cuts::read_page;
 use crate::disk::{Disk, Result, Volume};
 use crate::event::{Context, Output};
 use crate::keeping::{CopyMessage, Keeping};
-use crate::lanes::{Frontier, Lanes, is_horizon};
+use crate::lanes::{Frontier, Lanes};
 use crate::message::Topic;
 use crate::placement::{self, Atlas, PlacementMessage, Placing};
 use crate::seam::Seams;
@@ -67,7 +67,7 @@ impl Server {
         let seams = Seams::open(&settings, &atlas, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
         let keeping = Keeping::new(&state, topology.root, tuning.clone(), now)?;
-        let lane = LaneId { server: id, era: 0, generation: 0, nonce: seed };
+        let lane = LaneId { server: id, nonce: seed };
         let lanes = Lanes::open(lane, disk.lanes, &state, tuning.clone(), now)?;
         let mut server = Self {
             id,
@@ -151,7 +151,8 @@ impl Server {
         let is_fit = self.refusal().is_none() && !self.lanes.is_aside(now);
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
-            let groups = self.take_groups(now)?;
+            let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes, now));
             let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
             self.sessions.on_sealed(position);
         }
@@ -262,17 +263,6 @@ impl Server {
         Ok(true)
     }
 
-    /// The groups for the next batch.
-    fn take_groups(&mut self, now: Moment) -> Result<Vec<Group>> {
-        if let Some(groups) = self.lanes.groups_to_carry()? {
-            self.output.counters.carried_groups += groups.len() as u64;
-            return Ok(groups);
-        }
-        let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
-        groups.extend(self.sessions.take_groups(self.tuning.batch_bytes, now));
-        Ok(groups)
-    }
-
     fn seal_at(&self) -> Option<Moment> {
         let seal_at = |has_groups| self.lanes.seal_at(has_groups, &self.output.awaited);
         let for_uploads = self.sessions.groups_at().and_then(|at| Some(seal_at(true)?.max(at)));
@@ -348,7 +338,7 @@ impl Server {
             scopes: self.state.statuses().collect(),
             placement: self.topology().version,
             floor: self.keeping.floor().edition.number,
-            lanes: self.state.frontier().positions().filter(|last| !is_horizon(last)).count(),
+            lanes: self.state.frontier().positions().count(),
             sessions: self.sessions.len(),
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),

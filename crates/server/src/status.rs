@@ -25,7 +25,7 @@ pub struct Status {
     pub placement: u64,
     /// How many times the floor has been raised, as far as it knows.
     pub floor: u64,
-    /// How many lanes its cut lists: one for each server, and those that have ended and are not retired.
+    /// How many lanes its cut lists: one for each start of a server.
     pub lanes: usize,
     /// How many devices are connected.
     pub sessions: usize,
@@ -152,8 +152,6 @@ pub struct Counters {
     pub digests_compared: u64,
     /// Times that the two differed, or that two groups had one dot. Each is an alarm: a device has forged a group, or there is a bug.
     pub digests_differed: u64,
-    /// Groups that it sealed again, because they turned up in a lane that was being retired.
-    pub carried_groups: u64,
     /// Scopes copied from another host.
     pub scopes_copied: u64,
     /// Times that the whole log and state were read through, and found intact.

@@ -175,10 +175,7 @@ mod tests {
     use crate::lanes::Frontier;
 
     fn position(lane: u16, number: u64) -> Position {
-        Position {
-            lane: LaneId { server: ServerId(lane % 7), era: 0, generation: 0, nonce: lane.into() },
-            number,
-        }
+        Position { lane: LaneId { server: ServerId(lane % 7), nonce: lane.into() }, number }
     }
 
     fn message(position: Position, after: &Frontier) -> PeerMessage {

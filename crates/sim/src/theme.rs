@@ -28,7 +28,7 @@ pub enum Theme {
     Forgery,
     /// The cluster is restored, and then every device is, from a copy that has groups which the cluster lost.
     Twins,
-    /// Servers restart often and the floor rises quickly, so that dead lanes are retired amid the faults.
+    /// Servers restart often and the floor rises quickly, so that many lanes end below it.
     Churn,
     /// Several servers come back with old or empty disks at once, while the others are paused.
     Revival,
@@ -79,7 +79,7 @@ fn add_access_changes(plan: &mut Plan) {
     plan.changes.extend(AccessChange::ALL.map(Change::Access));
 }
 
-/// Each step of a retirement needs every server, so the faults leave gaps.
+/// The floor waits for every server, so the faults leave gaps.
 fn with_churn(plan: Plan, dice: &mut Dice) -> Plan {
     let mut plan = if plan.topology.servers.len() < 3 { plan.in_two_regions() } else { plan };
     plan.faults.extend(vec![Fault::ServerKilled; plan.faults.len() / 4 + 1]);

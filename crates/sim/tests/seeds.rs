@@ -90,8 +90,15 @@ fn hosts_agree_when_an_old_copy_of_a_device_brings_what_a_restore_lost() {
 }
 
 #[test]
-fn dead_lanes_are_retired_and_nothing_is_lost_with_them() {
-    assert_theme(Theme::Churn, 30, &["server: retired dead lanes", "server: carried a straggler's groups"]);
+fn the_floor_passes_dead_lanes_and_one_may_still_grow() {
+    assert_theme(Theme::Churn, 30, &["fault: a mislaid disk came back"]);
+}
+
+#[test]
+fn no_edit_is_lost_when_several_old_disks_come_back_at_once() {
+    let paths =
+        ["fault: most disks went back at once", "fault: a mislaid disk came back beside an empty one"];
+    assert_theme(Theme::Revival, 40, &paths);
 }
 
 #[test]

@@ -112,10 +112,7 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
 
 pub fn bookmark() -> Bookmark {
     Bookmark {
-        position: Position {
-            lane: LaneId { server: ServerId(1), era: 0, generation: 0, nonce: 0 },
-            number: 1,
-        },
+        position: Position { lane: LaneId { server: ServerId(1), nonce: 0 }, number: 1 },
         includes: Vec::new(),
     }
 }

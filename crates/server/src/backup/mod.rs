@@ -67,10 +67,7 @@ enum Answer {
 
 /// Stands for all that a restored cluster began with. It is in no log, so a server that lacks it must copy.
 pub(crate) fn genesis(incarnation: Incarnation) -> Position {
-    Position {
-        lane: LaneId { server: ServerId(0), era: 0, generation: 0, nonce: incarnation.0.into() },
-        number: 1,
-    }
+    Position { lane: LaneId { server: ServerId(0), nonce: incarnation.0.into() }, number: 1 }
 }
 
 /// The snapshots that backups are reading, one for each connection and until it ends.

@@ -188,7 +188,8 @@ impl Rebirth<'_> {
         self.decide(|draft, _| {
             draft.note_restoration(topology.incarnation);
             if is_root {
-                write(draft, Floor::first_rows(genesis(topology.incarnation), topology.version));
+                let rows = Floor::first_rows(genesis(topology.incarnation), topology.version);
+                write(draft, rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
                 write(draft, vec![(PLACEMENT_KEY.to_owned(), placement.row_value())]);
             }
             Ok(())

@@ -182,10 +182,7 @@ mod tests {
         let mut watches = Watches::default();
         watches.add(&shape, (SessionId(1), ShapeId(1)), Duration::ZERO, state.stamp());
 
-        let position = |number| Position {
-            lane: LaneId { server: ServerId(1), era: 0, generation: 0, nonce: 1 },
-            number,
-        };
+        let position = |number| Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
         for sequence in 1..=3 {
             let edits = vec![Edit { scope: shape.scope, key: "count".into(), op: Op::Add(1) }];
             let group = Group { dot: Dot { writer: WriterId([1; 10]), sequence }, home: shape.scope, edits };

@@ -14,7 +14,6 @@ use bytes::Bytes;
 use seamline_core::{Position, Row, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
-use super::retire::{self, Retirement, Step, Vote};
 use crate::disk::{Result, Volume};
 use crate::lanes::Frontier;
 use crate::seam::decide::{Guard, decided_value};
@@ -32,13 +31,12 @@ pub(crate) struct Floor {
     pub frontier: Frontier,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Edition {
     /// How many times the floor has been raised.
     pub number: u64,
     /// The topology that it was last raised under. Scopes added since have nothing below the floor.
     pub topology_version: u64,
-    pub retirement: Option<Retirement>,
 }
 
 /// What a server would still have after a power cut.
@@ -46,13 +44,7 @@ pub(crate) struct Edition {
 pub(crate) struct Checkpoint {
     pub frontier: Frontier,
     pub scopes: Vec<Scope>,
-    /// The number of the floor's edition in it. Peers are told of it only in a vote.
-    #[serde(skip)]
-    pub edition: u64,
 }
-
-/// Rows to write, or with no value, to remove.
-type Writes = Vec<(String, Option<Bytes>)>;
 
 impl Floor {
     /// The floor in the latest cut. Until the root is hosted, there is none.
@@ -82,16 +74,6 @@ impl Floor {
         Ok(())
     }
 
-    /// The horizons of the lanes that are being retired.
-    pub fn closed_horizons(&self) -> Option<&Frontier> {
-        self.edition.retirement.as_ref().map(|it| &it.horizons)
-    }
-
-    /// The same, once a cut may have them.
-    pub fn agreed_horizons(&self) -> Option<&Frontier> {
-        self.edition.retirement.as_ref().filter(|it| it.step == Step::Agreed).map(|it| &it.horizons)
-    }
-
     /// Holds for as long as this is the floor.
     pub fn guard(&self) -> Guard {
         (FLOOR_KEY.to_owned(), (self.edition.number > 0).then(|| codec::encode(&self.edition).into()))
@@ -104,11 +86,10 @@ impl Floor {
     pub fn raise(
         &self,
         checkpoints: &BTreeMap<ServerId, Checkpoint>,
-        (era, votes): (u32, &BTreeMap<ServerId, Vote>),
         me: ServerId,
         topology: &Topology,
         may_leave_behind: bool,
-    ) -> Option<Writes> {
+    ) -> Option<Vec<(String, Bytes)>> {
         let scopes_of =
             |server| topology.scopes.keys().filter(move |&&scope| topology.is_host(server, scope));
         let is_above = |server: ServerId, checkpoint: &Checkpoint| {
@@ -125,8 +106,8 @@ impl Floor {
         let is_safe = |&scope: &Scope| {
             topology.hosts(scope).iter().filter(|host| above.contains_key(host)).count() >= 2
         };
-        let is_unanimous = above.len() == topology.servers.len();
-        let may_rise = is_unanimous || (may_leave_behind && topology.scopes.keys().all(is_safe));
+        let may_rise = above.len() == topology.servers.len()
+            || (may_leave_behind && topology.scopes.keys().all(is_safe));
         if !may_rise || !above.contains_key(&me) {
             return None;
         }
@@ -134,32 +115,26 @@ impl Floor {
             .values()
             .map(|checkpoint| checkpoint.frontier.clone())
             .reduce(|one, other| one.meet(&other))?;
-        let risen = common.beyond(&self.frontier);
-        let batches: u64 = risen.map(|position| position.number - self.frontier.number(position.lane)).sum();
+        let risen: Vec<Position> = common.beyond(&self.frontier).collect();
+        let batches: u64 =
+            risen.iter().map(|position| position.number - self.frontier.number(position.lane)).sum();
         if batches < BATCHES_PER_SERVER_MIN * topology.servers.len() as u64 {
             return None;
         }
-        let (number, mut retirement) = (self.edition.number + 1, self.edition.retirement.clone());
-        if is_unanimous {
-            retirement = retire::next(retirement.as_ref(), (number, &common), era, votes);
-        }
-        Some(self.writes(&common, &Edition { number, topology_version: topology.version, retirement }))
-    }
-
-    /// What turns this floor's rows into another's.
-    fn writes(&self, next: &Frontier, edition: &Edition) -> Writes {
-        let key = |position: Position| format!("{FLOOR_KEY}{}", position.lane);
-        let risen = next.beyond(&self.frontier).map(|last| (key(last), Some(codec::encode(&last).into())));
-        let retired = self.frontier.positions().filter(|last| next.retires(last.lane));
-        let edition = (FLOOR_KEY.to_owned(), Some(codec::encode(edition).into()));
-        risen.chain(retired.map(|last| (key(last), None))).chain([edition]).collect()
+        let edition = Edition { number: self.edition.number + 1, topology_version: topology.version };
+        Some(rows(&risen, edition))
     }
 
     /// The rows of a restored cluster's first floor.
-    pub fn first_rows(genesis: Position, topology_version: u64) -> Writes {
-        let edition = Edition { number: 1, topology_version, retirement: None };
-        Self::default().writes(&Frontier::from_iter([genesis]), &edition)
+    pub fn first_rows(genesis: Position, topology_version: u64) -> Vec<(String, Bytes)> {
+        rows(&[genesis], Edition { number: 1, topology_version })
     }
+}
+
+fn rows(positions: &[Position], edition: Edition) -> Vec<(String, Bytes)> {
+    let lane =
+        |position: &Position| (format!("{FLOOR_KEY}{}", position.lane), codec::encode(position).into());
+    positions.iter().map(lane).chain([(FLOOR_KEY.to_owned(), codec::encode(&edition).into())]).collect()
 }
 
 #[cfg(test)]
@@ -168,7 +143,7 @@ mod tests {
 
     use super::*;
 
-    const LANE: LaneId = LaneId { server: ServerId(1), era: 0, generation: 0, nonce: 1 };
+    const LANE: LaneId = LaneId { server: ServerId(1), nonce: 1 };
 
     /// Four servers, of which 1, 2 and 3 host the site. Returns how far the floor would rise in [`LANE`].
     fn raised(durable: &[(u16, u64)], may_leave_behind: bool) -> Option<u64> {
@@ -185,13 +160,11 @@ mod tests {
         let checkpoint = |number| Checkpoint {
             frontier: [Position { lane: LANE, number }].into_iter().collect(),
             scopes: vec![tour, site],
-            edition: 0,
         };
         let checkpoints = durable.iter().map(|&(id, number)| (ServerId(id), checkpoint(number))).collect();
         let floor = Floor { edition: Edition::default(), frontier: checkpoint(100).frontier };
-        let writes =
-            floor.raise(&checkpoints, (0, &BTreeMap::new()), ServerId(1), &topology, may_leave_behind)?;
-        Some(codec::decode::<Position>(writes[0].1.as_ref()?).unwrap().number)
+        let writes = floor.raise(&checkpoints, ServerId(1), &topology, may_leave_behind)?;
+        Some(codec::decode::<Position>(&writes[0].1).unwrap().number)
     }
 
     #[test]

@@ -11,13 +11,11 @@
 //! serves its other scopes, so scopes that were copied at different cuts end up at the same one.
 //!
 //! It forgets by making its state durable now and then, and deleting the log below both that and the [`floor`].
-//! Dead lanes it forgets altogether, once all have agreed to [`retire`] them.
 
 mod copy;
 mod doubt;
 mod floor;
 mod mend;
-pub(crate) mod retire;
 mod scrub;
 mod source;
 
@@ -26,7 +24,6 @@ use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
 pub(crate) use floor::{Checkpoint, FLOOR_KEY, Floor};
-pub(crate) use retire::Vote;
 use seamline_core::{Edit, Moment, Scope, ServerId};
 
 use self::copy::{Ask, Copier};
@@ -239,11 +236,8 @@ impl Keeping {
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
         if self.syncing.is_none() && (has_new_scope || (has_changed && self.checkpoint_at <= now)) {
-            self.syncing = Some(Checkpoint {
-                frontier: state.frontier().clone(),
-                scopes: state.scopes().collect(),
-                edition: self.floor.edition.number,
-            });
+            self.syncing =
+                Some(Checkpoint { frontier: state.frontier().clone(), scopes: state.scopes().collect() });
             self.checkpoint_at = now + self.tuning.checkpoint_interval;
             output.actions.push(Action::Sync(Volume::State));
         }
@@ -271,12 +265,12 @@ impl Keeping {
         self.raise_at = context.now + RAISE_INTERVAL;
         // With its own checkpoint among them, the decree comes after all that it lets servers forget.
         let checkpoints = self.checkpoints(lanes, context);
-        let votes = (context.atlas.era(), &lanes.votes(&self.checkpoint, context));
         // At the first attempt, a far server's report on this edition may merely be on its way.
         let edition = self.floor.edition.number;
         let has_waited = std::mem::replace(&mut self.tried_edition, edition) == edition;
         let is_pressed = has_waited && lanes.log_bytes() > self.tuning.log_bytes_max;
-        let writes = self.floor.raise(&checkpoints, votes, context.me, context.topology, is_pressed)?;
+        let writes = self.floor.raise(&checkpoints, context.me, context.topology, is_pressed)?;
+        let writes = writes.into_iter().map(|(key, value)| (key, Some(value))).collect();
         // It counted on these hosts and scopes, so it must not be agreed after they have changed.
         let placement = (PLACEMENT_KEY.to_owned(), context.atlas.placement.row_value());
         Some(Decree { guards: vec![self.floor.guard(), placement], writes })

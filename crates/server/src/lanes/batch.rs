@@ -31,8 +31,6 @@ pub(crate) struct Contents {
     /// The size of `body` once decompressed.
     pub bytes: u32,
     pub body: Bytes,
-    /// The horizons that a cut with this batch has. Very few batches have any.
-    pub horizons: Frontier,
 }
 
 /// A group within a body. A busy batch nearly always has some group for the root, and so is opened by every
@@ -99,7 +97,6 @@ impl Packer {
             groups: groups.len() as u32,
             bytes: plain.len() as u32,
             body: self.compressor.compress(&plain).expect("compressing into memory cannot fail").into(),
-            horizons: Frontier::default(),
         }
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use seamline_core::{LaneId, Position, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::closed::Closed;
 use super::gossip::Gossip;
 use super::peers::PullId;
 use super::{Batch, Frontier, Lanes, is_news};
@@ -33,10 +32,6 @@ pub(crate) enum LaneMessage {
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its atlas.
     Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
-    /// A server, in the run with this nonce, asks which generation it has come to.
-    AskGeneration { start: u64 },
-    /// The answer, with all that is known to be closed.
-    Generation { start: u64, era: u32, generation: u32, closed: Closed },
 }
 
 impl Lanes {
@@ -53,8 +48,7 @@ impl Lanes {
             }
             LaneMessage::Ack(_) => {}
             LaneMessage::Gossip(gossip) => {
-                self.own.on_acknowledged(gossip.held.listed(self.own.id));
-                self.ask_generation(from, context);
+                self.own.on_acknowledged(gossip.held.number(self.own.id));
                 self.peers.on_gossip(from, gossip, self.log.held(), context);
             }
             LaneMessage::Pull(pull, have) => self.supply(from, pull, &have, context)?,
@@ -74,21 +68,11 @@ impl Lanes {
                 context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition }.into());
             }
             LaneMessage::Tell { asker, lane, held, edition }
-                if asker.nonce == self.own.id.nonce && edition == context.atlas.edition() =>
+                if asker == self.own.id && edition == context.atlas.edition() =>
             {
                 self.repair.on_answer(from, lane, held, self.log.durable());
             }
-            // Before its first sync it has had no tick, and knows of nothing closed.
-            LaneMessage::AskGeneration { start } if self.log.has_synced() => {
-                self.tell_generation(from, start, context)
-            }
-            LaneMessage::Generation { start, era, generation, closed } if start == self.own.id.nonce => {
-                self.on_generation(from, (era, generation), &closed, context)?
-            }
-            LaneMessage::Ask(_)
-            | LaneMessage::Tell { .. }
-            | LaneMessage::AskGeneration { .. }
-            | LaneMessage::Generation { .. } => {}
+            LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
         }
         Ok(())
     }

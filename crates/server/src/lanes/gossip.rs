@@ -7,7 +7,7 @@ use seamline_core::Scope;
 use serde::{Deserialize, Serialize};
 
 use super::{Frontier, Slowdown};
-use crate::keeping::{Checkpoint, Floor, Vote};
+use crate::keeping::{Checkpoint, Floor};
 use crate::state::{Digest, State};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -30,30 +30,24 @@ pub(super) struct Report {
     pub digests: Vec<(Scope, Digest)>,
     /// Its checkpoint, as a difference from this edition of the floor. None if it is not above the floor.
     checkpoint: Option<(u64, Checkpoint)>,
-    pub vote: Vote,
 }
 
 impl Report {
-    pub fn new(state: &State, checkpoint: &Checkpoint, floor: &Floor, vote: Vote) -> Self {
+    pub fn new(state: &State, checkpoint: &Checkpoint, floor: &Floor) -> Self {
         let digests =
             state.kept().filter(|(_, kept)| kept.is_hosted()).map(|(scope, kept)| (scope, kept.digest));
         let beyond = Checkpoint {
             frontier: checkpoint.frontier.beyond(&floor.frontier).collect(),
             scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),
-            edition: checkpoint.edition,
         };
         let is_above = checkpoint.frontier.covers(&floor.frontier);
-        Self {
-            digests: digests.collect(),
-            checkpoint: is_above.then_some((floor.edition.number, beyond)),
-            vote,
-        }
+        Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.edition.number, beyond)) }
     }
 
     /// The sender's checkpoint, if it was given against this same floor.
     pub fn checkpoint(&self, floor: &Floor) -> Option<Checkpoint> {
         let (_, beyond) = self.checkpoint.as_ref().filter(|(number, _)| *number == floor.edition.number)?;
         let frontier = floor.frontier.positions().chain(beyond.frontier.positions()).collect();
-        Some(Checkpoint { frontier, ..beyond.clone() })
+        Some(Checkpoint { frontier, scopes: beyond.scopes.clone() })
     }
 }

@@ -179,7 +179,6 @@ impl Index {
                 self.held.advance(position);
             }
         }
-        self.places.retain(|&lane, _| !self.held.retires(lane));
     }
 
     fn place(&self, position: Position) -> Option<Place> {
@@ -201,8 +200,7 @@ mod tests {
     fn a_log_that_repeats_a_batch_is_damaged() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
         let open = || LaneLog::open(Box::new(Folder::open(directory.path().into())?), 1 << 20, |_| {});
-        let position =
-            Position { lane: LaneId { server: ServerId(1), era: 0, generation: 0, nonce: 1 }, number: 1 };
+        let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 1 };
         let batch = Arc::new(Batch { position, after: Vec::new(), contents: Default::default() });
         let mut log = open()?;
         log.append(&batch)?;

@@ -6,7 +6,6 @@
 //! with its whole past, and no device or dead server can be the only holder of something that others need.
 
 mod batch;
-mod closed;
 mod early;
 mod exchange;
 mod frontier;
@@ -26,12 +25,11 @@ use std::time::Duration;
 
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use exchange::LaneMessage;
-pub(crate) use frontier::{Frontier, horizon, is_horizon};
+pub(crate) use frontier::Frontier;
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId};
 pub(crate) use slowdown::Slowdown;
 
 use self::batch::Packer;
-use self::closed::{Closed, Numbering};
 use self::early::Early;
 use self::gossip::{Gossip, Report};
 use self::limp::Limp;
@@ -43,7 +41,7 @@ use self::slowdown::Lag;
 use self::spread::Spread;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
-use crate::keeping::{Checkpoint, Floor, Vote};
+use crate::keeping::{Checkpoint, Floor};
 use crate::state::{Digest, State};
 use crate::{Condition, PeerStatus, Tuning};
 
@@ -59,7 +57,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
 pub(crate) struct Step {
     pub position: Position,
-    /// The other lanes' batches that it passes, in causal order, and any new horizons.
+    /// The other lanes' batches that it passes, in causal order.
     pub causes: Vec<Position>,
     /// Those batches' groups, where they matter here, and then its own.
     pub groups: Vec<Group>,
@@ -68,9 +66,6 @@ pub(crate) struct Step {
 pub(crate) struct Lanes {
     log: LaneLog,
     own: OwnLane,
-    /// Until the own lane has its generation.
-    numbering: Option<Numbering>,
-    closed: Closed,
     early: Early,
     peers: Peers,
     repair: Repair,
@@ -119,8 +114,6 @@ impl Lanes {
         Ok(Self {
             log,
             own,
-            numbering: Some(Numbering::default()),
-            closed: Closed::default(),
             early: Early::default(),
             peers: Peers::default(),
             repair: Repair::default(),
@@ -141,23 +134,20 @@ impl Lanes {
 
     /// When the next batch should be sealed, given whether groups are waiting for one.
     pub fn seal_at(&self, has_groups: bool, awaited: &Frontier) -> Option<Moment> {
-        self.own
-            .seal_at(has_groups, awaited, self.log.held(), &self.tuning)
-            .filter(|_| self.numbering.is_none())
+        self.own.seal_at(has_groups, awaited, self.log.held(), &self.tuning)
     }
 
     /// Appends a batch to this server's lane, and sends it out while it is still being synced here.
     pub fn seal(&mut self, groups: Vec<Group>, floor: &Floor, context: &mut Context) -> Result<Position> {
-        self.require_open_lane()?;
         let contents = self.packer.pack(&groups);
         let counters = &mut context.output.counters;
         counters.sealed_batches += 1;
         counters.sealed_groups += groups.len() as u64;
         counters.sealed_metadata_bytes += groups.iter().map(Group::metadata_bytes).sum::<u64>();
 
-        let batch =
-            Arc::new(self.own.seal((groups, contents), floor, &self.closed, context.now, &self.tuning));
-        let position = batch.position;
+        let (position, after) =
+            self.own.seal(groups, contents.bytes as usize, &floor.frontier, context.now, &self.tuning);
+        let batch = Arc::new(Batch { position, after, contents });
         self.log.append(&batch)?;
         self.needs_sync = true;
 
@@ -176,9 +166,9 @@ impl Lanes {
         self.lag.on_synced();
         let (held, durable) = (self.log.held(), self.log.durable());
         self.acks_owed.retain(|&lane| {
-            let number = durable.listed(lane);
+            let number = durable.number(lane);
             context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }).into());
-            number < held.listed(lane) || self.early.has(lane)
+            number < held.number(lane) || self.early.has(lane)
         });
     }
 
@@ -192,9 +182,7 @@ impl Lanes {
             groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
         }
         groups.extend(sealed.groups);
-        let causes =
-            sealed.causes.iter().flat_map(|cause| cause.horizons.positions().chain([cause.position]));
-        let causes = causes.chain(sealed.horizons.positions()).collect();
+        let causes = sealed.causes.iter().map(|cause| cause.position).collect();
         Ok(Some(Step { position: sealed.position, causes, groups }))
     }
 
@@ -218,13 +206,6 @@ impl Lanes {
     /// The checkpoints of the peers that are present and above the floor.
     pub fn checkpoints(&self, floor: &Floor, now: Moment) -> BTreeMap<ServerId, Checkpoint> {
         self.peers.reports(now).filter_map(|(peer, report)| Some((peer, report.checkpoint(floor)?))).collect()
-    }
-
-    /// What the members that are present, and this server, say about retiring lanes.
-    pub fn votes(&self, checkpoint: &Checkpoint, context: &Context) -> BTreeMap<ServerId, Vote> {
-        let theirs = self.peers.reports(context.now).map(|(peer, report)| (peer, report.vote));
-        let votes = theirs.chain([(context.me, self.vote(checkpoint))]);
-        votes.filter(|(server, _)| context.topology.servers.contains_key(server)).collect()
     }
 
     /// Syncs the log, sends what was held back and asks for overdue causes. Returns when it next wants to be called.
@@ -253,9 +234,6 @@ impl Lanes {
         self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
         self.floor.clone_from(&floor.frontier);
-        self.closed.learn(floor.closed_horizons(), &floor.frontier);
-        self.number_lane(context);
-        self.require_open_lane()?;
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let slowdown = self.lag.tick(context.now);
         self.peers.judge_slowdown(slowdown, context);
@@ -264,14 +242,13 @@ impl Lanes {
         let mut gossip = Gossip { start: self.own.id.nonce, held, slowdown, is_brisk, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
-            gossip.report = Some(Report::new(context.state, checkpoint, floor, self.vote(checkpoint)));
+            gossip.report = Some(Report::new(context.state, checkpoint, floor));
         }
         for peer in context.peers() {
             // Before its first sync it would claim to hold nothing, and a starting peer would think itself caught up.
             if self.log.has_synced() {
                 context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()).into());
             }
-            self.ask_generation(peer, context);
             if !self.has_caught_up_with(peer) {
                 context.tell_peer(peer, LaneMessage::Ask(self.own.id).into());
             }

@@ -10,11 +10,8 @@ use std::time::Duration;
 
 use seamline_core::{Group, LaneId, Moment, Position};
 
-use super::closed::Closed;
-use super::frontier::is_horizon;
-use super::{Batch, Contents, Frontier};
+use super::{Batch, Frontier};
 use crate::Tuning;
-use crate::keeping::Floor;
 
 /// How much a server seals that no peer has acknowledged. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
@@ -38,7 +35,6 @@ pub(super) struct Cause {
     /// Whether any of its groups may touch a scope that is hosted here.
     pub is_news: bool,
     has_groups: bool,
-    pub horizons: Frontier,
     /// Saves reading it back from the log.
     pub batch: Option<Arc<Batch>>,
 }
@@ -47,7 +43,6 @@ pub(super) struct Cause {
 pub(super) struct Sealed {
     pub position: Position,
     pub causes: Vec<Cause>,
-    pub horizons: Frontier,
     pub groups: Vec<Group>,
     pub bytes: usize,
     pub at: Moment,
@@ -99,7 +94,6 @@ impl OwnLane {
             bytes: if contents.groups == 0 { 0 } else { CAUSE_OVERHEAD_BYTES + contents.bytes as usize },
             is_news,
             has_groups: contents.groups > 0,
-            horizons: contents.horizons.clone(),
             batch: (is_news && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
         self.last_news = cause.is_news.then_some(*position).or(self.last_news);
@@ -111,8 +105,7 @@ impl OwnLane {
     /// never had, in which case no scope may be hosted until it has been copied anew.
     pub fn skip_to(&mut self, base: &Frontier) -> bool {
         let skipped: Vec<_> = base.beyond(&self.named).collect();
-        let mut unapplied = self.sealed.iter().flat_map(|sealed| &sealed.causes);
-        if skipped.is_empty() && !unapplied.any(|cause| base.retires(cause.position.lane)) {
+        if skipped.is_empty() {
             return false;
         }
         for cause in self.causes_mut() {
@@ -120,14 +113,8 @@ impl OwnLane {
             cause.has_groups &= !base.includes(cause.position);
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
-        let weightless = |&position| Cause {
-            position,
-            bytes: 0,
-            is_news: false,
-            has_groups: false,
-            horizons: Frontier::default(),
-            batch: None,
-        };
+        let weightless =
+            |&position| Cause { position, bytes: 0, is_news: false, has_groups: false, batch: None };
         self.unnamed.extend(skipped.iter().map(weightless));
         self.last_news = skipped.last().copied().or(self.last_news);
         true
@@ -159,7 +146,7 @@ impl OwnLane {
         }
         if self.sealed_number == 0 {
             // A damaged log may have to be refilled as far as the state before anything can come after that.
-            return self.named.beyond(held).all(|lacked| is_horizon(&lacked)).then_some(self.sealed_at);
+            return held.covers(&self.named).then_some(self.sealed_at);
         }
         let is_unnamed = |position: Option<Position>| position.is_some_and(|last| !self.named.includes(last));
         let is_awaited = awaited
@@ -172,69 +159,36 @@ impl OwnLane {
         }
     }
 
-    /// The next cause, if it is a straggler. The next batch then names no other, and must carry its groups.
-    pub fn straggler(&self, closed: &Closed) -> Option<Position> {
-        let next = self.unnamed.front().filter(|cause| cause.has_groups)?;
-        closed.is_straggler(next.position).then_some(next.position)
-    }
-
-    /// Adds a batch to the lane. Of the floor's agreed horizons, it brings those that are new, when it can.
+    /// Adds a batch to the lane, and returns its position and the positions that it comes after.
     pub fn seal(
         &mut self,
-        (groups, mut contents): (Vec<Group>, Contents),
-        floor: &Floor,
-        closed: &Closed,
+        groups: Vec<Group>,
+        bytes: usize,
+        floor: &Frontier,
         now: Moment,
         tuning: &Tuning,
-    ) -> Batch {
-        let causes = self.take_causes(closed, self.causes_bytes_max(tuning));
+    ) -> (Position, Vec<Position>) {
+        let mut causes = Vec::new();
+        let mut causes_bytes = 0;
+        let causes_bytes_max = self.causes_bytes_max(tuning);
+        while causes_bytes < causes_bytes_max
+            && let Some(cause) = self.unnamed.pop_front()
+        {
+            causes_bytes += cause.bytes;
+            causes.push(cause);
+        }
         self.backlog_batches = if self.unnamed.is_empty() { 0 } else { self.backlog_batches + 1 };
         let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
         if self.sealed_number == 0 {
             // The floor is in the past of the batch that raised it, which is itself beyond the floor.
-            after.extend(self.named.beyond(&floor.frontier).filter(|last| !is_horizon(last)));
+            after.extend(self.named.beyond(floor));
         }
         self.named.extend(after.positions());
-        // A replay merges whatever is before a horizon in the log, so all of that must have been named.
-        if let Some(agreed) = floor.agreed_horizons().filter(|_| self.unnamed.is_empty()) {
-            contents.horizons = agreed.beyond(&self.named).collect();
-            self.pass(&contents.horizons);
-        }
         self.sealed_number += 1;
         self.sealed_at = now;
         let position = Position { lane: self.id, number: self.sealed_number };
-        let bytes = contents.bytes as usize + causes.iter().map(|cause| cause.bytes).sum::<usize>();
-        let horizons = contents.horizons.clone();
-        self.sealed.push_back(Sealed { position, causes, horizons, groups, bytes, at: now });
-        Batch { position, after: after.positions().collect(), contents }
-    }
-
-    fn take_causes(&mut self, closed: &Closed, bytes_max: usize) -> Vec<Cause> {
-        let (mut causes, mut bytes) = (Vec::new(), 0);
-        let is_carrying = self.straggler(closed).is_some();
-        while bytes < bytes_max
-            && (causes.is_empty() || (!is_carrying && self.straggler(closed).is_none()))
-            && let Some(cause) = self.unnamed.pop_front()
-        {
-            bytes += cause.bytes;
-            self.pass(&cause.horizons);
-            causes.push(cause);
-        }
-        causes
-    }
-
-    /// Nothing behind these horizons is named from now on. Whoever else names it carries its groups.
-    fn pass(&mut self, horizons: &Frontier) {
-        if self.named.covers(horizons) {
-            return;
-        }
-        self.named.extend(horizons.positions());
-        self.unnamed.retain(|cause| !horizons.retires(cause.position.lane));
-        for last in [&mut self.last_news, &mut self.last_groups] {
-            if last.is_some_and(|last| horizons.retires(last.lane)) {
-                *last = self.unnamed.back().map(|cause| cause.position);
-            }
-        }
+        self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
+        (position, after.positions().collect())
     }
 
     /// A peer holds this much of the lane on disk, with all its causes.
@@ -278,21 +232,22 @@ mod tests {
     use seamline_core::ServerId;
 
     use super::*;
+    use crate::lanes::Contents;
 
     #[test]
     fn catches_up_with_lanes_that_bring_more_than_one_batch_may_name() {
         let (tuning, now) = (Tuning { causes_bytes: 500, ..Tuning::default() }, Moment::default());
-        let [ours, theirs] =
-            [1, 2].map(|id| LaneId { server: ServerId(id), era: 0, generation: 0, nonce: 0 });
+        let [ours, theirs] = [1, 2].map(|id| LaneId { server: ServerId(id), nonce: 0 });
         let (mut own, mut number) = (OwnLane::new(ours, Frontier::default(), now), 0);
         let catches_up = (0..1000).any(|_| {
             for _ in 0..3 {
                 number += 1;
-                let contents = Contents { groups: 1, bytes: 500, ..Contents::default() };
+                let contents =
+                    Contents { scopes: Vec::new(), groups: 1, bytes: 500, body: Default::default() };
                 let position = Position { lane: theirs, number };
                 own.add_cause(&Arc::new(Batch { position, after: Vec::new(), contents }), true);
             }
-            own.seal(Default::default(), &Floor::default(), &Closed::default(), now, &tuning);
+            own.seal(Vec::new(), 0, &Frontier::default(), now, &tuning);
             own.is_current(&tuning)
         });
         assert!(catches_up);

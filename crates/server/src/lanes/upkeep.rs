@@ -22,10 +22,6 @@ impl Lanes {
         while bytes < bytes_max
             && let Some(position) = missing.next()
         {
-            // It has turned up behind a horizon that was passed just now, and is in no cut.
-            if from.includes(position) {
-                continue;
-            }
             let batch = self.log.read(position)?;
             bytes += codec::encoded_len(&batch);
             if batch.contents.scopes.contains(&scope) {
@@ -33,7 +29,7 @@ impl Lanes {
                 let unpacked = self.packer.unpack(&batch.contents, |other| other == scope);
                 groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
             }
-            from.extend(batch.contents.horizons.positions().chain([position]));
+            from.advance(position);
         }
         Ok(Some((groups, missing.next().is_some())))
     }
@@ -45,7 +41,6 @@ impl Lanes {
 
     /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
     pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
-        self.skip_to(&bound.horizons().collect())?;
         self.log.prune(bound, self.tuning.log_bytes_min)
     }
 

@@ -70,11 +70,6 @@ impl Atlas {
         self.topology().servers.contains_key(&server) || self.placement.removed.contains_key(&server)
     }
 
-    /// See [`seamline_core::LaneId::era`].
-    pub fn era(&self) -> u32 {
-        self.placement.removed.len() as u32
-    }
-
     pub fn edition(&self) -> Edition {
         Edition::of(&self.placement, &self.charters)
     }

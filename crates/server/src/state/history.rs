@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use seamline_core::{LaneId, Position, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::lanes::{Frontier, is_horizon};
+use crate::lanes::Frontier;
 
 /// A device whose bookmark is more restarts old than this is sent its shapes afresh.
 const OWN_LANES_MAX: usize = 16;
@@ -34,9 +34,7 @@ impl History {
         self.stamp.0 += 1;
         for &cause in causes {
             self.advanced.advance(cause);
-            if !is_horizon(&cause) {
-                self.latest_lanes.insert(cause.lane.server, cause.lane);
-            }
+            self.latest_lanes.insert(cause.lane.server, cause.lane);
         }
         self.advanced.advance(position);
         if position.number > 1 {

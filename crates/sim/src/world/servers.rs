@@ -192,7 +192,6 @@ impl World {
         self.coverage.add("server: pulled missing batches", status.counters.pulls);
         self.coverage.add("server: seam decisions", status.counters.seam_entries);
         self.coverage.add("server: copied a scope", status.counters.scopes_copied);
-        self.coverage.add("server: carried a straggler's groups", status.counters.carried_groups);
         self.coverage.add("access: quarantined", status.counters.quarantined_groups);
         self.coverage.add("access: taken under an earlier edition", status.counters.outdated_groups);
         self.coverage.add("access: claims screened out", status.counters.screened_claims);
