@@ -13,7 +13,11 @@ FORGERIES = []
 
 
 def breaks(promise):
-    return lambda forge: FORGERIES.append((forge, promise))
+    def register(forge):
+        FORGERIES.append((forge, promise))
+        return forge
+
+    return register
 
 
 def entries(record, what, **fields):
@@ -188,6 +192,24 @@ def free_a_unit_twice(record):
 def restore_two_tickets_for_a_seat_in_silence(record):
     lines = [line for order in entries(record, "final export")[-1]["orders"] for line in order.get("lines", []) if line["seats"] and not line["ended"]]
     lines[0].update({field: lines[1][field] for field in ("scope", "item", "seats", "units")})
+
+
+@breaks("two tickets for a unit had a refund between them")
+def oversell_with_an_alarm_after_the_restore(record):
+    """The report is made to agree, so that only the lack of a refund is wrong."""
+    refunded = {entry["line"]["sale"] for entry in entries(record, "sent") if entry["line"]["op"] in ("refund", "upgrade")}
+    orders = [order for order in entries(record, "final export")[-1]["orders"] if order["sale"] not in refunded]
+    lines = [line for order in orders for line in order.get("lines", []) if line["item"] == "plenty-0" and line["count"] == 1]
+    first, second = [line for line in lines if line["scope"] == lines[0]["scope"]][:2]
+    second["units"] = first["units"]
+    report = [item for entry in entries(record, "stock", who=first["scope"]) for item in entry["items"] if item["item"] == "plenty-0"][-1]
+    report |= {"sold": report["sold"] - 1, "frozen": report["frozen"] + 1, "alarms": report["alarms"] + [{"units": first["units"]}]}
+
+
+@breaks("no server raises a false alarm")
+def count_that_oversell_as_a_double_spend(record):
+    oversell_with_an_alarm_after_the_restore(record)
+    entries(record, "counters")[-1]["counters"]["double_spends"] += 1
 
 
 @breaks("frozen stock does not sell")

@@ -187,8 +187,8 @@ class Judge:
         self.reports += entry["items"]
 
     def on_counters(self, entry):
-        """The reports' own alarms are held to the orders, so they can be true only after a restore."""
-        counters, is_out_twice = entry["counters"], self.is_restored and any(report["alarms"] for report in self.reports)
+        """A double spend is true only after a restore that lost a refund."""
+        counters, is_out_twice = entry["counters"], self.is_restored and limits.has_lost_a_refund(self.history, self.orders)
         is_false = counters["overruled_decisions"] or counters["digests_differed"] or (counters["double_spends"] and not is_out_twice)
         self.expect("no server raises a false alarm", not is_false, entry)
 
@@ -205,7 +205,7 @@ class Judge:
             self.judge_verdict(act, seen)
         limits.judge_sales(self.history, self.orders, self.expect)
         limits.judge_refusals(self.history, self.orders, self.expect)
-        limits.judge_reports(self.reports, self.orders, self.expect, is_restored=False)
+        limits.judge_reports(self.history, self.reports, self.orders, self.expect, is_restored=False)
 
     def judge_saved(self, act):
         is_shown, order = self.views[act.sale.partition("/")[0]].shows(act), self.orders.get(act.sale, {})
@@ -245,7 +245,7 @@ class Judge:
                 self.expect("frozen stock does not sell", act.fate == "void", act)
             elif act.sent_at > self.history.phases["restore"] and act.fate == "saved":
                 self.expect("a restore keeps what was in an outbox", self.views[self.home(act.who)].shows(act), act)
-        limits.judge_reports(self.reports, self.orders, self.expect, is_restored=True)
+        limits.judge_reports(self.history, self.reports, self.orders, self.expect, is_restored=True)
         for report in self.reports:
             self.expect("a restore leaves nothing free", report["free"] == 0, report)
 

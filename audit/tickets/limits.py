@@ -1,6 +1,7 @@
 """Judges stock: nothing is sold twice, refusals are true, and the reports add up."""
 
 import collections
+import itertools
 import math
 
 from .history import STOCK
@@ -62,15 +63,42 @@ def judge_refusals(history, orders, expect):
             expect("no other refusal is of stock that exists", reason in ("held_by_others", "offline", "unavailable"), act)
 
 
-def judge_reports(reports, orders, expect, is_restored):
-    """A restore can lose a refund and keep the resale. The alarms must then name just those units."""
-    tickets = collections.defaultdict(collections.Counter)
-    for order in orders.values():
+def valid_tickets(orders):
+    """For each item and each of its units, the sales and lines that have it and have not ended."""
+    tickets = collections.defaultdict(lambda: collections.defaultdict(list))
+    for sale, order in orders.items():
         for line in order.get("lines", []):
-            tickets[line["scope"], line["item"]].update([] if line["ended"] else units_of(line))
+            for unit in [] if line["ended"] else units_of(line):
+                tickets[line["scope"], line["item"]][unit].append((sale, line["line"]))
+    return tickets
+
+
+def is_resale(history, first, second):
+    """Whether someone asked to end the first ticket before the second was confirmed."""
+    (first_sale, first_line), (second_sale, second_line) = first, second
+    confirmed_at = min((act.answered_at for act in history.by_sale[second_sale] if second_line in act.line_ids), default=math.inf)
+    return any(first_line in act.ends and act.fate != "void" and act.sent_at < confirmed_at for act in history.by_sale[first_sale])
+
+
+def are_resales(history, tickets):
+    """Whether a refund came between every two tickets for one unit."""
+    return all(is_resale(history, one, other) or is_resale(history, other, one) for one, other in itertools.combinations(tickets, 2))
+
+
+def has_lost_a_refund(history, orders):
+    """Whether some unit has two tickets, and a refund between them explains each such unit."""
+    shared = [tickets for units in valid_tickets(orders).values() for tickets in units.values() if len(tickets) > 1]
+    return bool(shared) and all(are_resales(history, tickets) for tickets in shared)
+
+
+def judge_reports(history, reports, orders, expect, is_restored):
+    """A restore can lose a refund and keep the resale. The alarms must then name just those units."""
+    tickets = valid_tickets(orders)
     for report in reports:
         total, valid = sum(report[state] for state in ("free", "held", "sold", "frozen")), tickets[report["scope"], report["item"]]
         is_right = total == report["stock"] == stock_of(report["item"]) and report["sold"] == len(valid)
         expect("a stock report agrees with the orders", is_right, report, len(valid))
-        twice, alarmed = {unit for unit, count in valid.items() if count > 1}, {unit for alarm in report["alarms"] for unit in units_of(alarm)}
+        twice, alarmed = {unit for unit in valid if len(valid[unit]) > 1}, {unit for alarm in report["alarms"] for unit in units_of(alarm)}
         expect("a unit has two tickets only after a restore, and then with an alarm", twice == alarmed and (is_restored or not twice), report, twice)
+        unexplained = [valid[unit] for unit in twice if not are_resales(history, valid[unit])]
+        expect("two tickets for a unit had a refund between them", not unexplained, report, unexplained)
