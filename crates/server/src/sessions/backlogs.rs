@@ -6,14 +6,10 @@
 //!
 //! The pace is the scope's, not the server's. Every host counts all the groups that it applies there, from any lane,
 //! so they share the rate without a message, however unevenly the devices have chosen among them.
-//!
-//! Devices drain one after another, not all together. A device's live sales, and the recalled rights that it hands back,
-//! are behind its backlog. So they flow from the first second, where sharing evenly would hold them all until the last.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use itertools::Itertools;
 use seamline_core::{Moment, Scope};
 
 use crate::{SessionId, Tuning};
@@ -33,7 +29,7 @@ pub(super) struct Backlogs {
 
 #[derive(Default)]
 struct Backlog {
-    /// Each with the moment of its last turn, in that order.
+    /// In turn, each with the moment at which it began to wait.
     sessions: VecDeque<(SessionId, Moment)>,
     /// When the groups applied so far would have been done, had they come at the pace.
     paced_until: Moment,
@@ -76,14 +72,12 @@ impl Backlogs {
         let turns = self.homes.values_mut().filter_map(|backlog| {
             let &(_, since) = backlog.sessions.front()?;
             let is_in_pace = backlog.paced_until <= now && backlog.turns_in_batch < self.turns_per_batch;
-            let groups =
-                if since + TURN_WAIT_MAX <= now { 1 } else { usize::from(is_in_pace) * GROUPS_PER_TURN };
+            let groups = if is_in_pace { GROUPS_PER_TURN } else { usize::from(since + TURN_WAIT_MAX <= now) };
             (groups > 0).then_some((since, groups, backlog))
         });
         let (_, groups, backlog) = turns.min_by_key(|(since, ..)| *since)?;
-        let index = if groups == 1 { 0 } else { backlog.sessions.iter().position_min()? };
-        backlog.turns_in_batch += usize::from(groups > 1);
-        Some((backlog.sessions.remove(index)?.0, groups))
+        backlog.turns_in_batch += 1;
+        Some((backlog.sessions.pop_front()?.0, groups))
     }
 }
 
