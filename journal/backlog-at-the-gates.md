@@ -64,3 +64,9 @@ SQLite's rows are now [blocks](../crates/device/src/shell/disk/block.rs) of neig
 | and the journal compressed too | 3.4 GB | 12 MB | 3.7 |
 
 The price is that reading one filed record unpacks up to 8 kB, and that `sqlite3` no longer shows a device's rows. They were binary already.
+
+## One till after another
+
+A returning till's recalled rights wait behind its backlog, which on one seed in three made 1.45% of refusals false. Draining the oldest connection first should free some from the first second (`63f2f6c`, removed in `6e09dce`).
+In one run each on a busy machine, the backlog took 27 s against 24, and p99 was 7.1 s against 0.65. We think that a till which had finished went to the back of the line whenever it had a few sales at once, but did not find out.
+Neither run had false refusals to cure.
