@@ -99,6 +99,11 @@ def refuse_an_edit(runs):
     line["error"] = line.pop("ok")
 
 
+def keep_a_right(runs):
+    holdings = next(line["ok"] for request, line in answers(runs, "load") if request["op"] == "holdings")
+    holdings["rights"] = [{"scope": "tour", "item": "count-0", "units": [[0, 1]], "seats": []}]
+
+
 FORGERIES = {
     miscount: {"counters_exact"},
     lose_a_value: {"registers_merge"},
@@ -114,6 +119,7 @@ FORGERIES = {
     revoke_sales: {"never_revoked", "stock_adds_up"},
     refuse_a_sale: {"refusal_leaves_no_trace"},
     refuse_an_edit: {"never_refused"},
+    keep_a_right: {"shift_leaves_no_right"},
 }
 
 

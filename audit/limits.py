@@ -105,6 +105,9 @@ class Limits:
         for sale in self.sales:
             self.check_sale(sale)
         freed_by, self.stock = self.check_resales(), {}
+        for run in self.audit.runs.values():
+            for _, ok in run.answers("holdings"):  # They are asked for only when a shift has ended.
+                self.expect("shift_leaves_no_right", not ok["rights"], run.name, ok)
         live, known = ({run.holder for run in runs} for runs in (self.audit.finals, self.audit.runs.values()))
         for run in self.audit.finals:
             self.expect("pending_ends_once", [ok["pending"] for _, ok in run.answers("status")] == [0], run.name)

@@ -32,7 +32,7 @@ class Workload:
 
     def step(self):
         """One action, between two reads that bound what it could see."""
-        actions = {self.commit: 50, self.sell: 22, self.refund: 16, self.fetch: 8, self.defer: 2, self.hold: 2}
+        actions = {self.commit: 50, self.sell: 22, self.refund: 16, self.fetch: 8, self.defer: 2, self.hold: 2, self.end_shift: 1}
         self.number += 1
         self.draw.choices(list(actions), actions.values())[0]()
         self.read()
@@ -83,6 +83,16 @@ class Workload:
 
     def hold(self):
         self.device.call("hold", **self.need(self.draw.choice([self.home, "tour"])), wait_ms=300)
+
+    def end_shift(self):
+        """Hands back while a claim is still on its way. Pending sales go on claiming, so there must be none."""
+        if (self.device.call("status") or {}).get("pending") != 0:
+            return
+        self.device.call("hold", **self.need(self.draw.choice([self.home, "tour"])), wait_ms=self.draw.choice([0, 1, 5]))
+        if self.device.call("hand_back") is not None and self.device.call("sync", timeout_ms=1000) is not None:
+            self.device.call("holdings")
+            time.sleep(0.2)  # A right that was overlooked would come now.
+            self.device.call("holdings")
 
     def refund(self):
         """Refunds a sale that this device has seen. Sales stay in the list, so many are refunded twice."""
