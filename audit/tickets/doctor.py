@@ -194,6 +194,13 @@ def restore_two_tickets_for_a_seat_in_silence(record):
     lines[0].update({field: lines[1][field] for field in ("scope", "item", "seats", "units")})
 
 
+@breaks("a unit has two tickets only after a restore, and then with an alarm")
+def silence_the_alarm_for_a_lost_refund(record):
+    for entry in entries(record, "stock"):
+        for report in entry["items"]:
+            report["alarms"] = []
+
+
 @breaks("two tickets for a unit had a refund between them")
 def oversell_with_an_alarm_after_the_restore(record):
     """The report is made to agree, so that only the lack of a refund is wrong."""
@@ -210,6 +217,11 @@ def oversell_with_an_alarm_after_the_restore(record):
 def count_that_oversell_as_a_double_spend(record):
     oversell_with_an_alarm_after_the_restore(record)
     entries(record, "counters")[-1]["counters"]["double_spends"] += 1
+
+
+@breaks("no server raises a false alarm")
+def count_more_double_spends_than_lost_refunds(record):
+    entries(record, "counters")[-1]["counters"]["double_spends"] += 100
 
 
 @breaks("frozen stock does not sell")

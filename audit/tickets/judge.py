@@ -187,9 +187,9 @@ class Judge:
         self.reports += entry["items"]
 
     def on_counters(self, entry):
-        """A double spend is true only after a restore that lost a refund."""
-        counters, is_out_twice = entry["counters"], self.is_restored and limits.has_lost_a_refund(self.history, self.orders)
-        is_false = counters["overruled_decisions"] or counters["digests_differed"] or (counters["double_spends"] and not is_out_twice)
+        """A double spend is true only after a restore that lost a refund, and at most once for each unit of that."""
+        counters, true_max = entry["counters"], limits.count_lost_refunds(self.history, self.orders) if self.is_restored else 0
+        is_false = counters["overruled_decisions"] or counters["digests_differed"] or counters["double_spends"] > true_max
         self.expect("no server raises a false alarm", not is_false, entry)
 
     def on_phase(self, entry):
@@ -246,6 +246,7 @@ class Judge:
             elif act.sent_at > self.history.phases["restore"] and act.fate == "saved":
                 self.expect("a restore keeps what was in an outbox", self.views[self.home(act.who)].shows(act), act)
         limits.judge_reports(self.history, self.reports, self.orders, self.expect, is_restored=True)
+        self.expect("the restore lost a refund and kept its resale, as planned", limits.count_lost_refunds(self.history, self.orders))
         for report in self.reports:
             self.expect("a restore leaves nothing free", report["free"] == 0, report)
 

@@ -85,10 +85,10 @@ def are_resales(history, tickets):
     return all(is_resale(history, one, other) or is_resale(history, other, one) for one, other in itertools.combinations(tickets, 2))
 
 
-def has_lost_a_refund(history, orders):
-    """Whether some unit has two tickets, and a refund between them explains each such unit."""
+def count_lost_refunds(history, orders):
+    """How many tickets are for a unit that has another. Zero unless a refund between them explains each."""
     shared = [tickets for units in valid_tickets(orders).values() for tickets in units.values() if len(tickets) > 1]
-    return bool(shared) and all(are_resales(history, tickets) for tickets in shared)
+    return sum(len(tickets) - 1 for tickets in shared) if all(are_resales(history, tickets) for tickets in shared) else 0
 
 
 def judge_reports(history, reports, orders, expect, is_restored):

@@ -18,7 +18,7 @@ from . import judge
 from .clients import Gateway, Handheld, digest, keys
 from .cluster import Cluster, wait_until
 from .hardware import Network, spawn
-from .history import BULK_ROWS
+from .history import BULK_ROWS, SEATS
 from .workload import SEASON_S, Workload, catalog
 
 SITES = SCOPES[1:]
@@ -26,6 +26,8 @@ SITES = SCOPES[1:]
 HANDHELDS = [("till1", "json", True), ("till2", "json", False), ("till3", "python", True), ("till4", "python", False),
              ("till5", "kotlin", True), ("gate1", "json", False)]
 SDK_GATES = {"east": ("gate2", "python", True), "west": ("gate2", "kotlin", True)}
+# Outside the trade. It is sold before the backup, refunded after it, and sold again while there is no cluster.
+SPARE_SEAT = {"scope": "east", "item": "seats-spare", "seats": SEATS[:1]}
 
 
 class Recorder:
@@ -90,6 +92,17 @@ class Run:
         for gateway in self.gateways:
             spawn(gateway.follow, "rows", 8)
             spawn(gateway.follow, "sales", 1)
+        assert self.operators["east"].call("create_items", scope="east", items=[{"item": SPARE_SEAT["item"], "seats": [SEATS]}]) is not None
+        self.spare_sale = self.sell_spare_seat()
+        assert self.handhelds[0].call("sync", timeout_ms=60_000) is not None
+
+    def sell_spare_seat(self):
+        request = self.workload.sale(self.handhelds[0], [SPARE_SEAT | {"price": next(self.workload.numbers)}]) | {"wait_ms": 30_000}
+        assert self.handhelds[0].call("sell", **request)["outcome"] == "confirmed"
+        return request["sale"]
+
+    def refund_spare_seat(self):
+        assert self.handhelds[0].call("refund", sale=self.spare_sale, lines=["1"])
 
     def trade(self):
         def add_bulk():
@@ -162,7 +175,9 @@ class Run:
 
         for client in self.handhelds:
             client.call("hold", scope=client.home, item="plenty-0", count=3, wait_ms=10_000)
+        assert self.handhelds[0].call("hold", **SPARE_SEAT, wait_ms=10_000)["outcome"] == "held"
         self.cluster.stop()
+        self.sell_spare_seat()
         together([(sell, client) for client in self.handhelds])
         with self.cluster.network.cut(lambda caller, _: not caller.startswith("server")):
             self.cluster.restore(self.backup)
@@ -173,7 +188,7 @@ class Run:
         together([(sell, client) for client in self.handhelds])
 
     def phases(self):
-        for phase in (self.open, self.trade, self.settle, self.take_breath, self.buy_out, self.take_stock, self.restore, self.take_stock):
+        for phase in (self.open, self.trade, self.settle, self.take_breath, self.buy_out, self.refund_spare_seat, self.take_stock, self.restore, self.take_stock):
             self.note("audit", "phase", phase=phase.__name__)
             phase()
 
