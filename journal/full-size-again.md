@@ -69,3 +69,21 @@ The leaked units were three top-ups, granted by the root to a loader that had en
 A top-up is no longer passed on for slowness. A customer's claim still is, so the same could happen to a device that is put away just after a sale. No test reproduces either.
 
 At one server's share of a flash sale, 8,350 requests a second, its main thread used 22% of a core.
+
+## A third run, which was worse
+
+`brightwater.toml`, unreduced, at `c094b5e`, once, on 38 machines as before. From outside, the median machine was at 64% of its CPU and 14% of its memory, and the busiest at 81%.
+No promise was broken, and no unit leaked. But **one region fell two minutes behind**: the worst site's p99 was 115 s. [The benchmarks](../docs/benchmarks.md#at-full-size) have the other figures.
+
+The servers' logs tell some of it. The busiest server was killed at 170 s, and its two neighbours took its devices. When it came back at 210 s they also fed its catch-up, which took 37 s, and from then on they logged five to nine
+slow turns a second. At the very second that it began to serve, **both found themselves [limping](../crates/server/src/lanes/limp.rs) beside it, and sent their devices away.** It was brisk only because it had none.
+Its last slow turns came two minutes later, which is the p99.
+
+We have not proved that this was the cause, and have changed nothing, since we could not measure a change at this size. The next things to try are to count a neighbour as brisk only once it has served for a while, and to send away
+only a share of the devices at a time. The order in which a device tries hosts also changed between the two runs (`b98517b`).
+
+A profile of the main thread of one of those two, at 100% of a core, was flat: allocation 14%, the kernel 15%, RocksDB's reads about 10%, and encoding about 6%. Every server's main thread was above 60% by then, so this size leaves
+too little slack on cores that are shared with 474 devices.
+
+False refusals in trade were still 5.3%, although the lab now counts grants on their way as stranded, and [the model](rations.md) said 0.5%. We did not separate those that the collapse caused.
+Past sales again all but stopped for half a minute of the set-up, so dropping stale claims was not the cure for that.
