@@ -126,6 +126,25 @@ class Handheld:
                 return
 
 
+class Casual(Handheld):
+    """Ends a shift and is at once put away for good, again and again. A device that ran on would hand a late right back."""
+
+    def live(self, until):
+        while time.time() < until:
+            self.start()
+            has_ended = False
+            while not (has_ended or self.device.is_dead) and time.time() < until:
+                has_ended = self.workload.end_shift()
+            has_crashed = self.device.process.poll() is not None
+            self.device.kill()
+            self.recorder.note("remark", {"ended": "crash" if has_crashed else "put away" if has_ended else "wipe"})
+            self.recorder.file.close()
+            self.treat_disk("wipe")
+            time.sleep(0.5)
+        if self.given.phase != "load":
+            super().live(until)
+
+
 def create_stock(given):
     token, data = make_token(given.binary, given.cluster, "east", "operator", "operator"), given.data / "operator"
     operator = Device(given.binary, data, f"{data}.witness", token, given.record / "operator.log")
@@ -143,6 +162,7 @@ def main():
     parser.add_argument("--record", type=Path, required=True, help="on a disk that no fault touches")
     parser.add_argument("--name", default="d", help="letters that no other host uses")
     parser.add_argument("--devices", type=int, default=10)
+    parser.add_argument("--casuals", type=int, default=0, help="more devices, which only end shifts; not with power cuts")
     parser.add_argument("--rate", type=float, default=15, help="the most actions a second, for each device")
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--fault-gap-s", type=float, default=25, help="the mean for each device; 0 for no faults")
@@ -154,8 +174,9 @@ def main():
         return create_stock(given)
     until = time.time() + given.seconds if given.phase == "load" else 0
     recent_sales = collections.deque(maxlen=30)
-    for number in range(given.devices):
-        threading.Thread(target=Handheld(given, number, recent_sales).live, args=(until,)).start()
+    for number in range(given.devices + given.casuals):
+        kind = Handheld if number < given.devices else Casual
+        threading.Thread(target=kind(given, number, recent_sales).live, args=(until,)).start()
 
 
 if __name__ == "__main__":

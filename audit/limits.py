@@ -109,6 +109,7 @@ class Limits:
             for _, ok in run.answers("holdings"):  # They are asked for only when a shift has ended.
                 self.expect("shift_leaves_no_right", not ok["rights"], run.name, ok)
         live, known = ({run.holder for run in runs} for runs in (self.audit.finals, self.audit.runs.values()))
+        live |= {run.holder for run in self.audit.runs.values() if run.ended == "put away"}  # These have no excuse either.
         for run in self.audit.finals:
             self.expect("pending_ends_once", [ok["pending"] for _, ok in run.answers("status")] == [0], run.name)
             for report in (report for _, ok in run.answers("stock") for report in ok["items"]):

@@ -68,7 +68,7 @@ def main():
     for server in servers:
         server.start("--found")
     drive = [sys.executable, HERE / "drive.py", "--binary", given.binary, "--cluster", cluster, "--seed", given.seed]
-    drive += ["--data", folder / "devices", "--record", folder / "record", "--seconds", given.seconds]
+    drive += ["--data", folder / "devices", "--record", folder / "record", "--seconds", given.seconds, "--casuals", "2"]
     subprocess.run([*drive, "stock"], check=True)
     load, draw, faults = subprocess.Popen([*drive, "load"]), random.Random(given.seed), collections.Counter()
     until = time.time() + float(given.seconds)

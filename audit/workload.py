@@ -85,14 +85,15 @@ class Workload:
         self.device.call("hold", **self.need(self.draw.choice([self.home, "tour"])), wait_ms=300)
 
     def end_shift(self):
-        """Hands back while a claim is still on its way. Pending sales go on claiming, so there must be none."""
+        """Hands back while a claim is still on its way. Pending sales go on claiming, so there must be none.
+
+        Returns true if the shift's end was received.
+        """
         if (self.device.call("status") or {}).get("pending") != 0:
-            return
+            return False
         self.device.call("hold", **self.need(self.draw.choice([self.home, "tour"])), wait_ms=self.draw.choice([0, 1, 5]))
-        if self.device.call("hand_back") is not None and self.device.call("sync", timeout_ms=1000) is not None:
-            self.device.call("holdings")
-            time.sleep(0.2)  # A right that was overlooked would come now.
-            self.device.call("holdings")
+        has_ended = self.device.call("hand_back") is not None and self.device.call("sync", timeout_ms=1000) is not None
+        return has_ended and self.device.call("holdings") is not None
 
     def refund(self):
         """Refunds a sale that this device has seen. Sales stay in the list, so many are refunded twice."""
