@@ -16,6 +16,8 @@ use crate::event::Context;
 
 /// A peer that has not gossiped for this long is taken to be away.
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
+/// How long a peer's word that it is brisk holds. A limp takes longer to notice, so being cut off is never taken for one.
+const BRISK_NEWS_MAX: Duration = Duration::from_millis(500);
 const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The least time between starting two pulls from near peers, and two from far ones. One late batch holds up every
 /// lane, and each peer would answer with all the same batches.
@@ -170,7 +172,7 @@ impl Peers {
     pub fn briskly_hosted(&self, context: &Context) -> BTreeSet<Scope> {
         let is_better = |(id, peer): &(&ServerId, &Peer)| {
             peer.is_brisk
-                && peer.is_present(self.slowdown, context.now)
+                && peer.heard_at.is_some_and(|at| context.now - at < BRISK_NEWS_MAX)
                 && context.topology.are_near(context.me, **id)
         };
         let theirs = self.known.iter().filter(is_better).flat_map(|(_, peer)| &peer.report.digests);
