@@ -214,14 +214,23 @@ async fn sell_one_seat_twice(cluster: &Cluster, seat: &str) -> Staff {
 
 #[tokio::test]
 async fn selling_a_right_that_has_been_retired_raises_an_alarm() {
+    // The end of a shift leaves an empty right from the home's seam, and one from the root's.
+    sell_a_retired_right(json!({ "op": "hand_back" }), 2).await;
+    sell_a_retired_right(json!({ "op": "hand_back", "item": line("2A", 100)["item"] }), 0).await;
+}
+
+async fn sell_a_retired_right(hand_back: Value, empty_rights: usize) {
     let cluster = Cluster::start(3).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let mut till = Staff::join(&cluster, "cheat", north()).await;
     till.hold("2A").await;
     till = till.restart(&cluster, || copy_with_witness(&cluster, "cheat", "earlier")).await;
-    till.ask(json!({ "op": "hand_back", "item": line("2A", 100)["item"] })).await;
+    till.ask(hand_back).await;
+    // After this, every empty right is there to be counted.
+    till.ask(json!({ "op": "sync" })).await;
+    office.ask(json!({ "op": "sync" })).await;
     let rights = json!({ "op": "fetch", "prefixes": ["$right/"], "digest": true });
-    eventually("the retirement", async || office.ask(rights.clone()).await["count"] == 0).await;
+    eventually("the retirement", async || office.ask(rights.clone()).await["count"] == empty_rights).await;
 
     till.go_offline(&cluster).await;
     till = till.restart(&cluster, || copy_with_witness(&cluster, "earlier", "cheat")).await;
