@@ -62,6 +62,7 @@ pub(super) enum Request {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Answer {
+    /// A right is on its way, in a cut. For a cancellation, that is an empty one.
     Granted,
     Refused(Refusal),
     Stock(Result<(), StockError>),

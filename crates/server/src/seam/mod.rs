@@ -269,11 +269,11 @@ impl Seams {
         let (mut due_at, mut passed_on) = (self.tick_at, Vec::new());
         for (&scope, desk) in self.desks.iter_mut().filter(|(_, desk)| !desk.is_idle()) {
             with_cut(context, scope, |cut| desk.advance(context.now, cut))?;
-            let (leader, batches) = desk.take_requests();
+            let (leader, messages) = desk.take_requests();
             for &to in leader.as_ref().map_or(context.atlas.voters(scope), std::slice::from_ref) {
-                for batch in &batches {
-                    context.output.counters.seam_requests += batch.len() as u64;
-                    self.post.send(to, scope, Body::Requests(batch.clone()));
+                for requests in &messages {
+                    context.output.counters.seam_requests += requests.len() as u64;
+                    self.post.send(to, scope, Body::Requests(requests.clone()));
                 }
             }
             passed_on.extend(reply(desk.take_replies(), &is_open, context));

@@ -54,10 +54,12 @@ impl Draft<'_> {
             }
             Verdict::Grant(wanted) => self.grant(claimant, claim, &wanted),
             Verdict::Wait if claim.for_later => {
+                // This only gathers the slices. No till gives up a right so that another can stock up.
                 self.recall(&claim.item, Recall::default());
                 Outcome::Waiting
             }
             Verdict::Wait => {
+                // Named seats are recalled from whoever has them. For anything else, every idle loan is.
                 let named = match (&claim.want, &seating) {
                     (Want::Seats(labels), Some(seating)) => seating.units(labels),
                     _ => None,
@@ -71,6 +73,7 @@ impl Draft<'_> {
         }
     }
 
+    /// Lends the `wanted` units, and as many of the claim's extra ones as the policy allows.
     fn grant(&mut self, claimant: Claimant, claim: &Claim, wanted: &Units) -> Outcome {
         let item = self.item(&claim.item).expect("the claim was judged by it");
         let spare = &item.free - wanted;
@@ -94,6 +97,7 @@ impl Draft<'_> {
         count_in(item, &loan);
         item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
+        // Gather the slices, or recall some idle units, in good time: before any customer has to wait for that.
         if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
             self.recall(&claim.item, Recall::default());
         } else if let units @ 1.. = policy::early_recall_units(item)

@@ -60,12 +60,17 @@ impl Shelf {
         }
     }
 
-    /// Judges a claim. `seating` is needed unless the claim is for a mere count.
+    /// Judges a claim, behind customers who are waiting for `awaited` units. `seating` is needed unless the claim is
+    /// for a mere count.
+    ///
+    /// It looks ever further for the units: among those that are free, those that a recall could free, and those that
+    /// are lent at all. Only if even those would not do has it sold out.
     pub fn judge(item: &Item, awaited: u64, seating: Option<&Seating>, claim: &Claim) -> Verdict {
         let wanted = match Wanted::resolve(&claim.want, seating) {
             Ok(wanted) => wanted,
             Err(refusal) => return Verdict::Refuse(refusal),
         };
+        // Rather than be given short measure, a till that is stocking up waits for the sites' slices to come back.
         let gatherable = Outlook::gatherable(item);
         let could_gather = gatherable > 0 && item.free.len() + gatherable >= claim.want.count();
         if claim.for_later && could_gather && !policy::can_fill(item, claim) {
@@ -77,6 +82,7 @@ impl Shelf {
         if let Some(units) = wanted.among(&item.free) {
             return Verdict::Grant(units);
         }
+        // A count needs only to know how many `more` units there are. Seats need to know which, from the `loans`.
         let could_be_met_with = |more: u64, loans: &[&Lent]| match &wanted {
             Wanted::Any(count) => item.free.len() + more >= *count,
             Wanted::These(units) => units

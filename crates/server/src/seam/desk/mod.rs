@@ -1,11 +1,12 @@
 //! Where requests for one seam are taken, at every server.
 //!
-//! The desk finds the leader, sends it requests in batches, and sends them again until they are answered.
-//! In a rush it is the filter: it refuses what it knows to be hopeless, and forwards no more claims than
+//! The desk finds the leader, sends it requests many to a message, and sends them again until they are answered.
+//! Each item in demand has a [`filter`], which refuses what it knows to be hopeless, and forwards no more claims than
 //! could succeed. So the seam's traffic grows with the seats, not with the requests.
 
-mod counter;
+mod belief;
 mod crowd;
+mod filter;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,8 +15,8 @@ use seamline_core::limits::CLAIMS_MAX;
 use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Want};
 use seamline_core::{HolderId, Moment, ServerId, codec};
 
-pub(super) use self::counter::Hosted;
-use self::counter::{Counter, Triage};
+pub(super) use self::belief::Hosted;
+use self::filter::{Filter, Triage};
 use super::decide::{Claimant, Seatings};
 use super::message::{Answer, Answers, Docket, Epoch, Request};
 
@@ -25,8 +26,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
 /// Stock requests are large, and nobody is waiting at a till for them.
 const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(2);
-/// How long an item's counter outlives its last claim.
-const COUNTER_LINGER: Duration = Duration::from_secs(1);
+/// How long an item's filter outlives its last claim.
+const FILTER_LINGER: Duration = Duration::from_secs(1);
 /// Bounds the requests that one desk holds. Only claims and enrolments may take more than half of it.
 const PENDING_BYTES_MAX: usize = 32 << 20;
 /// What holding a request costs, besides its encoded size.
@@ -40,8 +41,9 @@ pub(super) struct Desk<Client> {
     next_docket: u64,
     pending: BTreeMap<Docket, Pending<Client>>,
     pending_bytes: usize,
+    /// The pending claims, so that a repeat is known for one.
     claims: BTreeMap<HolderId, BTreeMap<ClaimId, Docket>>,
-    counters: BTreeMap<String, Counter>,
+    filters: BTreeMap<String, Filter>,
     /// The items that have parked claims.
     crowded: BTreeSet<String>,
     /// The seam's mark when those were last looked at, unless there have been answers since.
@@ -50,6 +52,7 @@ pub(super) struct Desk<Client> {
     /// Stock requests that are done, each with the decision that this server's cut must include first.
     settling: Vec<(u64, Client, Answer)>,
     swept_at: Moment,
+    /// The pending requests that are due to be sent, for the first time or again.
     unsent: Vec<Docket>,
     /// Whether the leader has left something unanswered, so that it may be the wrong one.
     is_leader_in_doubt: bool,
@@ -73,7 +76,7 @@ impl<Client> Desk<Client> {
             pending: BTreeMap::new(),
             pending_bytes: 0,
             claims: BTreeMap::new(),
-            counters: BTreeMap::new(),
+            filters: BTreeMap::new(),
             crowded: BTreeSet::new(),
             reviewed_mark: None,
             seatings: Seatings::default(),
@@ -96,9 +99,9 @@ impl<Client> Desk<Client> {
         if is_here || !matches!(claim.want, Want::Count(_)) {
             return false;
         }
-        let counter = self.counter(&claim.item);
-        counter.used_at = now;
-        counter.read(&claim.item, cut).is_some_and(|item| item.deal.lets_lend(claimant.home))
+        let filter = self.filter(&claim.item);
+        filter.used_at = now;
+        filter.belief.read(&claim.item, cut).is_some_and(|item| item.deal.lets_lend(claimant.home))
     }
 
     /// Takes a claim that has passed [`super::decide::check_claim`].
@@ -122,19 +125,19 @@ impl<Client> Desk<Client> {
         {
             return self.replies.push((client, None));
         }
-        let counter = self.counters.entry(claim.item.clone()).or_default();
-        counter.used_at = now;
+        let filter = self.filters.entry(claim.item.clone()).or_default();
+        filter.used_at = now;
         let (docket, mut sent_at) = (Docket(self.next_docket), None);
-        match counter.triage(now, &claim, hosted, &mut self.seatings) {
+        match filter.triage(now, &claim, hosted, &mut self.seatings) {
             Triage::Refuse(refusal) => {
                 return self.replies.push((client, Some(refuse(claimant, &claim, hosted, refusal))));
             }
             Triage::Park => {
-                counter.parked.push_back((docket, counter.latest_decision(hosted)));
+                filter.parked.push_back((docket, filter.belief.latest_decision(hosted)));
                 self.crowded.insert(claim.item.clone());
             }
             Triage::Forward => {
-                counter.forwarded(&claim);
+                filter.forwarded.add(&claim);
                 sent_at = Some(now);
             }
         }
@@ -160,23 +163,24 @@ impl<Client> Desk<Client> {
 
     pub fn receive(&mut self, now: Moment, from: ServerId, answers: Answers) {
         if self.leader.is_none_or(|(_, reign)| reign < answers.reign) {
+            // A new leader knows nothing of what the old one was asked.
             self.leader = Some((from, answers.reign));
-            self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
+            self.filters.values_mut().for_each(|filter| filter.belief.doubt_hint(now));
             self.resend(now, |_| Duration::ZERO);
         }
         for (docket, answer) in answers.answers {
             let Some(Pending { client, request, sent_at, .. }) = self.release(docket) else { continue };
             if let (Request::Claim(_, claim), Some(sent_at)) = (&request, sent_at) {
-                self.counter(&claim.item).crowd.note_round_trip(now - sent_at);
+                self.filter(&claim.item).crowd.note_round_trip(now - sent_at);
             }
             match (&request, &answer) {
                 (Request::Stock(..), _) => {
-                    self.counters.values_mut().for_each(|counter| counter.doubt_hint(now));
+                    self.filters.values_mut().for_each(|filter| filter.belief.doubt_hint(now));
                     self.settling.push((answers.settled, client, answer));
                     continue;
                 }
                 (Request::Claim(_, claim), Answer::Granted) => {
-                    self.counter(&claim.item).doubt_hint(sent_at.unwrap_or(now));
+                    self.filter(&claim.item).belief.doubt_hint(sent_at.unwrap_or(now));
                 }
                 _ => {}
             }
@@ -185,7 +189,7 @@ impl<Client> Desk<Client> {
         if self.leader == Some((from, answers.reign)) {
             self.leader_heard_at = now;
             for (item, shelf) in answers.shelves {
-                self.counter(&item).hear(now, answers.decided, shelf);
+                self.filter(&item).belief.hear(now, answers.decided, shelf);
             }
         }
         self.reviewed_mark = None;
@@ -193,8 +197,8 @@ impl<Client> Desk<Client> {
 
     /// Notes that a return of an item is in the cut. The leader will have freed its units before any cut says so.
     pub fn see_return(&mut self, now: Moment, item: &str) {
-        let counter = self.counter(item);
-        (counter.returned_at, counter.used_at) = (Some(now), now);
+        let filter = self.filter(item);
+        (filter.belief.returned_at, filter.used_at) = (Some(now), now);
     }
 
     /// Does what the time and the cut call for.
@@ -215,29 +219,29 @@ impl<Client> Desk<Client> {
     /// Whether the desk has nothing to look after.
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
-            && self.counters.is_empty()
+            && self.filters.is_empty()
             && self.settling.is_empty()
             && self.replies.is_empty()
     }
 
-    /// The requests to send, in batches, and whom to: the leader, or if that is in doubt, every voter.
+    /// Whom to send to, and the requests of each message. With no leader named, they go to every voter.
     pub fn take_requests(&mut self) -> (Option<ServerId>, Vec<Vec<(Docket, Request)>>) {
-        let (mut batches, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+        let (mut messages, mut bytes) = (Vec::<Vec<_>>::new(), 0);
         self.unsent.sort_unstable();
         self.unsent.dedup();
         for docket in self.unsent.drain(..) {
             let Some(Pending { request, .. }) = self.pending.get(&docket) else { continue };
-            match batches.last_mut().filter(|_| bytes < MESSAGE_BYTES_MAX) {
-                Some(batch) => batch.push((docket, request.clone())),
+            match messages.last_mut().filter(|_| bytes < MESSAGE_BYTES_MAX) {
+                Some(requests) => requests.push((docket, request.clone())),
                 None => {
-                    batches.push(vec![(docket, request.clone())]);
+                    messages.push(vec![(docket, request.clone())]);
                     bytes = 0;
                 }
             }
             bytes += codec::encoded_len(request);
         }
         let is_in_doubt = std::mem::take(&mut self.is_leader_in_doubt);
-        (self.leader.filter(|_| !is_in_doubt).map(|(leader, _)| leader), batches)
+        (self.leader.filter(|_| !is_in_doubt).map(|(leader, _)| leader), messages)
     }
 
     /// What to tell clients. No answer means that the desk is full or has given up.
@@ -245,23 +249,23 @@ impl<Client> Desk<Client> {
         std::mem::take(&mut self.replies)
     }
 
+    /// Triages an item's parked claims again, in order, now that more may be known.
     fn review_parked(&mut self, now: Moment, item: String, hosted: Option<Hosted<'_>>) {
-        for (docket, sequence) in std::mem::take(&mut self.counter(&item).parked) {
-            let (Some(pending), Some(counter)) =
-                (self.pending.get_mut(&docket), self.counters.get_mut(&item))
+        for (docket, sequence) in std::mem::take(&mut self.filter(&item).parked) {
+            let (Some(pending), Some(filter)) = (self.pending.get_mut(&docket), self.filters.get_mut(&item))
             else {
                 continue;
             };
             let Request::Claim(claimant, claim) = &pending.request else { continue };
-            let triage = if counter.is_sold_through(&item, sequence, hosted) {
+            let triage = if filter.belief.is_sold_through(&item, sequence, hosted) {
                 Triage::Refuse(Refusal::SoldOut)
             } else {
-                counter.triage(now, claim, hosted, &mut self.seatings)
+                filter.triage(now, claim, hosted, &mut self.seatings)
             };
             match triage {
-                Triage::Park => counter.parked.push_back((docket, sequence)),
+                Triage::Park => filter.parked.push_back((docket, sequence)),
                 Triage::Forward => {
-                    counter.forwarded(claim);
+                    filter.forwarded.add(claim);
                     pending.sent_at = Some(now);
                     self.unsent.push(docket);
                 }
@@ -272,11 +276,12 @@ impl<Client> Desk<Client> {
                 }
             }
         }
-        if !self.counter(&item).parked.is_empty() {
+        if !self.filter(&item).parked.is_empty() {
             self.crowded.insert(item);
         }
     }
 
+    /// Gives up what has waited too long, sends again what is overdue, and forgets the items that nobody wants.
     fn sweep(&mut self, now: Moment) {
         (self.swept_at, self.reviewed_mark) = (now, None);
         let expired =
@@ -293,7 +298,7 @@ impl<Client> Desk<Client> {
             }
         });
         self.is_leader_in_doubt |= has_resent && now - self.leader_heard_at >= RESEND_INTERVAL;
-        self.counters.retain(|_, counter| !counter.is_idle() || now - counter.used_at < COUNTER_LINGER);
+        self.filters.retain(|_, filter| !filter.is_idle() || now - filter.used_at < FILTER_LINGER);
     }
 
     /// Sends again whatever has been unanswered for so long, and says whether there was anything.
@@ -308,10 +313,11 @@ impl<Client> Desk<Client> {
         self.unsent.len() > before
     }
 
-    fn counter(&mut self, item: &str) -> &mut Counter {
-        self.counters.entry(item.to_owned()).or_default()
+    fn filter(&mut self, item: &str) -> &mut Filter {
+        self.filters.entry(item.to_owned()).or_default()
     }
 
+    /// Keeps a request under the next docket until it is [released](Self::release).
     fn hold(&mut self, pending: Pending<Client>) {
         let docket = self.take_docket();
         self.unsent.extend(pending.sent_at.map(|_| docket));
@@ -329,7 +335,7 @@ impl<Client> Desk<Client> {
                 self.claims.remove(holder);
             }
             if pending.sent_at.is_some() {
-                self.counter(&claim.item).answered(claim);
+                self.filter(&claim.item).forwarded.remove(claim);
             }
         }
         Some(pending)
