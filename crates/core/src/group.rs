@@ -129,11 +129,11 @@ fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
     match &edit.op {
         Op::Spend(_) | Op::HandBack(_) => edit.scope == home && edit.key.starts_with(RIGHT_PREFIX),
         Op::Write { value, .. } if key::is_system(&edit.key) => {
-            codec::decode::<Return>(value).is_ok_and(|notice| {
+            codec::decode::<Return>(value).is_ok_and(|returned| {
                 if edit.key.starts_with(REFUND_PREFIX) {
-                    notice.refund_key() == edit.key && !notice.closes && notice.sold.is_empty()
+                    returned.refund_key() == edit.key && !returned.closes && returned.sold.is_empty()
                 } else {
-                    notice.key() == edit.key && is_holders_word(&notice, next)
+                    returned.key() == edit.key && is_holders_word(&returned, next)
                 }
             })
         }
@@ -144,10 +144,10 @@ fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
 
 /// Only a right's holder can use it, which a server checks. So a return that comes with such a use is the holder's.
 /// And since it frees just what is handed back, selling those units afterwards raises the alarm.
-fn is_holders_word(notice: &Return, next: Option<&Edit>) -> bool {
-    match next.filter(|next| next.key == notice.grant.right_key()).map(|next| &next.op) {
-        Some(Op::HandBack(units)) => notice.units == *units,
-        Some(Op::Spend(_)) => notice.units.is_empty(),
-        _ => notice.units.is_empty() && !notice.closes,
+fn is_holders_word(returned: &Return, next: Option<&Edit>) -> bool {
+    match next.filter(|next| next.key == returned.grant.right_key()).map(|next| &next.op) {
+        Some(Op::HandBack(units)) => returned.units == *units,
+        Some(Op::Spend(_)) => returned.units.is_empty(),
+        _ => returned.units.is_empty() && !returned.closes,
     }
 }

@@ -155,7 +155,7 @@ impl Festival {
                 continue;
             }
             self.tills[index].tidy(self.round);
-            for edit in self.tills[index].unsent.drain(..).map(|notice| notice.edit()) {
+            for edit in self.tills[index].unsent.drain(..).map(|returned| returned.edit()) {
                 let dot = Dot { writer: WriterId::of_run(DeviceId(0), RunId(0)), sequence: self.round };
                 self.rows.entry(edit.key.clone()).or_default().merge(dot, &edit.op);
                 keys.push(edit.key);

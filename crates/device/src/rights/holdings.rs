@@ -149,8 +149,8 @@ impl Holdings {
     /// The edits that give up a right's unreserved units, if it has any.
     pub fn hand_back_edits(&self, home: Scope, key: &str) -> Option<[Edit; 2]> {
         let held = self.get(self.grant(key)?).filter(|held| held.left != held.reserved)?;
-        let notice = Return::new(held.right.grant.clone(), held.free(), held.reserved.is_empty());
-        Some([notice.edit(), Edit { scope: home, key: key.to_owned(), op: Op::HandBack(notice.units) }])
+        let returned = Return::new(held.right.grant.clone(), held.free(), held.reserved.is_empty());
+        Some([returned.edit(), Edit { scope: home, key: key.to_owned(), op: Op::HandBack(returned.units) }])
     }
 
     /// Notes an edit of this device's that has been written.

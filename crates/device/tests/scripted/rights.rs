@@ -9,11 +9,15 @@ use crate::bench::*;
 
 /// The units and `closes` of each return among some edits.
 fn returns(edits: &[Edit]) -> Vec<(Vec<u64>, bool)> {
-    let notice = |edit: &Edit| match &edit.op {
+    let decode = |edit: &Edit| match &edit.op {
         Op::Write { value, .. } => codec::decode::<Return>(value).ok(),
         _ => None,
     };
-    edits.iter().filter_map(notice).map(|notice| (notice.units.iter().collect(), notice.closes)).collect()
+    edits
+        .iter()
+        .filter_map(decode)
+        .map(|returned| (returned.units.iter().collect(), returned.closes))
+        .collect()
 }
 
 fn forecast(item: &str, expect: Expect) -> [Forecast; 1] {

@@ -114,12 +114,12 @@ impl Leader {
     }
 
     /// Notes that a return or a notice has come into the cut.
-    pub fn take_return(&mut self, key: &str) {
+    pub fn note_return(&mut self, key: &str) {
         self.requests.returns.insert(key.to_owned());
     }
 
     /// Notes an item that needs an audit. That cannot wait for a claim, since desks refuse those by its row.
-    pub fn take_contested(&mut self, item: &str) {
+    pub fn note_contested(&mut self, item: &str) {
         self.requests.contested.insert(item.to_owned());
     }
 

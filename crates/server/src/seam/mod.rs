@@ -234,7 +234,7 @@ impl Seams {
             if let Some(item) = contested_item(&keyed.0, &keyed.1)
                 && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
             {
-                leader.take_contested(item);
+                leader.note_contested(item);
             }
         }
         let is_for_seam = |key: &str| key.starts_with(RETURN_PREFIX) || key.starts_with(NOTICE_PREFIX);
@@ -242,7 +242,7 @@ impl Seams {
             let (key, row) = &**keyed;
             let Some(value) = row.value() else { continue };
             if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
-                leader.take_return(key);
+                leader.note_return(key);
             }
             if let Some(desk) = self.desks.get_mut(scope)
                 && let Some(item) = replenished_item(key, value)

@@ -190,11 +190,11 @@ impl Fleet {
         let mut rights = self.rows.iter().filter(|(key, _)| key.starts_with(RIGHT_PREFIX));
         let theirs = |row| Right::from_row(row).filter(|(right, _)| right.grant.claim == ClaimId(customer));
         let (right, units) = rights.find_map(|(_, row)| theirs(row)).unwrap();
-        let notice = Return::new(right.grant, choose(units), closes);
-        let (edit, now) = (notice.edit(), self.now());
+        let returned = Return::new(right.grant, choose(units), closes);
+        let (edit, now) = (returned.edit(), self.now());
         self.desks[..self.hosts].iter_mut().for_each(|desk| desk.see_return(now, ITEM));
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
-        self.leader.take_return(&edit.key);
+        self.leader.note_return(&edit.key);
         self.rows.entry(edit.key).or_default().merge(dot, &edit.op);
     }
 }

@@ -38,11 +38,11 @@ impl Draft<'_> {
         self.put(to, refund.refund_key(), Some(codec::encode(refund).into()));
     }
 
-    fn vouch_for(&mut self, notice: &Return) {
-        let edit = notice.edit();
+    fn vouch_for(&mut self, returned: &Return) {
+        let edit = returned.edit();
         if edit.scope == self.scope() {
-            self.take_return(notice);
-        } else if !notice.units.is_empty() {
+            self.take_return(returned);
+        } else if !returned.units.is_empty() {
             self.edit(edit.scope, edit.key, edit.op);
         }
     }

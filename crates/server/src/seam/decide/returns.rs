@@ -23,14 +23,14 @@ impl Draft<'_> {
             if key.starts_with(NOTICE_PREFIX) {
                 Notice::decode_in(self.cut, key, &version.value)
                     .into_iter()
-                    .for_each(|it| self.take_notice(it));
-            } else if let Ok(notice) = codec::decode::<Return>(&version.value)
-                && is_item_name(&notice.grant.item)
+                    .for_each(|notice| self.take_notice(notice));
+            } else if let Ok(returned) = codec::decode::<Return>(&version.value)
+                && is_item_name(&returned.grant.item)
             {
                 if key.starts_with(REFUND_PREFIX) {
-                    self.take_refund(notice);
+                    self.take_refund(returned);
                 } else {
-                    self.take_return(&notice);
+                    self.take_return(&returned);
                 }
             }
         }
@@ -44,24 +44,26 @@ impl Draft<'_> {
         open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)))
     }
 
-    pub(super) fn take_return(&mut self, notice: &Return) {
-        let is_from_before_a_restore = self.restoration().came_after(&notice.grant);
-        let is_lender = notice.grant.lender == self.scope();
-        if is_from_before_a_restore && is_lender && notice.grant.scope != self.scope() {
+    /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.
+    pub(super) fn take_return(&mut self, returned: &Return) {
+        let is_from_before_a_restore = self.restoration().came_after(&returned.grant);
+        let is_lender = returned.grant.lender == self.scope();
+        if is_from_before_a_restore && is_lender && returned.grant.scope != self.scope() {
             // The restore moved this slice's loans to the root.
-            return self.put(notice.grant.scope, notice.key(), Some(codec::encode(notice).into()));
+            return self.put(returned.grant.scope, returned.key(), Some(codec::encode(returned).into()));
         }
-        if is_from_before_a_restore && !notice.sold.is_empty() {
-            self.take_late_sale(notice);
+        if is_from_before_a_restore && !returned.sold.is_empty() {
+            self.take_late_sale(returned);
         }
-        let Grant { item, holder, claim, .. } = &notice.grant;
-        let name = &if is_lender { notice.grant.name_at_lender() } else { item.clone() };
-        let (open_key, closed_key) = (Loan::open_key(name, *holder, *claim), Loan::closed_key(&notice.grant));
+        let Grant { item, holder, claim, .. } = &returned.grant;
+        let name = &if is_lender { returned.grant.name_at_lender() } else { item.clone() };
+        let (open_key, closed_key) =
+            (Loan::open_key(name, *holder, *claim), Loan::closed_key(&returned.grant));
         // Reading the item first lets an audit put its loans straight.
         self.item(name);
-        let Some((mut loan, was_open)) = self.loan(&notice.grant) else { return };
-        let freed = &notice.units & &loan.out;
-        if freed.is_empty() && !(was_open && notice.closes) {
+        let Some((mut loan, was_open)) = self.loan(&returned.grant) else { return };
+        let freed = &returned.units & &loan.out;
+        if freed.is_empty() && !(was_open && returned.closes) {
             return;
         }
 
@@ -70,10 +72,10 @@ impl Draft<'_> {
             return self.cut.reject(&open_key);
         }
         loan.out = &loan.out - &freed;
-        let shelf = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
-        *shelf = &*shelf | &freed;
+        let unlent = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
+        *unlent = &*unlent | &freed;
         withhold(item);
-        let is_open = was_open && !notice.closes && !loan.out.is_empty();
+        let is_open = was_open && !returned.closes && !loan.out.is_empty();
         if is_open {
             count_in(item, &loan);
         } else if let Some(last_units) = item.last_units.as_mut().filter(|_| was_open) {
