@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seamline_core::ServerId;
 
-use crate::story::{CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, heal, unfit_server, wait};
+use crate::steps::{CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, heal, unfit_server, wait};
 use crate::violation::{Rule, Verdict};
 use crate::workload::Action;
 use crate::world::World;

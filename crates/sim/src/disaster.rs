@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use crate::oracle::Past;
-use crate::story::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, unfit_server, wait};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, unfit_server, wait};
 use crate::theme::Theme;
 use crate::twins;
 use crate::violation::{Rule, Verdict};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use seamline_core::{Scope, ServerId};
 
 use crate::oracle::{Rows, agreed_scopes};
-use crate::story::{FOR_GOOD, RECOVERY_TIME_MAX, STANDOFF_SETTLING_TIME, copies, heal, require_spreading};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, STANDOFF_SETTLING_TIME, copies, heal, require_spreading};
 use crate::violation::Verdict;
 use crate::world::{Fault, World};
 

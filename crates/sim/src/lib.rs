@@ -7,6 +7,9 @@
 //! | `plan` | what a seed draws: the cluster, its tuning, the traffic and the kinds of fault |
 //! | `theme` | kinds of run, which aim at what chance seldom arranges |
 //! | `story` | the phases of a run, and what must hold at the end of each |
+//! | `disaster`, `relapse` | the phases that end some runs |
+//! | `churn`, `forgery`, `revival`, `schism`, `twins` | the scripts that themes add |
+//! | `steps` | what all those are made of: healing, waiting and auditing |
 //! | `world` | time, the network, the processes, and the faults that befall them |
 //! | `machine` | the clock and the disks under one process |
 //! | `workload` | an app, on the device library's public API |
@@ -25,6 +28,7 @@ mod plan;
 mod relapse;
 mod revival;
 mod schism;
+mod steps;
 mod story;
 mod theme;
 mod twins;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use seamline_core::{Row, Usage};
 
 use crate::oracle::agreed_scopes;
-use crate::story::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, wait};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 

@@ -9,7 +9,7 @@ use seamline_core::{Scope, ServerId};
 
 use crate::churn::{SEALING_TIME, raise_floor, restart};
 use crate::oracle::Bucket;
-use crate::story::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, wait};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, wait};
 use crate::violation::Verdict;
 use crate::world::World;
 

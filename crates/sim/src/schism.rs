@@ -7,7 +7,7 @@ use seamline_core::{Scope, ServerId};
 use seamline_server::{Epoch, Order, Overview};
 
 use crate::plan::scope;
-use crate::story::{CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, finish_changes};
+use crate::steps::{CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, finish_changes};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 

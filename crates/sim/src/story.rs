@@ -9,38 +9,32 @@
 //! 7. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
 //! 8. **[Disaster](crate::disaster)**, in some runs. The cluster is backed up, destroyed and restored.
 //! 9. **[Relapse](crate::relapse)**, in some others. A till sells the same units twice, which must raise an alarm.
+//!
+//! The books are [audited](audit) after healing, closing and selling off.
 
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use seamline_core::rights::Refusal;
-use seamline_core::{Dot, Scope, ServerId, Shape, Units};
+use seamline_core::{ServerId, Units};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::disaster::disaster;
-use crate::oracle::{Bucket, Copies, Holders};
 use crate::relapse::relapse;
+use crate::steps::{
+    CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, SPREAD_TIME_MAX, STANDOFF_SETTLING_TIME, audit,
+    come_to_rest, finish_changes, heal, require_spreading, unfit_server, unrest, wait,
+};
 use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
 use crate::{churn, forgery, revival, schism};
 
-/// Long enough for the most patient device to give up on a silent server, twice over.
-pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
-/// How long healthy servers and devices may take over a group, with no timeout to wait for.
-const SPREAD_TIME_MAX: Duration = Duration::from_secs(15);
-/// Longer than any delay that a server puts before a batch of its own accord.
-const QUIET_TIME: Duration = Duration::from_millis(2500);
-/// By now every server that is cut off has sent its devices away.
-pub(crate) const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
-pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-pub(crate) const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 /// How a run went.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -128,26 +122,6 @@ pub(crate) fn found(world: &mut World) -> Verdict {
     wait(world, SPREAD_TIME_MAX, unrest)
 }
 
-/// Every move that was agreed must finish, and a server that was lost must be replaced.
-pub(crate) fn finish_changes(world: &mut World) -> Verdict {
-    tracing::warn!("finishing the changes");
-    world.has_traffic = false;
-    world.mend_servers();
-    world.clear_weather();
-    let (started, mut tidy_since) = (world.now, world.now);
-    while world.now - tidy_since < QUIET_TIME {
-        world.run_for(CHECK_INTERVAL)?;
-        let obstacle = world.tidy_cluster(world.now - started > SPREAD_TIME_MAX);
-        if let Some(obstacle) = obstacle.or_else(|| world.restore_access()) {
-            tidy_since = world.now;
-            Rule::Progress.require(world.now - started < RECOVERY_TIME_MAX, || obstacle)?;
-        }
-    }
-    world.scrap_removed_servers();
-    world.note_charters();
-    Ok(())
-}
-
 /// The failure comes in mid-traffic, so those who fail leave batches half spread and decisions half made.
 fn standoff(world: &mut World) -> Verdict {
     tracing::warn!("mending the servers for a standoff");
@@ -188,36 +162,6 @@ fn standoff(world: &mut World) -> Verdict {
     require_spreading(world, survivors, &homes)
 }
 
-/// Devices that have seen what only the failed servers hold must wait. Nobody else may, least of all a newcomer.
-/// There is one of those for each of `homes`.
-pub(crate) fn require_spreading(world: &mut World, survivors: &[ServerId], homes: &[Scope]) -> Verdict {
-    let topology = world.plan.topology.clone();
-    let is_served = |server: Option<ServerId>| server.is_some_and(|server| survivors.contains(&server));
-    let mut devices = world.running_devices();
-    devices.retain(|&device| {
-        let handheld = &world.handhelds[device];
-        world.is_wired(device) && handheld.status(world.now).is_some_and(|status| is_served(status.server))
-    });
-    devices.extend(homes.iter().map(|&home| world.add_device(home)));
-    world.run_for(CHECK_INTERVAL)?;
-
-    let [bucket, _] = Bucket::all_in(topology.root);
-    let mut marks = Vec::new();
-    for &device in &devices {
-        world.with_app(device, |app| app.watch(Shape::new(bucket.scope, bucket.prefix())))?;
-        marks.extend(world.with_app(device, |app| app.leave_mark(bucket))?);
-    }
-    wait(world, SPREAD_TIME_MAX, |world| {
-        let lacks = |device: usize, dot: Dot| {
-            !world.oracle.history.is_in(dot, &world.handhelds[device].memory.known.all)
-        };
-        let (device, dot) = devices
-            .iter()
-            .find_map(|&device| Some((device, marks.iter().find(|&&dot| lacks(device, dot))?)))?;
-        Some(format!("servers {survivors:?} are in touch, but device {device} is not shown {dot}"))
-    })
-}
-
 /// Nobody is quicker than anyone else, so no timeout may keep a device from a receipt, or a sale from its answer.
 fn famine(world: &mut World) -> Verdict {
     tracing::warn!("famine");
@@ -247,16 +191,6 @@ fn famine(world: &mut World) -> Verdict {
         waiting.retain(|&device| !status(world, device).is_some_and(|it| it.is_synced() && it.pending == 0));
     }
     Ok(())
-}
-
-pub(crate) fn heal(world: &mut World) -> Verdict {
-    tracing::warn!("healing");
-    world.has_traffic = false;
-    world.mend_servers();
-    world.mend_devices();
-    world.clear_weather();
-    world.handhelds.iter_mut().for_each(|handheld| handheld.offline_until = Duration::ZERO);
-    come_to_rest(world)
 }
 
 /// In a quiet cluster each server's last cut is one that the others have no reason to name, unless someone waits.
@@ -303,108 +237,5 @@ fn sell_off(world: &mut World) -> Verdict {
     // Every overruled decision has turned up by now, so no forcing excuses another double sale.
     Rule::NoOversell.require(world.oracle.sales.disputes() == disputes, || {
         "a unit that a forced site had sold was still on sale at rest".into()
-    })
-}
-
-/// Waits until nothing is left to do, and no server has sealed a batch for a good while.
-fn come_to_rest(world: &mut World) -> Verdict {
-    let deadline = world.now + RECOVERY_TIME_MAX;
-    let sealed = |world: &World| -> u64 {
-        world
-            .hosts
-            .values()
-            .filter_map(|host| host.status(world.now))
-            .map(|status| status.counters.sealed_batches)
-            .sum()
-    };
-    let (mut batches, mut quiet_since) = (0, world.now);
-    while world.now - quiet_since < QUIET_TIME {
-        wait(world, deadline.saturating_sub(world.now), unrest)?;
-        wait(world, deadline.saturating_sub(world.now), lagging_server)?;
-        if std::mem::replace(&mut batches, sealed(world)) != batches {
-            quiet_since = world.now;
-            Rule::Quiet.require(world.now < deadline, || "the servers never stop sealing batches".into())?;
-        }
-    }
-    Ok(())
-}
-
-pub(crate) fn copies(world: &mut World) -> Verdict<Copies> {
-    let topology = world.plan.topology.clone();
-    let mut copies = BTreeMap::new();
-    for &scope in topology.scopes.keys() {
-        let copy = |host| Ok((host, world.inspect(host, scope)?));
-        copies.insert(scope, topology.hosts(scope).into_iter().map(copy).collect::<Verdict<_>>()?);
-    }
-    Ok(copies)
-}
-
-pub(crate) fn audit(world: &mut World, shift_is_over: bool) -> Verdict {
-    let copies = copies(world)?;
-    world.note_alarms();
-    let survivors =
-        || world.handhelds.iter().filter_map(|handheld| Some((handheld.run.as_ref()?, &handheld.memory)));
-    let saved: Vec<_> = survivors().flat_map(|(_, memory)| memory.saved.clone()).collect();
-    let living = survivors().map(|(run, _)| run.replica.holder()).collect();
-    let kept = world.oracle.audit(copies, &saved, &Holders { living, shift_is_over })?;
-    for device in world.running_devices() {
-        let verdict = world.with_app(device, |app| app.check_view_against(&kept));
-        verdict.map_err(|violation| Rule::Convergence.broken(violation.evidence))?;
-    }
-    Ok(())
-}
-
-/// Lets time pass until `obstacle` finds none.
-pub(crate) fn wait(
-    world: &mut World,
-    limit: Duration,
-    obstacle: impl Fn(&World) -> Option<String>,
-) -> Verdict {
-    let deadline = world.now + limit;
-    loop {
-        world.run_for(CHECK_INTERVAL)?;
-        match obstacle(world) {
-            None => return Ok(()),
-            Some(obstacle) if world.now >= deadline => return Err(Rule::Progress.broken(obstacle)),
-            Some(_) => {}
-        }
-    }
-}
-
-pub(crate) fn unfit_server(world: &World) -> Option<String> {
-    let (server, host) = world.hosts.iter().find(|(_, host)| !host.is_gone && !host.is_fit(world.now))?;
-    let Some(status) = host.status(world.now) else { return Some(format!("server {server} never starts")) };
-    let missing: Vec<_> =
-        status.scopes.iter().filter(|scope| !scope.hosted).map(|scope| scope.scope).collect();
-    let seams: Vec<_> = status.seams.iter().map(|seam| (seam.scope, seam.condition)).collect();
-    let (condition, repaired) = (status.condition, status.repaired);
-    Some(format!(
-        "server {server} stays {condition:?}, repaired {repaired}, replaying {missing:?}, seams {seams:?}"
-    ))
-}
-
-/// A server that is still pulling a backlog may have no reason to seal for a long while.
-fn lagging_server(world: &World) -> Option<String> {
-    world.hosts.values().filter_map(|host| host.status(world.now)).find_map(|status| {
-        let peer = status.peers.iter().find(|peer| peer.batches_missing > 0)?;
-        Some(format!(
-            "server {} never gets {} batches that server {} has",
-            status.id, peer.batches_missing, peer.id
-        ))
-    })
-}
-
-/// Someone who still has something to do.
-fn unrest(world: &World) -> Option<String> {
-    unfit_server(world).or_else(|| {
-        world.handhelds.iter().enumerate().filter(|(_, handheld)| !handheld.is_gone).find_map(
-            |(device, handheld)| {
-                let status = handheld.status(world.now);
-                let is_done = world.is_wired(device)
-                    && status.as_ref().is_some_and(|status| status.is_synced() && status.pending == 0)
-                    && handheld.run.as_ref().is_some_and(|run| !run.is_waiting());
-                (!is_done).then(|| format!("{} never finishes: {status:?}", handheld.identity.name))
-            },
-        )
     })
 }
