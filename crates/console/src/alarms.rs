@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use seamline_core::Scope;
 use seamline_core::rights::Right;
-use seamline_device::Need;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
 use seamline_tickets::{Ticket, Verdict};
@@ -15,7 +14,7 @@ use serde::Serialize;
 
 use crate::cluster::RollCall;
 use crate::devices::Fleet;
-use crate::survey::{DoubleSpend, OutTwice};
+use crate::survey::{DoubleSpend, OutTwice, PendingSale};
 use crate::{Console, Coverage, Error};
 
 const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
@@ -62,15 +61,6 @@ pub enum AlarmKind {
     QuarantinedUpload,
     /// A ticket was shown at the gates more than once.
     SecondScan,
-}
-
-/// A sale that its till has no rights for yet.
-#[derive(Debug, Clone, Serialize)]
-pub struct PendingSale {
-    /// Its name.
-    pub sale: String,
-    /// What it waits for.
-    pub needs: Vec<Need>,
 }
 
 impl Console {

@@ -28,7 +28,7 @@ use std::time::Instant;
 use seamline_core::{Scope, ServerId, Topology};
 use seamline_link::Dialer;
 
-pub use self::alarms::{Alarm, AlarmKind, Attention, PendingSale};
+pub use self::alarms::{Alarm, AlarmKind, Attention};
 use self::cluster::RollCall;
 pub use self::cluster::{Cluster, ScopeRow, ServerRow};
 use self::devices::Fleet;
@@ -36,8 +36,8 @@ pub use self::devices::{DeviceFilter, DevicePage, DeviceRow, Headcount};
 use self::lines::Lines;
 use self::recent::Recent;
 pub use self::stock::{Holding, ItemDetail, ItemFilter, ItemPage, ItemRow, SeatRow};
-pub use self::survey::Coverage;
 use self::survey::Surveys;
+pub use self::survey::{Coverage, PendingSale};
 
 /// A view of one cluster. It dials nobody until it is asked something.
 pub struct Console {

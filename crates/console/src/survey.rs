@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
 use seamline_core::{Scope, Shape, Units, codec};
-use seamline_device::{PendingRow, PendingState, RowSource};
+use seamline_device::{Need, PendingRow, PendingState, RowSource};
 use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_tickets::{Landmark, Ticket};
 use serde::Serialize;
@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::lines::lock;
-use crate::{Console, Error, PendingSale};
+use crate::{Console, Error};
 
 /// With a step of a millisecond or two, this keeps a pass to a few percent of its host's time.
 const STEP_PAUSE: Duration = Duration::from_millis(40);
@@ -49,6 +49,15 @@ pub(crate) struct Findings {
     pub second_scans: Examples<Ticket>,
     pub double_spends: Examples<DoubleSpend>,
     pub out_twice: Examples<OutTwice>,
+}
+
+/// A sale that its till has no rights for yet.
+#[derive(Debug, Clone, Serialize)]
+pub struct PendingSale {
+    /// Its name.
+    pub sale: String,
+    /// What it waits for.
+    pub needs: Vec<Need>,
 }
 
 /// Units of an item that are on two grants.

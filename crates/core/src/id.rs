@@ -107,6 +107,10 @@ pub struct Position {
     pub number: u64,
 }
 
+/// Pairs an answer with its request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
 /// What a device's certificate says of it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

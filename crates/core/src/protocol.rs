@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::id::RequestId;
 use crate::rights::{Claim, ClaimId, Refusal, StockError, StockRequest};
 use crate::{Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
 
@@ -92,10 +93,6 @@ pub enum Bar {
     #[error("this device's certificate has expired, so it can only upload: ask an operator to reinstate it")]
     Expired,
 }
-
-/// Pairs an answer with its request.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId(pub u64);
 
 /// A device's number for one of its shapes. Never reused, so that late rows of a dropped shape are ignored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ pub mod host;
 pub mod machine;
 pub mod network;
 pub mod plan;
+mod random;
 mod recorder;
 pub mod report;
 pub mod saturate;

@@ -14,6 +14,7 @@ use seamline_core::rights::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ServerTimings;
+use crate::machine::Exit;
 use crate::workload::Cause;
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, SiteIndex};
 
@@ -141,15 +142,6 @@ pub struct Stranded {
     pub cause: Cause,
     /// For each of its lives.
     pub holders: BTreeMap<String, Vec<ItemUnits>>,
-}
-
-/// A process ended by itself, and was started again.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Exit {
-    pub at_s: f64,
-    pub was_under_fault: bool,
-    /// Its exit status and the end of its log.
-    pub how: String,
 }
 
 impl HostTimings {

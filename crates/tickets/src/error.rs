@@ -2,7 +2,7 @@
 
 use seamline_core::Scope;
 
-use crate::sale::CUSTOMER_BYTES_MAX;
+use crate::books::CUSTOMER_BYTES_MAX;
 use crate::{Broken, Money, Name, SaleName};
 
 /// Why a call failed. It wrote nothing, unless the device's own error says otherwise.

@@ -7,9 +7,6 @@ use seamline_device::{Basket, Dot, Need, Refused};
 
 use crate::{Customer, Error, GateList, Line, Money, Name, Purchase, SaleName};
 
-/// Leaves the order row ample room for its lines.
-pub(crate) const CUSTOMER_BYTES_MAX: usize = 16 << 10;
-
 /// Units of one item, at a price.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Offer {

@@ -13,8 +13,8 @@ use seamline_device::{Device, Dot, Outcome, Pending, Refused, Spends, Transactio
 use tokio::time::timeout;
 
 use crate::books::write::Writer;
-use crate::books::{Book, Intent, Slot};
-use crate::sale::{CUSTOMER_BYTES_MAX, basket};
+use crate::books::{Book, CUSTOMER_BYTES_MAX, Intent, Slot};
+use crate::sale::basket;
 use crate::{
     Answer, Error, GateList, Line, Name, Order, Purchase, Receipt, Sale, SaleName, Sample, Settled, State,
     Upgrade,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SeatMap;
 use crate::Scope;
-use crate::protocol::RequestId;
+use crate::id::RequestId;
 
 /// Changes to the items of one scope, made all together or not at all.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,8 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Cluster, Status};
 use crate::clock::{Clock, wake_at};
-use crate::machine::{Blow, Process, Supervisor, usage};
-use crate::timings::Exit;
+use crate::machine::{Blow, Exit, Process, Supervisor, usage};
 use crate::world::{ServerIndex, ServerLoad};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);

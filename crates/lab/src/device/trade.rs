@@ -8,10 +8,10 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+use crate::random::{Stream, seeded};
 use crate::timings::{Action, Source};
 use crate::world::{
-    ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, Owner, Shelf, SiteIndex, Stream, TODAY, World,
-    customer, seeded,
+    ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, Owner, Shelf, SiteIndex, TODAY, World, customer,
 };
 
 const SALE_FOR_OTHER_SITE_ONE_IN: u32 = 50;

@@ -12,8 +12,9 @@ use super::Host;
 use super::setup::PATIENCE;
 use crate::device::{DeviceHandle, Order, line_request};
 use crate::machine::Blow;
+use crate::random::{Stream, seeded};
 use crate::workload::{Cause, Harm};
-use crate::world::{Device, ItemIndex, Job, Line, Shelf, Stream, World, seeded};
+use crate::world::{Device, ItemIndex, Job, Line, Shelf, World};
 
 /// How many times a till draws again for the lines whose rights it could not get.
 const ROUNDS_MAX: usize = 20;

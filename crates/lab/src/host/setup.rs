@@ -16,9 +16,9 @@ use tokio::time::timeout;
 use super::{Count, Host, Venue};
 use crate::cluster::{Endpoints, ServerHandle};
 use crate::device::{DeviceHandle, line_request};
+use crate::random::{Stream, seeded};
 use crate::world::{
-    ActionId, Device, ItemIndex, Job, Line, Node, Owner, SiteIndex, Stream, World, customer, past_sales,
-    seeded,
+    ActionId, Device, ItemIndex, Job, Line, Node, Owner, SiteIndex, World, customer, past_sales,
 };
 
 /// How long any one step of the set-up may take before the store is taken to be stuck.

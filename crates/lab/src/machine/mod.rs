@@ -14,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use cores::Cores;
 pub use nursery::Nursery;
 pub use process::{Exposure, Process};
+pub(crate) use supervisor::Exit;
 pub use supervisor::{Blow, Supervisor};
 
 /// How a full disk is brought about, for the report.

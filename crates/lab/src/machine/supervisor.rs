@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Process;
@@ -22,6 +23,15 @@ pub enum Blow {
     Strike(Cause, Harm),
     /// Stop harming it.
     Heal(Cause),
+}
+
+/// A process ended by itself, and was started again.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Exit {
+    pub at_s: f64,
+    pub was_under_fault: bool,
+    /// Its exit status and the end of its log.
+    pub how: String,
 }
 
 /// A process and the faults that it is under.

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::Workload;
-use crate::world::{Stream, seeded};
+use crate::random::{Stream, seeded};
 
 /// A device is asked what it holds this long before it is cut off, so that the fault itself is not delayed.
 const BRACE_S: f64 = 0.25;

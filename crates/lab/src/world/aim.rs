@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Node, ServerIndex, Stream, World, seeded};
+use super::{Device, Node, ServerIndex, World};
+use crate::random::{Stream, seeded};
 use crate::workload::Target;
 
 /// How busy a server was when a fault was aimed.

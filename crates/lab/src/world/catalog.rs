@@ -14,7 +14,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use seamline_core::limits::SEATS_MAX;
 use serde::{Deserialize, Serialize};
 
-use super::{SiteIndex, Stream, seeded, zipf_weight};
+use super::{SiteIndex, zipf_weight};
+use crate::random::{Stream, seeded};
 use crate::workload::Workload;
 
 const SEATS_PER_SECTION: usize = 200;

@@ -6,7 +6,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
-use super::{Stream, seeded, zipf_weight};
+use super::zipf_weight;
+use crate::random::{Stream, seeded};
 use crate::workload::Workload;
 
 /// The scope that every server hosts.

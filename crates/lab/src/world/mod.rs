@@ -13,10 +13,9 @@ mod shelf;
 
 use std::sync::Arc;
 
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
-use rand_chacha::ChaCha8Rng;
 
+use crate::random::{Stream, seeded};
 use crate::workload::Workload;
 pub use aim::ServerLoad;
 pub use catalog::{Catalog, ItemIndex, Line, Listing, Owner, Section};
@@ -38,28 +37,6 @@ pub struct World {
     pub catalog: Catalog,
     /// The sites that take part in each flash sale.
     pub flash_sites: Vec<Vec<SiteIndex>>,
-}
-
-/// What a random stream is for. Each purpose has its own, so that one more draw in one shifts no other.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Stream {
-    Fleet,
-    Catalog,
-    Assortment,
-    FlashSites,
-    Schedule,
-    Choices,
-    Preload,
-    Backlog,
-    Targets,
-    FaultSchedule,
-}
-
-/// The generator for one purpose and one thing that it serves, such as a device.
-pub(crate) fn seeded(seed: u64, stream: Stream, index: usize) -> ChaCha8Rng {
-    let mut random = ChaCha8Rng::seed_from_u64(seed);
-    random.set_stream((stream as u64) << 32 | index as u64);
-    random
 }
 
 /// The weight of a rank, counted from 0, under Zipf's law.

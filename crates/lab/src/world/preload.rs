@@ -6,7 +6,8 @@ use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
 
-use super::{DeviceIndex, ItemIndex, Job, Owner, Stream, World, seeded};
+use super::{DeviceIndex, ItemIndex, Job, Owner, World};
+use crate::random::{Stream, seeded};
 
 const FIRST_NAMES: [&str; 10] =
     ["Amara", "Bence", "Chloe", "Dmitri", "Eilidh", "Farid", "Greta", "Hiroshi", "Imogen", "Joaquim"];

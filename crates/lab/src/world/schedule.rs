@@ -5,7 +5,8 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceIndex, Stream, World, seeded};
+use super::{DeviceIndex, World};
+use crate::random::{Stream, seeded};
 
 /// A kind of action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Catalog, ItemIndex, SiteIndex, Stream, World, seeded};
+use super::{Catalog, ItemIndex, SiteIndex, World};
+use crate::random::{Stream, seeded};
 
 const ASSORTMENT_SHARE: f64 = 0.9;
 /// How often a draw is repeated to find an item that is still on offer. A small catalog can run out.

@@ -17,7 +17,7 @@ pub use gate::{Admission, Scan, Ticket, Verdict};
 pub(crate) use key::{Book, Slot};
 pub use key::{Books, GateList, Landmark, Sample};
 pub use news::News;
+pub(crate) use order::{CUSTOMER_BYTES_MAX, Intent, OrderRow};
 pub use order::{Customer, Order, Purchase, State};
-pub(crate) use order::{Intent, OrderRow};
 pub use pages::{Broken, Line};
 pub use parts::{Account, Parts, Taken};

@@ -14,6 +14,9 @@ use crate::{Money, Name, SaleName};
 /// Whatever the app records of the buyer, by field.
 pub type Customer = BTreeMap<String, String>;
 
+/// Leaves the order row ample room for its lines.
+pub(crate) const CUSTOMER_BYTES_MAX: usize = 16 << 10;
+
 /// A sale, with all that has happened to it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Order {

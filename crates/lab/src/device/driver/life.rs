@@ -10,8 +10,8 @@ use anyhow::{Result, anyhow};
 use super::{Driver, Purpose, Run};
 use crate::device::terminal::Terminal;
 use crate::host::Count;
-use crate::machine::Blow;
-use crate::timings::{Exit, Spell};
+use crate::machine::{Blow, Exit};
+use crate::timings::Spell;
 use crate::workload::{Cause, Harm};
 use crate::world::{Job, Node};
 
