@@ -5,7 +5,11 @@
 //! The world is the lab's, and the tills' and the seams' decisions are the production code's. All between them is a
 //! fixed delay, so this shows what the policy and distance do, and nothing of load. Of the faults, only isolation
 //! is played. There are no flash sales and no backlog, and a seat is just taken or not.
+//!
+//! `shop` plays the tills, `seams` plays the leaders, and `score` works out the figures. It is an example, and no command
+//! of the lab, because only as such can it link the server's decisions while the lab itself links none of the server.
 
+// The device library keeps its escrow private, so the source is compiled in here a second time.
 #[allow(dead_code, unused_imports, reason = "the device library uses the rest")]
 #[path = "../../../device/src/rights/mod.rs"]
 mod rights;
