@@ -54,12 +54,13 @@ const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// An own batch that is on two disks, with the causes that it newly names: the step from one cut to the next.
+/// Own batches that are on two disks, with the causes that they newly name: the step from one cut to the next.
 pub(crate) struct Step {
+    /// The last of them.
     pub position: Position,
     /// The other lanes' batches that it passes, in causal order.
     pub causes: Vec<Position>,
-    /// Those batches' groups, where they matter here, and then its own.
+    /// All their groups that matter here, in causal order.
     pub groups: Vec<Group>,
 }
 
@@ -172,18 +173,25 @@ impl Lanes {
         });
     }
 
-    /// The next step to apply, if a batch has become safe.
+    /// The next step to apply, if any batch has become safe.
+    ///
+    /// It takes all of them that it can. A busy server seals a batch at every turn, so if it applied only one, a queue
+    /// that had once formed would stay, and every receipt would wait behind it.
     pub fn take_step(&mut self, state: &State, now: Moment) -> Result<Option<Step>> {
-        let Some(sealed) = self.own.take_safe(self.log.durable(), now) else { return Ok(None) };
-        let mut groups = Vec::new();
-        for cause in sealed.causes.iter().filter(|cause| cause.is_news) {
-            let batch = cause.batch.clone().map_or_else(|| self.log.read(cause.position), Ok)?;
-            let unpacked = self.packer.unpack(&batch.contents, |scope| state.hosts(scope));
-            groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
+        let (mut position, mut causes, mut groups, mut bytes) = (None, Vec::new(), Vec::new(), 0);
+        while bytes < self.tuning.causes_bytes
+            && let Some(sealed) = self.own.take_safe(self.log.durable(), now)
+        {
+            for cause in sealed.causes.iter().filter(|cause| cause.is_news) {
+                let batch = cause.batch.clone().map_or_else(|| self.log.read(cause.position), Ok)?;
+                let unpacked = self.packer.unpack(&batch.contents, |scope| state.hosts(scope));
+                groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
+            }
+            groups.extend(sealed.groups);
+            causes.extend(sealed.causes.iter().map(|cause| cause.position));
+            (position, bytes) = (Some(sealed.position), bytes + sealed.bytes);
         }
-        groups.extend(sealed.groups);
-        let causes = sealed.causes.iter().map(|cause| cause.position).collect();
-        Ok(Some(Step { position: sealed.position, causes, groups }))
+        Ok(position.map(|position| Step { position, causes, groups }))
     }
 
     /// Must be called when a scope becomes hosted, before the next step is taken.

@@ -13,7 +13,7 @@ use crate::lanes::Frontier;
 /// A device whose bookmark is more restarts old than this is sent its shapes afresh.
 const OWN_LANES_MAX: usize = 16;
 
-/// The count of a cut among all that led to this server's state.
+/// How many own batches led to a cut of this server's state.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp(pub u64);
 
@@ -31,13 +31,14 @@ pub(super) struct History {
 
 impl History {
     pub fn step(&mut self, position: Position, causes: &[Position]) {
-        self.stamp.0 += 1;
+        let earlier = self.own.back().map(|&(last, _)| last).filter(|last| last.lane == position.lane);
+        self.stamp.0 += position.number - earlier.map_or(0, |last| last.number);
         for &cause in causes {
             self.advanced.advance(cause);
             self.latest_lanes.insert(cause.lane.server, cause.lane);
         }
         self.advanced.advance(position);
-        if position.number > 1 {
+        if earlier.is_some() {
             self.own.pop_back();
         } else if self.own.len() == OWN_LANES_MAX {
             self.own.pop_front();
@@ -48,7 +49,7 @@ impl History {
     /// The stamp of the latest cut of this disk that `position` is known to include.
     ///
     /// A crash may have lost the state's last cuts. Their rows were stamped again later, so the last cut of
-    /// their lane that did survive is a safe answer.
+    /// their lane that did survive is a safe answer. So is a batch in the middle of a step, whose rows have its last.
     pub fn stamp_of(&self, position: Position) -> Option<Stamp> {
         let (last, stamp) = self.own.iter().find(|(last, _)| last.lane == position.lane)?;
         Some(Stamp(stamp.0 - last.number.saturating_sub(position.number)))
