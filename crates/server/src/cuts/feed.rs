@@ -75,11 +75,11 @@ impl Feed {
         now: &Age,
         page_bytes: usize,
         context: &mut Context,
-    ) -> Result<Served> {
+    ) -> Served {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
         for (&id, follower) in &mut self.followers {
-            match follower.next(watches.get(&follower.shape), context.state, now, page_bytes)? {
+            match follower.next(watches.get(&follower.shape), now, page_bytes) {
                 Next::Ready(rows) => {
                     ready.push((id, rows));
                     continue;
@@ -96,21 +96,22 @@ impl Feed {
         if is_whole {
             self.send_cut(ready, now, context);
         }
-        Ok(served)
+        served
     }
 
     /// Scans one page for the first shape that needs it. Held shapes go first, since cuts wait for them.
     pub fn scan(
         &mut self,
-        watches: &Watches,
+        watches: &mut Watches,
         now: &Age,
-        page_bytes: usize,
+        budget_bytes: &mut usize,
         context: &mut Context,
     ) -> Result<()> {
         let behind =
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
-            && let Some(stage) = follower.scan(context.state, now, page_bytes)?
+            && let Some(stage) =
+                follower.scan(watches.get_mut(&follower.shape), context.state, now, budget_bytes)?
         {
             self.send_stage(stage, context);
         }

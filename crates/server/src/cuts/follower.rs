@@ -1,23 +1,21 @@
 //! Brings one device's copy of one shape up to the latest cut.
 //!
-//! A device that is only a little behind gets the shape's recent changes from memory. One that is further behind
-//! needs a *pass* over the shape's keys, for the rows stamped later than its copy. A pass holds no snapshot: the
-//! state moves on beneath it, and at its end the copy is merely no older than the cut at which the pass began.
-//! That is usually recent enough for memory to do the rest, and otherwise another, shorter pass follows. The
-//! device shows none of it until a cut says that it is whole, and can resume a pass on any host.
+//! A device that is only a little behind gets the shape's recent changes from memory, once a
+//! [look back](super::look_back) has put them there if need be. One that has missed more than fits needs a *pass* of
+//! its own over the shape's keys, for the rows stamped later than its copy. A pass holds no snapshot: the state moves
+//! on beneath it, and at its end the copy is merely no older than the cut at which the pass began. So the device is
+//! then only a little behind. It shows none of this until a cut says that it is whole, and can resume a pass on any host.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use seamline_core::Shape;
 use seamline_core::protocol::{Bookmark, KeyedRow, Progress, ShapeId, Stage, Watched};
 
-use super::watches::{Watch, is_used_up};
+use super::changes::is_used_up;
+use super::page::scan_page;
+use super::watches::Watch;
 use crate::disk::Result;
 use crate::state::{Stamp, State};
-
-/// A row that is passed over costs a page this much, so that a page with nothing new still ends.
-const SKIPPED_ROW_BYTES: usize = 32;
 
 /// A cut that a device's rows are no older than, as this server and as any server knows it.
 #[derive(Clone)]
@@ -81,7 +79,7 @@ impl Follower {
     }
 
     pub fn needs_scan(&self, watch: &Watch) -> bool {
-        self.is_in_pass() || self.since.as_ref().is_none_or(|since| !watch.reaches(since.stamp))
+        self.is_in_pass() || self.since.as_ref().is_none_or(|since| !watch.changes.reaches(since.stamp))
     }
 
     pub fn is_in_pass(&self) -> bool {
@@ -89,52 +87,47 @@ impl Follower {
     }
 
     /// What the device needs next, short of a scan.
-    pub fn next(&mut self, watch: &Watch, state: &State, now: &Age, bytes_max: usize) -> Result<Next> {
+    pub fn next(&mut self, watch: &Watch, now: &Age, bytes_max: usize) -> Next {
         let needs_scan = self.needs_scan(watch);
-        let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Ok(Next::Scan) };
-        let recent = watch.since(since.stamp, bytes_max);
-        let Some(stamp) = recent.stopped_at else { return Ok(Next::Ready(recent.rows)) };
+        let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Next::Scan };
+        let recent = watch.changes.since(since.stamp, bytes_max);
+        let Some(stamp) = recent.stopped_at else { return Next::Ready(recent.rows) };
         // The cut that these rows reach has no bookmark at hand, so an older one stands in for it.
         since.stamp = stamp;
-        // They must then be no older than that bookmark, and as they were at `stamp` they may be: another host's
-        // bookmark is ahead of the stamp that it is resumed from. If the device moved on now, a third host would
-        // see no reason to send them again. So they go as they are now.
-        let current = |keyed: &KeyedRow| {
-            let row = Some(state.row(self.shape.scope, &keyed.0)?).filter(|row| !is_used_up(&keyed.0, row));
-            Ok(Arc::new((keyed.0.clone(), row.unwrap_or_default())))
-        };
-        let rows = recent.rows.iter().map(current).collect::<Result<_>>()?;
-        Ok(Next::Stage(Box::new(self.stage(false, rows, now))))
+        Next::Stage(Box::new(self.stage(false, recent.rows, now)))
     }
 
-    /// Scans one page. Returns what to stage, if anything.
-    pub fn scan(&mut self, state: &State, now: &Age, page_bytes: usize) -> Result<Option<Stage>> {
-        let Shape { scope, prefix } = &self.shape;
-        let is_forgotten = |age: &Age| !state.remembers_since(*scope, age.stamp);
+    /// Scans one page, spending from `budget_bytes`. Returns what to stage, if anything.
+    pub fn scan(
+        &mut self,
+        watch: &mut Watch,
+        state: &State,
+        now: &Age,
+        budget_bytes: &mut usize,
+    ) -> Result<Option<Stage>> {
+        let is_forgotten = |age: &Age| age.stamp < state.horizon(self.shape.scope);
         if self.since.as_ref().is_some_and(is_forgotten) {
             (self.since, self.pass) = (None, None);
         }
-        let from_scratch = self.since.is_none() && self.pass.is_none();
+        let since = self.since();
+        if let Some(since) = since.filter(|&since| !self.is_in_pass() && watch.has_room_since(since)) {
+            return watch.look_back((&self.shape, since), state, budget_bytes).map(|()| None);
+        }
+        let from_scratch = since.is_none() && self.pass.is_none();
         let pass = self.pass.get_or_insert_with(|| Pass { through: None, began: now.clone() });
-        let since = self.since.as_ref().map(|age| age.stamp);
 
-        let (mut rows, mut bytes, mut stopped_at) = (Vec::new(), 0, None);
-        state.scan(*scope, prefix, pass.through.as_deref(), |stored| {
-            bytes += SKIPPED_ROW_BYTES;
-            if since.is_none_or(|since| stored.stamp > since) {
-                bytes += stored.bytes();
+        let mut rows = Vec::new();
+        pass.through =
+            scan_page(&self.shape, pass.through.as_deref(), since, state, budget_bytes, |stored| {
                 let row =
                     Some(stored.decode()?).filter(|row| !row.is_empty() && !is_used_up(stored.key, row));
                 if row.is_some() || since.is_some() {
                     rows.push(Arc::new((stored.key.to_owned(), row.unwrap_or_default())));
                 }
-            }
-            stopped_at = (bytes >= page_bytes).then(|| stored.key.to_owned());
-            Ok(if stopped_at.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        match stopped_at {
-            Some(key) => pass.through = Some(key),
-            None => self.since = self.pass.take().map(|pass| pass.began),
+                Ok(())
+            })?;
+        if pass.through.is_none() {
+            self.since = self.pass.take().map(|pass| pass.began);
         }
         Ok((from_scratch || !rows.is_empty()).then(|| self.stage(from_scratch, rows, now)))
     }
@@ -155,53 +148,5 @@ impl Follower {
     /// The device has been sent a cut that covers this shape.
     pub fn on_shown(&mut self, now: &Age) {
         (self.is_held, self.is_staged, self.since) = (true, false, Some(now.clone()));
-    }
-}
-
-#[cfg(test)]
-#[cfg(feature = "shell")]
-mod tests {
-    use std::time::Duration;
-
-    use seamline_core::{Dot, Edit, Group, LaneId, Op, Position, ServerId, WriterId};
-
-    use super::*;
-    use crate::SessionId;
-    use crate::cuts::watches::Watches;
-    use crate::lanes::{Frontier, Step};
-    use crate::state::Readiness;
-    use crate::storage::Database;
-
-    #[test]
-    fn a_row_is_never_staged_as_it_was_some_cuts_ago() -> Result<()> {
-        let directory = tempfile::tempdir().unwrap();
-        let mut state = State::open(Box::new(Database::open(directory.path())?), 1)?;
-        let shape = Shape::new("site".parse().unwrap(), "");
-        state.start_scope(shape.scope, Readiness::Replaying(Frontier::default()))?;
-        state.replay(shape.scope, Vec::new(), Frontier::default())?;
-        let mut watches = Watches::default();
-        watches.add(&shape, (SessionId(1), ShapeId(1)), Duration::ZERO, state.stamp());
-
-        let position = |number| Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
-        for sequence in 1..=3 {
-            let edits = vec![Edit { scope: shape.scope, key: "count".into(), op: Op::Add(1) }];
-            let group = Group { dot: Dot { writer: WriterId([1; 10]), sequence }, home: shape.scope, edits };
-            let applied = state.apply(Step {
-                position: position(sequence),
-                causes: Vec::new(),
-                groups: vec![group],
-            })?;
-            watches.record(&applied.rows[0], state.stamp(), usize::MAX, &mut |_, _| ());
-        }
-
-        let bookmark = Arc::new(Bookmark { position: position(3), includes: Vec::new() });
-        let now = Age { stamp: state.stamp(), bookmark };
-        let since = Some(Age { stamp: Stamp(0), ..now.clone() });
-        let watch = watches.get(&shape);
-        let mut follower =
-            Follower { id: ShapeId(1), shape, is_held: true, is_staged: false, since, pass: None };
-        let Next::Stage(stage) = follower.next(watch, &state, &now, 1)? else { panic!("it fits no cut") };
-        assert_eq!(stage.rows[0].1.count, 3);
-        Ok(())
     }
 }

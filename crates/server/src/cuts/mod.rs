@@ -4,8 +4,11 @@
 //! and the latest. Every cut is a state that this server was really in, so it has each group whole or not at
 //! all, and none without its causes, even when they lie in scopes that the device never sees.
 
+mod changes;
 mod feed;
 mod follower;
+mod look_back;
+mod page;
 mod reads;
 mod wake;
 mod watches;
@@ -34,8 +37,10 @@ use crate::{SessionId, Tuning};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// The least time between two cuts when the second would only tell a device what it did itself.
 const ECHO_INTERVAL: Duration = Duration::from_millis(500);
-/// How many feeds get a page of scanning in one poll. Live traffic goes in between.
-const SCANS_PER_POLL: usize = 2;
+/// How many pages' worth of scanning is done in one poll. Live traffic goes in between.
+const SCAN_PAGES_PER_POLL: usize = 2;
+/// However little a scan finds, it counts as this fraction of a page.
+const SHORT_SCANS_PER_PAGE: usize = 16;
 /// A till cannot sell while it stores a page, so those of a long catch-up are this many times smaller than others.
 const SCAN_PAGE_DIVISOR: usize = 4;
 
@@ -56,7 +61,7 @@ impl Cuts {
     pub fn new(tuning: Tuning) -> Self {
         Self {
             feeds: BTreeMap::new(),
-            watches: Watches::default(),
+            watches: Watches::new(tuning.recent_bytes),
             wake: Wake::default(),
             listeners: HashMap::default(),
             schedule: BTreeSet::new(),
@@ -128,7 +133,7 @@ impl Cuts {
         let follower =
             feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
         if let Some(since) =
-            follower.since().filter(|&since| context.state.remembers_since(follower.shape.scope, since))
+            follower.since().filter(|&since| context.state.horizon(follower.shape.scope) <= since)
         {
             self.watches.reach_back(&follower.shape, since, &self.wake);
         }
@@ -179,7 +184,7 @@ impl Cuts {
         };
         applied.mended.iter().for_each(|&scope| watches.forget(scope, stamp, &mut notify));
         for row in &applied.rows {
-            watches.record(row, stamp, self.tuning.recent_bytes, &mut notify);
+            watches.record(row, stamp, &mut notify);
         }
         self.wake.push(stamp, applied.rows.clone(), self.tuning.recent_bytes);
         for dot in &applied.marks {
@@ -202,16 +207,7 @@ impl Cuts {
     /// Sends what is due, and returns when more will be.
     pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
         let (now, page_bytes) = (context.now, self.tuning.page_bytes);
-        for _ in 0..SCANS_PER_POLL {
-            let Some(session) = self.scans.pop_front() else { break };
-            let Some(feed) = self.feeds.get_mut(&session) else { continue };
-            feed.is_scanning = false;
-            if feed.has_room() {
-                let latest = latest(&mut self.latest, feed.home, context);
-                feed.scan(&self.watches, latest, page_bytes / SCAN_PAGE_DIVISOR, context)?;
-                reschedule(&mut self.schedule, session, feed, now);
-            }
-        }
+        self.scan(context)?;
         while let Some(&(at, session)) = self.schedule.first()
             && at <= now
         {
@@ -222,7 +218,7 @@ impl Cuts {
             if feed.has_room() {
                 let latest = latest(&mut self.latest, feed.home, context);
                 let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
-                let served = feed.serve(&self.watches, latest, share_bytes, context)?;
+                let served = feed.serve(&self.watches, latest, share_bytes, context);
                 if served.has_more {
                     reschedule(&mut self.schedule, session, feed, now);
                 }
@@ -232,6 +228,25 @@ impl Cuts {
             }
         }
         Ok(if self.scans.is_empty() { self.schedule.first().map(|&(at, _)| at) } else { Some(now) })
+    }
+
+    /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.
+    fn scan(&mut self, context: &mut Context) -> Result<()> {
+        let page_bytes = self.tuning.page_bytes.div_ceil(SCAN_PAGE_DIVISOR);
+        let mut spent_bytes = 0;
+        while spent_bytes < SCAN_PAGES_PER_POLL * page_bytes
+            && let Some(session) = self.scans.pop_front()
+        {
+            let Some(feed) = self.feeds.get_mut(&session) else { continue };
+            feed.is_scanning = false;
+            if feed.has_room() {
+                let (latest, mut left_bytes) = (latest(&mut self.latest, feed.home, context), page_bytes);
+                feed.scan(&mut self.watches, latest, &mut left_bytes, context)?;
+                spent_bytes += (page_bytes - left_bytes).max(page_bytes.div_ceil(SHORT_SCANS_PER_PAGE));
+                reschedule(&mut self.schedule, session, feed, context.now);
+            }
+        }
+        Ok(())
     }
 
     fn serve_by(&mut self, session: SessionId, at: Moment) {

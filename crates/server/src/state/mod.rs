@@ -152,9 +152,9 @@ impl State {
         positions.filter_map(|&position| self.history.stamp_of(position)).max()
     }
 
-    /// Whether every row of a scope that was removed after `stamp` still has its tombstone.
-    pub fn remembers_since(&self, scope: Scope, stamp: Stamp) -> bool {
-        self.scopes.get(&scope).is_some_and(|kept| kept.graveyard.horizon <= stamp)
+    /// Every row of a scope that was removed after this cut still has its tombstone.
+    pub fn horizon(&self, scope: Scope) -> Stamp {
+        self.scopes.get(&scope).map_or(Stamp(u64::MAX), |kept| kept.graveyard.horizon)
     }
 
     /// The sequence number of the last of a writer's groups that touched a scope.
