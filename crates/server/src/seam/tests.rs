@@ -357,8 +357,12 @@ fn a_rush_for_one_seat_is_not_all_kept_waiting() {
 
 #[test]
 fn a_far_crowd_waits_for_a_refunded_seat_only_if_nobody_nearer_takes_it() {
-    for has_near_customer in [true, false] {
+    for (has_near_customer, have_desks_restarted) in [(true, false), (true, true), (false, false)] {
         let mut fleet = Fleet::with_seats(1, DESKS);
+        if have_desks_restarted {
+            // They send everything again on first hearing from the leader, which must not make it seem near.
+            fleet.desks.fill_with(|| Desk::new(0));
+        }
         let rush = |fleet: &mut Fleet, ms| {
             for _ in 0..ms {
                 fleet.claim(Want::Count(1), false);

@@ -169,9 +169,10 @@ impl<Client> Desk<Client> {
             self.resend(now, |_| Duration::ZERO);
         }
         for (docket, answer) in answers.answers {
-            let Some(Pending { client, request, sent_at, .. }) = self.release(docket) else { continue };
-            if let (Request::Claim(_, claim), Some(sent_at)) = (&request, sent_at) {
-                self.filter(&claim.item).crowd.note_round_trip(now - sent_at);
+            let Some(Pending { client, request, taken_at, sent_at }) = self.release(docket) else { continue };
+            // If it was sent again, this may be the answer to the first time.
+            if let Request::Claim(_, claim) = &request {
+                self.filter(&claim.item).crowd.note_round_trip(now - taken_at);
             }
             match (&request, &answer) {
                 (Request::Stock(..), _) => {
