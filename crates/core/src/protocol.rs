@@ -54,7 +54,8 @@ pub enum ToServer {
 /// A message from a server.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDevice {
-    /// The server has not yet applied all that the device has seen. Repeated in place of `Heartbeat`.
+    /// Before the welcome, the server has not yet applied all that the device has seen. After it, the server is busy,
+    /// and receipts will come. It is repeated for as long as that lasts, and does for a `Heartbeat`.
     Waiting,
     /// The server is ready for uploads. A first cut follows, even if nothing has changed.
     Welcome,

@@ -23,6 +23,9 @@ use crate::{
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A busy server's batches take this many times less from devices. The excess has to wait somewhere, and in a batch it
+/// would lengthen every host's turns, and with them each acknowledgement, claim and heartbeat.
+const BUSY_BATCH_DIVISOR: usize = 4;
 
 /// One run of one server, as a state machine.
 ///
@@ -152,7 +155,8 @@ impl Server {
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
-            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes, now));
+            let divisor = if self.lanes.is_busy() { BUSY_BATCH_DIVISOR } else { 1 };
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes.div_ceil(divisor), now));
             let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
             self.sessions.on_sealed(position);
         }
@@ -270,15 +274,18 @@ impl Server {
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {
-        self.tick_at = now + TICK_INTERVAL;
+        let delay = now - std::mem::replace(&mut self.tick_at, now + TICK_INTERVAL);
         self.output.awaited = Frontier::default();
-        self.lanes.tick(self.keeping.checkpoint(), self.keeping.floor(), context!(self, now))?;
+        self.lanes.tick(delay, self.keeping.checkpoint(), self.keeping.floor(), context!(self, now))?;
         self.seams.slowdown = self.lanes.slowdown();
         if let Some(reason) = self.refusal() {
             self.sessions.dismiss_all(&reason, context!(self, now));
-        } else if let Some(homes) = self.lanes.stand_aside(context!(self, now)) {
-            tracing::warn!("this server is much slower than its neighbours, and sends its devices to them");
-            self.sessions.dismiss_homes(&homes, &Goodbye::Limping, context!(self, now));
+        } else if let Some((homes, shedding)) = self.lanes.stand_aside(context!(self, now)) {
+            tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
+            self.sessions.shed(&homes, shedding, context!(self, now));
+        }
+        if self.lanes.is_busy() {
+            self.sessions.reassure(context!(self, now));
         }
         self.sessions.tick(context!(self, now))?;
         self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;

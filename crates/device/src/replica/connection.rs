@@ -212,7 +212,8 @@ impl<S: Storage> Replica<S> {
     fn take_message(&mut self, now: Moment, message: ToDevice) -> Result<(), Error> {
         let Some(session) = &mut self.session else { return Ok(()) };
         match message {
-            ToDevice::Waiting | ToDevice::Heartbeat => {}
+            ToDevice::Heartbeat => {}
+            ToDevice::Waiting => session.note_reassurance(now),
             ToDevice::Welcome => {
                 (session.welcomed_at, self.bar) = (Some(now), None);
                 self.outputs.push(Output::Event(Event::Server(Some(session.server))));

@@ -136,6 +136,11 @@ impl Session {
         Some(number)
     }
 
+    /// The server is busy, and has said that receipts will come.
+    pub fn note_reassurance(&mut self, now: Moment) {
+        self.window_moved_at = now;
+    }
+
     /// When the server will have been too slow, unless it is heard from.
     pub fn deadline(&self, patience: Duration) -> (Moment, Overdue) {
         let mut first = (self.heard_at + patience, Overdue::Heartbeat);

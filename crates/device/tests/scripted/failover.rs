@@ -45,6 +45,19 @@ fn a_server_that_only_talks_is_left_too() {
 }
 
 #[test]
+fn a_busy_server_is_waited_for_as_long_as_it_says_so() {
+    let mut bench = Bench::online();
+    bench.commit(|tx| tx.add(home(), "n", 1)).unwrap();
+    for _ in 0..10 {
+        bench.idle_ms(400);
+        bench.receive(ToDevice::Waiting);
+    }
+    assert!(bench.is_connected());
+    bench.idle_ms(1300);
+    assert!(!bench.is_connected());
+}
+
+#[test]
 fn a_device_that_was_asleep_does_not_blame_its_server() {
     let mut bench = Bench::online();
     bench.now = bench.now + Duration::from_secs(5);

@@ -6,6 +6,9 @@
 //!
 //! It refuses nobody who comes back, since they may have nowhere else to go. And it stands aside half as often each
 //! time, so a server that is merely far from the rest costs them less and less.
+//!
+//! A server that is *busy* is late too, but sending all its devices away would only crush the neighbour, which may be
+//! brisk because it has none. It sheds a share of them, and keeps its seams.
 
 use std::time::Duration;
 
@@ -18,25 +21,42 @@ const BRISK_WAIT_MAX: Duration = Duration::from_millis(50);
 /// A server limps if it was late at most of its last ten ticks.
 const TICKS: u32 = 10;
 const LATE_TICKS_MIN: u32 = 7;
+/// A server is busy if its own long turns put off half of those ticks by this much.
+const BUSY_DELAY: Duration = Duration::from_millis(10);
 /// Long enough for the other voters to elect a leader.
 const ASIDE_TIME: Duration = Duration::from_secs(2);
 const PAUSE_MIN: Duration = Duration::from_secs(4);
+
+/// Which of its devices a server sends away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shedding {
+    All,
+    /// What evens out two busy hosts and an idle one.
+    OneInThree,
+}
 
 #[derive(Default)]
 pub(super) struct Limp {
     /// One bit for each recent tick, the latest lowest.
     late: u16,
     sluggish: u16,
+    delayed: u16,
     /// When it last stood aside, and how long it then meant to pause before doing so again.
     last_aside: Option<(Moment, Duration)>,
+    leads_again_at: Moment,
 }
 
 impl Limp {
-    /// Notes how long the oldest own batch that is not yet safe has waited.
-    pub fn tick(&mut self, wait: Duration) {
+    /// Notes how long the oldest own batch that is not yet safe has waited, and how long the tick itself.
+    pub fn tick(&mut self, wait: Duration, delay: Duration) {
         let note = |ticks: u16, is_so: bool| (ticks << 1 | u16::from(is_so)) & ((1 << TICKS) - 1);
         (self.late, self.sluggish) =
             (note(self.late, wait >= LATE_WAIT), note(self.sluggish, wait > BRISK_WAIT_MAX));
+        self.delayed = note(self.delayed, delay >= BUSY_DELAY);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.delayed.count_ones() >= TICKS / 2
     }
 
     pub fn is_brisk(&self) -> bool {
@@ -44,19 +64,23 @@ impl Limp {
     }
 
     /// Stands aside, if it limps and has not just done so. Call it only if a neighbour is brisk.
-    pub fn stand_aside(&mut self, now: Moment) -> bool {
+    pub fn stand_aside(&mut self, now: Moment) -> Option<Shedding> {
         let pause = match self.last_aside {
-            _ if self.late.count_ones() < LATE_TICKS_MIN => return false,
-            Some((at, pause)) if now - at < pause => return false,
+            _ if self.late.count_ones() < LATE_TICKS_MIN => return None,
+            Some((at, pause)) if now - at < pause => return None,
             Some((at, pause)) if now - at < 2 * pause => 2 * pause,
             _ => PAUSE_MIN,
         };
         self.last_aside = Some((now, pause));
-        true
+        if self.is_busy() {
+            return Some(Shedding::OneInThree);
+        }
+        self.leads_again_at = now + ASIDE_TIME;
+        Some(Shedding::All)
     }
 
     pub fn is_aside(&self, now: Moment) -> bool {
-        self.last_aside.is_some_and(|(at, _)| now - at < ASIDE_TIME)
+        now < self.leads_again_at
     }
 }
 
@@ -68,8 +92,8 @@ mod tests {
     fn asides(wait_ms: impl Fn(u64) -> u64) -> Vec<u64> {
         let mut limp = Limp::default();
         let stands_aside = |tick: &u64| {
-            limp.tick(Duration::from_millis(wait_ms(*tick)));
-            limp.stand_aside(Moment(Duration::from_millis(100 * tick)))
+            limp.tick(Duration::from_millis(wait_ms(*tick)), Duration::ZERO);
+            limp.stand_aside(Moment(Duration::from_millis(100 * tick))) == Some(Shedding::All)
         };
         (0..1200).filter(stands_aside).collect()
     }
@@ -82,5 +106,13 @@ mod tests {
     #[test]
     fn one_that_always_limps_stands_aside_ever_less_often() {
         assert_eq!(asides(|_| 200), [6, 46, 126, 286, 606]);
+    }
+
+    #[test]
+    fn one_that_is_late_for_being_busy_keeps_its_seams_and_most_of_its_devices() {
+        let (mut limp, now) = (Limp::default(), Moment::default());
+        (0..TICKS).for_each(|_| limp.tick(LATE_WAIT, 3 * BUSY_DELAY));
+        assert_eq!(limp.stand_aside(now), Some(Shedding::OneInThree));
+        assert!(!limp.is_aside(now));
     }
 }

@@ -26,6 +26,7 @@ use std::time::Duration;
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use exchange::LaneMessage;
 pub(crate) use frontier::Frontier;
+pub(crate) use limp::Shedding;
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId};
 pub(crate) use slowdown::Slowdown;
 
@@ -49,6 +50,8 @@ use crate::{Condition, PeerStatus, Tuning};
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
 /// A server whose batches go unacknowledged for this long sends its devices elsewhere.
 const STALL_MAX: Duration = Duration::from_millis(1000);
+/// A busy one waits this many times as long, since an acknowledgement takes several of its turns.
+const BUSY_STALL_FACTOR: u32 = 3;
 /// How long a starting server waits to hear from every peer before it makes do with those it has heard.
 const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
@@ -237,16 +240,23 @@ impl Lanes {
         wake_at
     }
 
-    /// Gossips, and judges whether this server is fit to serve devices.
-    pub fn tick(&mut self, checkpoint: &Checkpoint, floor: &Floor, context: &mut Context) -> Result<()> {
+    /// Gossips, and judges whether this server is fit to serve devices. The tick was due `delay` ago.
+    pub fn tick(
+        &mut self,
+        delay: Duration,
+        checkpoint: &Checkpoint,
+        floor: &Floor,
+        context: &mut Context,
+    ) -> Result<()> {
         self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
         self.floor.clone_from(&floor.frontier);
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let slowdown = self.lag.tick(context.now);
         self.peers.judge_slowdown(slowdown, context);
-        self.limp.tick(self.own.oldest_wait(context.now));
-        let is_brisk = self.condition == Condition::Serving && self.limp.is_brisk();
+        self.limp.tick(self.own.oldest_wait(context.now), delay);
+        let is_serving = self.condition == Condition::Serving;
+        let (slowdown, is_brisk) = (is_serving.then_some(slowdown), is_serving && self.limp.is_brisk());
         let mut gossip = Gossip { start: self.own.id.nonce, held, slowdown, is_brisk, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
@@ -283,7 +293,8 @@ impl Lanes {
         let (now, peers) = (context.now, context.peers());
         let present: Vec<_> =
             peers.iter().copied().filter(|&peer| self.peers.is_present(peer, now)).collect();
-        let is_stalled = self.own.stalled_for(now) > STALL_MAX * self.slowdown().factor();
+        let factor = self.slowdown().factor().max(if self.is_busy() { BUSY_STALL_FACTOR } else { 1 });
+        let is_stalled = self.own.stalled_for(now) > STALL_MAX * factor;
         if (present.is_empty() && !peers.is_empty()) || is_stalled {
             return Condition::Isolated;
         }
@@ -313,9 +324,15 @@ impl Lanes {
     }
 
     /// If this server limps and it is time to say so, the homes whose devices would do better elsewhere.
-    pub fn stand_aside(&mut self, context: &mut Context) -> Option<BTreeSet<Scope>> {
+    pub fn stand_aside(&mut self, context: &mut Context) -> Option<(BTreeSet<Scope>, Shedding)> {
         let homes = self.peers.briskly_hosted(context);
-        (!homes.is_empty() && self.limp.stand_aside(context.now)).then_some(homes)
+        let shedding = if homes.is_empty() { None } else { self.limp.stand_aside(context.now) };
+        Some(homes).zip(shedding)
+    }
+
+    /// Whether it has lately had more work than time.
+    pub fn is_busy(&self) -> bool {
+        self.limp.is_busy()
     }
 
     /// Whether it has just stood aside, and so leads no seam.

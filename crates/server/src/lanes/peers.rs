@@ -58,7 +58,7 @@ pub(super) struct Peers {
 struct Peer {
     heard_at: Option<Moment>,
     start: u64,
-    slowdown: Slowdown,
+    slowdown: Option<Slowdown>,
     is_brisk: bool,
     /// What it last said that it holds.
     held: Frontier,
@@ -101,7 +101,7 @@ impl Peers {
         }
     }
 
-    /// Asks nothing, and says so, while that peer or a long catch-up is being waited for.
+    /// Returns whether it asked. It does not while that peer owes it an answer, or any peer is supplying a long catch-up.
     fn pull_on(&mut self, from: ServerId, streak: u16, held: &Frontier, context: &mut Context) -> bool {
         let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
         if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.streak > 0)) {
@@ -148,7 +148,7 @@ impl Peers {
         let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
         let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
         let rivals = heard().filter(|(id, _)| !has_neighbours || is_near(id));
-        self.slowdown = rivals.map(|(_, peer)| peer.slowdown).min().unwrap_or(own);
+        self.slowdown = rivals.filter_map(|(_, peer)| peer.slowdown).min().unwrap_or(own);
     }
 
     /// Whether `applied` has all that the peer held when this server came back.

@@ -25,6 +25,7 @@ use crate::access::{Allowances, Clerk, Entitlement};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
 use crate::event::Context;
+use crate::lanes::Shedding;
 use crate::seam::Seams;
 use crate::seam::decide::Claimant;
 use crate::server::TICK_INTERVAL;
@@ -41,6 +42,7 @@ pub(crate) struct Sessions {
     reads: Reads,
     allowances: Allowances,
     departures: Departures,
+    reassured_at: Moment,
 }
 
 struct Session {
@@ -100,6 +102,7 @@ impl Sessions {
             uploads: Uploads::new(Clerk::new(lane), tuning),
             allowances: Allowances::default(),
             departures: Departures::default(),
+            reassured_at: Moment::default(),
             cuts: Cuts::new(tuning.clone()),
             reads: Reads::new(tuning.page_bytes),
         }
@@ -164,10 +167,24 @@ impl Sessions {
         }
     }
 
-    pub fn dismiss_homes(&mut self, homes: &BTreeSet<Scope>, reason: &Goodbye, context: &mut Context) {
+    /// Sends devices of some homes to another host.
+    pub fn shed(&mut self, homes: &BTreeSet<Scope>, shedding: Shedding, context: &mut Context) {
+        let step = match shedding {
+            Shedding::All => 1,
+            Shedding::OneInThree => 3,
+        };
         let theirs = self.sessions.iter().filter(|(_, session)| homes.contains(&session.identity.home));
-        for id in theirs.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.dismiss(id, reason.clone(), context);
+        for id in theirs.step_by(step).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.dismiss(id, Goodbye::Limping, context);
+        }
+    }
+
+    /// Tells the devices that are waiting for receipts that this server is only busy. If they gave up on it, they would
+    /// upload it all again to a host that has the same groups to merge, and is just as busy.
+    pub fn reassure(&mut self, context: &mut Context) {
+        if context.now >= self.reassured_at + HEARTBEAT_INTERVAL {
+            self.reassured_at = context.now;
+            self.uploads.unreceived().for_each(|id| context.tell_device(id, ToDevice::Waiting));
         }
     }
 

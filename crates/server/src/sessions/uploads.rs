@@ -132,6 +132,11 @@ impl Uploads {
         self.queues.get(&session).map_or(0, |queue| queue.window_groups)
     }
 
+    /// The sessions that are waiting for a receipt.
+    pub fn unreceived(&self) -> impl Iterator<Item = SessionId> {
+        self.queues.iter().filter(|(_, queue)| queue.window_groups > 0).map(|(&session, _)| session)
+    }
+
     /// From when there are groups for a batch.
     pub fn groups_at(&self) -> Option<Moment> {
         let has_fresh =
