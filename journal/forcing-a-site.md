@@ -3,7 +3,7 @@
 **The problem.** Two seeds had been [excused, not understood](changes-taken-back.md). In 59046 a seam was forced on one side of a partition while the other side removed its new voter, and it never had a
 leader again. In 21478 a forced site sold units of its slice twice, and we stopped forcing such sites.
 
-Both need a force amid a partition, which few general seeds reach. So there is now a script for it (`schism.rs`), under every seed of a theme. It fails if it cannot play its part, so unlike a kept
+Both need a force amid a partition, which few general seeds reach. So there is now a script for it (`ousting.rs`), under every seed of a theme. It fails if it cannot play its part, so unlike a kept
 seed it cannot drift into testing nothing.
 
 ## The removed voter

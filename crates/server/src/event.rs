@@ -1,14 +1,19 @@
 //! What goes into a [`crate::Server`], and what comes out.
 
+use std::time::Duration;
+
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::Enrolment;
 use seamline_core::{Identity, Moment, Position, ServerId, Topology};
 
 use crate::disk::Volume;
-use crate::lanes::Frontier;
+use crate::frontier::Frontier;
 use crate::placement::Atlas;
 use crate::state::State;
 use crate::{Counters, PeerMessage, Presented};
+
+/// How often a server gossips, sends heartbeats and looks at its timeouts.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The shell's number for one connection from a device. Never reused while the server runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

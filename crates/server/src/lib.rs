@@ -19,6 +19,7 @@ mod calls;
 mod cuts;
 pub mod disk;
 mod event;
+mod frontier;
 mod inquiry;
 mod keeping;
 mod lanes;

@@ -1,16 +1,15 @@
 //! The server's parts, wired together.
 
-use std::time::Duration;
-
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::backup::{self, Backups};
 use crate::cuts::read_page;
 use crate::disk::{Disk, Result, Volume};
-use crate::event::{Context, Output};
+use crate::event::{Context, Output, TICK_INTERVAL};
+use crate::frontier::Frontier;
 use crate::keeping::{CopyMessage, Keeping};
-use crate::lanes::{Frontier, Lanes};
+use crate::lanes::Lanes;
 use crate::message::Topic;
 use crate::placement::{self, Atlas, PlacementMessage, Placing};
 use crate::seam::Seams;
@@ -21,8 +20,6 @@ use crate::{
     Inquiry, Order, Overview, SessionId, Settings, Status, Tuning, Verdict,
 };
 
-/// How often a server gossips, sends heartbeats and looks at its timeouts.
-pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A busy server's batches take this many times less from devices. The excess has to wait somewhere, and in a batch it
 /// would lengthen every host's turns, and with them each acknowledgement, claim and heartbeat.
 const BUSY_BATCH_DIVISOR: usize = 4;
@@ -99,12 +96,12 @@ impl Server {
 
     /// Takes in one event.
     pub fn handle(&mut self, event: Event, now: Moment) -> Result<()> {
-        let refusal = self.refusal();
+        let unfitness = self.unfitness();
         let context = context!(self, now);
         match event {
             Event::Connected(session, identity, presented) => {
-                let refusal = refusal.or(self.lanes.is_in_doubt(context).then_some(Goodbye::Isolated));
-                match refusal.filter(|_| context.topology.is_host(self.id, identity.home)) {
+                let unfitness = unfitness.or(self.lanes.is_in_doubt(context).then_some(Goodbye::Isolated));
+                match unfitness.filter(|_| context.topology.is_host(self.id, identity.home)) {
                     None => self.sessions.on_connected(session, identity, presented, context),
                     Some(reason) => self.sessions.dismiss(session, reason, context),
                 }
@@ -151,7 +148,7 @@ impl Server {
             self.tick(now)?;
         }
         let cuts_at = self.sessions.poll(|peer| self.lanes.is_present(peer, now), context!(self, now))?;
-        let is_fit = self.refusal().is_none() && !self.lanes.is_aside(now);
+        let is_fit = self.unfitness().is_none() && !self.lanes.is_aside(now);
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), context!(self, now))?;
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
@@ -186,7 +183,7 @@ impl Server {
 
     /// Answers an operator's call about the devices of one home. Call [`Self::poll`] afterwards.
     pub fn devices(&mut self, home: Scope, call: DeviceCall, now: Moment) -> Result<DeviceAnswer> {
-        if self.refusal().is_some() {
+        if self.unfitness().is_some() {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)));
         }
         let context = context!(self, now);
@@ -195,7 +192,7 @@ impl Server {
 
     /// Answers a console's question.
     pub fn inquire(&mut self, inquiry: &Inquiry, now: Moment) -> Result<Finding> {
-        let serves = |scope| self.refusal().is_none() && self.state.hosts(scope);
+        let serves = |scope| self.unfitness().is_none() && self.state.hosts(scope);
         let page_bytes = self.tuning.page_bytes;
         Ok(match inquiry {
             Inquiry::Read(read) if serves(read.scope) => {
@@ -278,7 +275,7 @@ impl Server {
         self.output.awaited = Frontier::default();
         self.lanes.tick(delay, self.keeping.checkpoint(), self.keeping.floor(), context!(self, now))?;
         self.seams.slowdown = self.lanes.slowdown();
-        if let Some(reason) = self.refusal() {
+        if let Some(reason) = self.unfitness() {
             self.sessions.dismiss_all(&reason, context!(self, now));
         } else if let Some((homes, shedding)) = self.lanes.stand_aside(context!(self, now)) {
             tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
@@ -298,7 +295,7 @@ impl Server {
 
     /// Does this server's part in changing the cluster, and as the root's leader, raises the floor.
     fn govern(&mut self, now: Moment) -> Result<()> {
-        let (root, is_serving) = (self.topology().root, self.refusal().is_none());
+        let (root, is_serving) = (self.topology().root, self.unfitness().is_none());
         let context = context!(self, now);
         let overview = self.placing.tick(is_serving, &mut self.seams, context)?;
         self.lanes.follow(overview.leader(root), context);
@@ -313,7 +310,7 @@ impl Server {
     }
 
     /// Why devices should go elsewhere, if they should.
-    fn refusal(&self) -> Option<Goodbye> {
+    fn unfitness(&self) -> Option<Goodbye> {
         match self.lanes.condition() {
             Condition::Serving => None,
             Condition::CatchingUp => Some(Goodbye::CatchingUp),

@@ -172,7 +172,7 @@ mod tests {
     use seamline_core::ServerId;
 
     use super::*;
-    use crate::lanes::Frontier;
+    use crate::frontier::Frontier;
 
     fn position(lane: u16, number: u64) -> Position {
         Position { lane: LaneId { server: ServerId(lane % 7), nonce: lane.into() }, number }

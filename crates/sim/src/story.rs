@@ -30,7 +30,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{churn, forgery, revival, schism};
+use crate::{churn, forgery, ousting, revival};
 
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
@@ -69,7 +69,7 @@ fn tell(world: &mut World) -> Verdict {
     found(world)?;
     match world.plan.theme {
         Theme::Revival => return revival::revive(world),
-        Theme::Ousting => schism::oust(world)?,
+        Theme::Ousting => ousting::oust(world)?,
         Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
         _ => {}
     }

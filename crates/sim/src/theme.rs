@@ -22,7 +22,7 @@ pub enum Theme {
     Access,
     /// Devices catch up in small pieces while their rows are overwritten, and are chased from host to host meanwhile.
     Chase,
-    /// A seam is forced on one side of a partition, while the other side removes its new voter. Its script is `schism`.
+    /// A seam is forced on one side of a partition, while the other side removes its new voter. Its script is `ousting`.
     Ousting,
     /// A dishonest device uploads different groups under one name. The hosts must come to agree by themselves.
     Forgery,

@@ -9,7 +9,7 @@ use seamline_core::{Position, Scope, Topology};
 
 use super::contents::{Content, Label, Piece};
 use super::{Answer, Ask, BackupAnswer, BackupRequest};
-use crate::lanes::Frontier;
+use crate::frontier::Frontier;
 use crate::state::Digest;
 
 /// A backup that is being taken. Send all its [`Self::requests`] and hand back all their answers, until none is left.

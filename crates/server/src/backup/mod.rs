@@ -30,7 +30,8 @@ pub use self::take::take_backup;
 use crate::SessionId;
 use crate::disk::Result;
 use crate::event::Context;
-use crate::lanes::{Frontier, Lanes};
+use crate::frontier::Frontier;
+use crate::lanes::Lanes;
 use crate::state::{Digest, Entries, ScopeSnapshot};
 
 /// A step of a backup, for [`crate::Server::back_up`]. Opaque outside this crate.

@@ -14,12 +14,12 @@ use super::contents::{BackupError, Content, Label, Piece, damaged};
 use super::genesis;
 use crate::Tuning;
 use crate::disk::{Result, Store, Volume};
+use crate::frontier::Frontier;
 use crate::keeping::{FLOOR_KEY, Floor};
-use crate::lanes::{Frontier, Step};
 use crate::placement::{Atlas, PLACEMENT_KEY, Placement};
 use crate::seam::decide::{Book, Decree, Draft, decided_value};
 use crate::seam::{CHARTER_KEY, with_rows};
-use crate::state::{Readiness, State};
+use crate::state::{Readiness, State, Step};
 
 /// How many rows go into one decision.
 const ROWS_PER_DECISION: usize = 1024;

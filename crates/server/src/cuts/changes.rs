@@ -178,7 +178,9 @@ mod tests {
                     changes.push(Stamp(now), &row);
                     history.push((Stamp(now), row));
                 }
-                (0..drops).for_each(|_| drop(changes.drop_oldest(Stamp(u64::MAX))));
+                for _ in 0..drops {
+                    changes.drop_oldest(Stamp(u64::MAX));
+                }
                 let start = Stamp(now.saturating_sub(back));
                 changes.reach_back(start, history.iter().rev().map(|(stamp, row)| (*stamp, row)));
 

@@ -72,14 +72,14 @@ impl Feed {
     pub fn serve(
         &mut self,
         watches: &Watches,
-        now: &Age,
+        latest: &Age,
         page_bytes: usize,
         context: &mut Context,
     ) -> Served {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
         for (&id, follower) in &mut self.followers {
-            match follower.next(watches.get(&follower.shape), now, page_bytes) {
+            match follower.next(watches.get(&follower.shape), latest, page_bytes) {
                 Next::Ready(rows) => {
                     ready.push((id, rows));
                     continue;
@@ -94,7 +94,7 @@ impl Feed {
         }
         stages.into_iter().for_each(|stage| self.send_stage(stage, context));
         if is_whole {
-            self.send_cut(ready, now, context);
+            self.send_cut(ready, latest, context);
         }
         served
     }
@@ -103,7 +103,7 @@ impl Feed {
     pub fn scan(
         &mut self,
         watches: &mut Watches,
-        now: &Age,
+        latest: &Age,
         budget_bytes: &mut usize,
         context: &mut Context,
     ) -> Result<()> {
@@ -111,7 +111,7 @@ impl Feed {
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
             && let Some(stage) =
-                follower.scan(watches.get_mut(&follower.shape), context.state, now, budget_bytes)?
+                follower.scan(watches.get_mut(&follower.shape), context.state, latest, budget_bytes)?
         {
             self.send_stage(stage, context);
         }
@@ -124,11 +124,11 @@ impl Feed {
         context.tell_device(self.session, ToDevice::Stage(stage));
     }
 
-    fn send_cut(&mut self, mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>, now: &Age, context: &mut Context) {
+    fn send_cut(&mut self, mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>, latest: &Age, context: &mut Context) {
         shapes.retain(|(id, rows)| {
             let follower = self.followers.get_mut(id).expect("the shape is followed");
             let has_news = follower.is_staged || !rows.is_empty();
-            follower.on_shown(now);
+            follower.on_shown(latest);
             has_news
         });
         if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {
@@ -136,7 +136,7 @@ impl Feed {
         }
         let marks =
             std::mem::take(&mut self.marks).into_iter().map(|(writer, sequence)| Dot { writer, sequence });
-        let cut = Cut { bookmark: (*now.bookmark).clone(), marks: marks.collect(), shapes };
+        let cut = Cut { bookmark: (*latest.bookmark).clone(), marks: marks.collect(), shapes };
         let counters = &mut context.output.counters;
         counters.cuts_sent += 1;
         counters.cut_metadata_bytes += codec::encoded_len(&(&cut.bookmark, &cut.marks)) as u64;

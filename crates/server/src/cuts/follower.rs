@@ -87,14 +87,14 @@ impl Follower {
     }
 
     /// What the device needs next, short of a scan.
-    pub fn next(&mut self, watch: &Watch, now: &Age, bytes_max: usize) -> Next {
+    pub fn next(&mut self, watch: &Watch, latest: &Age, bytes_max: usize) -> Next {
         let needs_scan = self.needs_scan(watch);
         let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Next::Scan };
         let recent = watch.changes.since(since.stamp, bytes_max);
         let Some(stamp) = recent.stopped_at else { return Next::Ready(recent.rows) };
         // The cut that these rows reach has no bookmark at hand, so an older one stands in for it.
         since.stamp = stamp;
-        Next::Stage(Box::new(self.stage(false, recent.rows, now)))
+        Next::Stage(Box::new(self.stage(false, recent.rows, latest)))
     }
 
     /// Scans one page, spending from `budget_bytes`. Returns what to stage, if anything.
@@ -102,7 +102,7 @@ impl Follower {
         &mut self,
         watch: &mut Watch,
         state: &State,
-        now: &Age,
+        latest: &Age,
         budget_bytes: &mut usize,
     ) -> Result<Option<Stage>> {
         let is_forgotten = |age: &Age| age.stamp < state.horizon(self.shape.scope);
@@ -114,7 +114,7 @@ impl Follower {
             return watch.look_back((&self.shape, since), state, budget_bytes).map(|()| None);
         }
         let from_scratch = since.is_none() && self.pass.is_none();
-        let pass = self.pass.get_or_insert_with(|| Pass { through: None, began: now.clone() });
+        let pass = self.pass.get_or_insert_with(|| Pass { through: None, began: latest.clone() });
 
         let mut rows = Vec::new();
         pass.through =
@@ -129,10 +129,10 @@ impl Follower {
         if pass.through.is_none() {
             self.since = self.pass.take().map(|pass| pass.began);
         }
-        Ok((from_scratch || !rows.is_empty()).then(|| self.stage(from_scratch, rows, now)))
+        Ok((from_scratch || !rows.is_empty()).then(|| self.stage(from_scratch, rows, latest)))
     }
 
-    fn stage(&mut self, from_scratch: bool, rows: Vec<KeyedRow>, now: &Age) -> Stage {
+    fn stage(&mut self, from_scratch: bool, rows: Vec<KeyedRow>, latest: &Age) -> Stage {
         self.is_staged = true;
         let bookmark = |age: &Age| Bookmark::clone(&age.bookmark);
         let since = self.since.as_ref().map(bookmark);
@@ -141,12 +141,12 @@ impl Follower {
             // No key is empty, so this says that no pass is under way.
             None => (String::new(), since.clone().expect("a finished pass leaves an age")),
         };
-        let progress = Progress { through, began, since, latest: now.bookmark.position };
+        let progress = Progress { through, began, since, latest: latest.bookmark.position };
         Stage { shape: self.id, from_scratch, rows, progress }
     }
 
     /// The device has been sent a cut that covers this shape.
-    pub fn on_shown(&mut self, now: &Age) {
-        (self.is_held, self.is_staged, self.since) = (true, false, Some(now.clone()));
+    pub fn on_shown(&mut self, latest: &Age) {
+        (self.is_held, self.is_staged, self.since) = (true, false, Some(latest.clone()));
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::Result;
 use crate::event::Context;
-use crate::lanes::{Frontier, Lanes};
+use crate::frontier::Frontier;
+use crate::lanes::Lanes;
 use crate::state::{Digest, Entries, Readiness, State};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);

@@ -15,7 +15,7 @@ use seamline_core::{Position, Row, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Result, Volume};
-use crate::lanes::Frontier;
+use crate::frontier::Frontier;
 use crate::seam::decide::{Guard, decided_value};
 use crate::state::{Applied, State};
 

@@ -8,9 +8,9 @@ use seamline_core::{Moment, Scope};
 
 use crate::Tuning;
 use crate::disk::Result;
+use crate::event::TICK_INTERVAL;
 use crate::lanes::Lanes;
 use crate::records::Unchecked;
-use crate::server::TICK_INTERVAL;
 use crate::state::{Recount, State};
 
 pub(super) enum Scrub {

@@ -8,7 +8,7 @@ use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::{Group, Position, Scope};
 use serde::{Deserialize, Serialize};
 
-use super::Frontier;
+use crate::frontier::Frontier;
 
 /// The fastest that still codes the entropy.
 const COMPRESSION_LEVEL: i32 = 1;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use seamline_core::{LaneId, Moment, Position, ServerId};
 
-use super::{Batch, Frontier};
+use super::Batch;
+use crate::frontier::Frontier;
 
 const BYTES_MAX: usize = 32 << 20;
 const BATCHES_PER_LANE_MAX: usize = 1024;

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::gossip::Gossip;
 use super::peers::PullId;
-use super::{Batch, Frontier, Lanes, is_news};
+use super::{Batch, Lanes, is_news};
 use crate::disk::Result;
 use crate::event::Context;
+use crate::frontier::Frontier;
 use crate::{Condition, Edition};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -6,7 +6,8 @@
 use seamline_core::Scope;
 use serde::{Deserialize, Serialize};
 
-use super::{Frontier, Slowdown};
+use super::Slowdown;
+use crate::frontier::Frontier;
 use crate::keeping::{Checkpoint, Floor};
 use crate::state::{Digest, State};
 

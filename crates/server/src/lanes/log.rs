@@ -11,9 +11,10 @@ use std::sync::Arc;
 use seamline_core::{LaneId, Position, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Frontier};
+use super::Batch;
 use crate::Action;
 use crate::disk::{DiskError, Files, Result, Volume};
+use crate::frontier::Frontier;
 use crate::records::{Place, Records};
 
 #[derive(Serialize, Deserialize)]

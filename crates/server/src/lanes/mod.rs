@@ -8,7 +8,6 @@
 mod batch;
 mod early;
 mod exchange;
-mod frontier;
 mod gossip;
 mod limp;
 mod log;
@@ -25,7 +24,6 @@ use std::time::Duration;
 
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use exchange::LaneMessage;
-pub(crate) use frontier::Frontier;
 pub(crate) use limp::Shedding;
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId};
 pub(crate) use slowdown::Slowdown;
@@ -42,8 +40,9 @@ use self::slowdown::Lag;
 use self::spread::Spread;
 use crate::disk::{Files, Result, Volume};
 use crate::event::Context;
+use crate::frontier::Frontier;
 use crate::keeping::{Checkpoint, Floor};
-use crate::state::{Digest, State};
+use crate::state::{Digest, State, Step};
 use crate::{Condition, PeerStatus, Tuning};
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
@@ -56,16 +55,6 @@ const BUSY_STALL_FACTOR: u32 = 3;
 const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Own batches that are on two disks, with the causes that they newly name: the step from one cut to the next.
-pub(crate) struct Step {
-    /// The last of them.
-    pub position: Position,
-    /// The other lanes' batches that it passes, in causal order.
-    pub causes: Vec<Position>,
-    /// All their groups that matter here, in causal order.
-    pub groups: Vec<Group>,
-}
 
 pub(crate) struct Lanes {
     log: LaneLog,

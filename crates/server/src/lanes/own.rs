@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use seamline_core::{Group, LaneId, Moment, Position};
 
-use super::{Batch, Frontier};
+use super::Batch;
 use crate::Tuning;
+use crate::frontier::Frontier;
 
 /// How much a server seals that no peer has acknowledged. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;

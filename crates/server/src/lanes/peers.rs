@@ -10,9 +10,10 @@ use seamline_core::{Moment, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
-use super::{Frontier, LaneMessage, Slowdown};
+use super::{LaneMessage, Slowdown};
 use crate::PeerStatus;
 use crate::event::Context;
+use crate::frontier::Frontier;
 
 /// A peer that has not gossiped for this long is taken to be away.
 const SILENCE_MAX: Duration = Duration::from_millis(1000);

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::{LaneId, ServerId};
 
-use super::Frontier;
+use crate::frontier::Frontier;
 
 #[derive(Default)]
 pub(super) struct Repair(BTreeMap<ServerId, Debt>);

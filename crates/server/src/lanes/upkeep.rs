@@ -2,8 +2,9 @@
 
 use seamline_core::{Group, Scope, codec};
 
-use super::{Frontier, Lanes};
+use super::Lanes;
 use crate::disk::{Result, Volume};
+use crate::frontier::Frontier;
 use crate::records::Unchecked;
 
 impl Lanes {

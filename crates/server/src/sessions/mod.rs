@@ -24,11 +24,10 @@ use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
-use crate::event::Context;
+use crate::event::{Context, TICK_INTERVAL};
 use crate::lanes::Shedding;
 use crate::seam::Seams;
 use crate::seam::decide::Claimant;
-use crate::server::TICK_INTERVAL;
 use crate::state::Applied;
 use crate::{Action, SessionId, Tuning};
 

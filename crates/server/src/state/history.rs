@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use seamline_core::{LaneId, Position, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::lanes::Frontier;
+use crate::frontier::Frontier;
 
 /// A device whose bookmark is more restarts old than this is sent its shapes afresh.
 const OWN_LANES_MAX: usize = 16;

@@ -14,7 +14,7 @@ use super::layout::{self, Changes};
 use super::{Stamp, State, StoredRow};
 use crate::ScopeStatus;
 use crate::disk::{DiskError, Result, Snapshot, Volume};
-use crate::lanes::Frontier;
+use crate::frontier::Frontier;
 
 /// What is known about one scope on this disk.
 #[derive(Serialize, Deserialize)]

@@ -88,7 +88,7 @@ mod tests {
     use seamline_core::{Incarnation, Row};
 
     use super::*;
-    use crate::lanes::Frontier;
+    use crate::frontier::Frontier;
     use crate::state::{Digest, Readiness};
     use crate::storage::Database;
 

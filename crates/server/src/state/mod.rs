@@ -25,14 +25,14 @@ pub(crate) use late::late_marker;
 pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
-use seamline_core::{Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
+use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
 use serde::de::DeserializeOwned;
 
 use self::history::History;
 use self::kept::Kept;
 use self::namesakes::Namesakes;
 use crate::disk::{DiskError, Result, Store, Volume};
-use crate::lanes::{Frontier, Step};
+use crate::frontier::Frontier;
 use crate::placement::Atlas;
 
 /// The seam's own books come and go all the time. Nobody may watch them, so they leave no tombstones.
@@ -42,6 +42,16 @@ pub(crate) const UNWATCHABLE_PREFIXES: [&str; 4] = [OPEN_PREFIX, CLOSED_PREFIX, 
 pub(crate) const MENDED_KEY: &str = "$mended";
 /// So does a cut that removes this row. See `keeping::doubt`.
 pub(crate) const DOUBTED_KEY: &str = "$doubted";
+
+/// Own batches that are on two disks, with the causes that they newly name: the step from one cut to the next.
+pub(crate) struct Step {
+    /// The last of them.
+    pub position: Position,
+    /// The other lanes' batches that it passes, in causal order.
+    pub causes: Vec<Position>,
+    /// All their groups that matter here, in causal order.
+    pub groups: Vec<Group>,
+}
 
 pub(crate) struct State {
     store: Box<dyn Store>,

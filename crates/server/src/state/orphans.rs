@@ -73,7 +73,7 @@ mod tests {
     use seamline_core::{Dot, Edit, Incarnation};
 
     use super::*;
-    use crate::lanes::Frontier;
+    use crate::frontier::Frontier;
     use crate::state::Readiness;
     use crate::storage::Database;
 

@@ -13,7 +13,7 @@ use seamline_core::Scope;
 use super::kept::Kept;
 use super::{Digest, Entries, Readiness, State, layout};
 use crate::disk::Result;
-use crate::lanes::Frontier;
+use crate::frontier::Frontier;
 
 impl State {
     fn copy(&self, scope: Scope) -> Option<&Kept> {
