@@ -179,7 +179,8 @@ pub struct Progress {
     pub through: String,
     /// The device's rows up to `through` are no older than this cut.
     pub began: Bookmark,
-    /// Its rows after `through` are no older than this one, or it has none.
+    /// Its rows after `through` are no older than this one, or it has none. Each host goes by its own position in
+    /// it, which says nothing of a row that has changed there since.
     pub since: Option<Bookmark>,
     /// None of its rows is newer than this one.
     pub latest: Position,

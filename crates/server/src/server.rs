@@ -277,7 +277,7 @@ impl Server {
         self.seams.slowdown = self.lanes.slowdown();
         if let Some(reason) = self.unfitness() {
             self.sessions.dismiss_all(&reason, context!(self, now));
-        } else if let Some((homes, shedding)) = self.lanes.stand_aside(context!(self, now)) {
+        } else if let Some((homes, shedding)) = self.lanes.shed(context!(self, now)) {
             tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
             self.sessions.shed(&homes, shedding, context!(self, now));
         }

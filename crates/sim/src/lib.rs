@@ -8,13 +8,14 @@
 //! | `theme` | kinds of run, which aim at what chance seldom arranges |
 //! | `story` | the phases of a run, and what must hold at the end of each |
 //! | `disaster`, `relapse` | the phases that end some runs |
-//! | `churn`, `forgery`, `revival`, `ousting`, `twins` | the scripts that themes add |
+//! | `churn`, `forgery`, `ousting`, `revival`, `twins` | the scripts that themes add |
 //! | `steps` | what all those are made of: healing, waiting and auditing |
 //! | `world` | time, the network, the processes, and the faults that befall them |
 //! | `machine` | the clock and the disks under one process |
 //! | `workload` | an app, on the device library's public API |
 //! | `oracle` | what really happened, and whether the store agrees |
 //! | `metadata` | a calm run that measures what causality costs |
+//! | `scenes` | tests of troubles that cost only time |
 
 mod churn;
 mod coverage;
@@ -28,6 +29,8 @@ mod ousting;
 mod plan;
 mod relapse;
 mod revival;
+#[cfg(test)]
+mod scenes;
 mod steps;
 mod story;
 mod theme;

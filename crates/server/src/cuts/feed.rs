@@ -79,7 +79,7 @@ impl Feed {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
         for (&id, follower) in &mut self.followers {
-            match follower.next(watches.get(&follower.shape), latest, page_bytes) {
+            match follower.next(watches.get(&follower.shape), context.state, latest, page_bytes) {
                 Next::Ready(rows) => {
                     ready.push((id, rows));
                     continue;
@@ -110,8 +110,7 @@ impl Feed {
         let behind =
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
-            && let Some(stage) =
-                follower.scan(watches.get_mut(&follower.shape), context.state, latest, budget_bytes)?
+            && let Some(stage) = follower.scan(watches, context.state, latest, budget_bytes)?
         {
             self.send_stage(stage, context);
         }

@@ -13,9 +13,12 @@ use seamline_core::protocol::{Bookmark, KeyedRow, Progress, ShapeId, Stage, Watc
 
 use super::changes::is_used_up;
 use super::page::scan_page;
-use super::watches::Watch;
+use super::watches::{Watch, Watches};
 use crate::disk::Result;
 use crate::state::{Stamp, State};
+
+/// A till cannot sell while it stores a page, so those of a long catch-up are this many times smaller than others.
+pub(super) const STAGED_PAGE_DIVISOR: usize = 4;
 
 /// A cut that a device's rows are no older than, as this server and as any server knows it.
 #[derive(Clone)]
@@ -87,20 +90,22 @@ impl Follower {
     }
 
     /// What the device needs next, short of a scan.
-    pub fn next(&mut self, watch: &Watch, latest: &Age, bytes_max: usize) -> Next {
+    pub fn next(&mut self, watch: &Watch, state: &State, latest: &Age, bytes_max: usize) -> Next {
         let needs_scan = self.needs_scan(watch);
         let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Next::Scan };
+        let bytes_max = if self.is_staged { bytes_max / STAGED_PAGE_DIVISOR } else { bytes_max };
         let recent = watch.changes.since(since.stamp, bytes_max);
         let Some(stamp) = recent.stopped_at else { return Next::Ready(recent.rows) };
-        // The cut that these rows reach has no bookmark at hand, so an older one stands in for it.
-        since.stamp = stamp;
+        // What this cut includes of other hosts' is no longer known. So a device that is cut off again and again
+        // resumes on each host from where that one had brought it.
+        *since = Age { stamp, bookmark: Arc::new(state.advance_bookmark(&since.bookmark, stamp)) };
         Next::Stage(Box::new(self.stage(false, recent.rows, latest)))
     }
 
     /// Scans one page, spending from `budget_bytes`. Returns what to stage, if anything.
     pub fn scan(
         &mut self,
-        watch: &mut Watch,
+        watches: &mut Watches,
         state: &State,
         latest: &Age,
         budget_bytes: &mut usize,
@@ -110,8 +115,9 @@ impl Follower {
             (self.since, self.pass) = (None, None);
         }
         let since = self.since();
-        if let Some(since) = since.filter(|&since| !self.is_in_pass() && watch.has_room_since(since)) {
-            return watch.look_back((&self.shape, since), state, budget_bytes).map(|()| None);
+        if let Some(since) = since.filter(|&since| !self.is_in_pass() && watches.has_room(&self.shape, since))
+        {
+            return watches.look_back(&self.shape, since, state, budget_bytes).map(|()| None);
         }
         let from_scratch = since.is_none() && self.pass.is_none();
         let pass = self.pass.get_or_insert_with(|| Pass { through: None, began: latest.clone() });

@@ -25,7 +25,7 @@ pub(super) struct LookBack {
     through: Option<String>,
     /// By stamp, with their weights.
     found: BTreeMap<Stamp, (Vec<KeyedRow>, usize)>,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl LookBack {
@@ -70,5 +70,56 @@ impl LookBack {
         if changes.reaches(self.began) {
             changes.reach_back(self.since.max(horizon), older);
         }
+    }
+}
+
+#[cfg(test)]
+#[cfg(feature = "shell")]
+mod tests {
+    use seamline_core::{Dot, Edit, Group, LaneId, Op, Position, ServerId, WriterId};
+
+    use super::*;
+    use crate::frontier::Frontier;
+    use crate::state::{Readiness, Step};
+    use crate::storage::Database;
+
+    /// Adds to a counter, in a cut of its own.
+    fn add(state: &mut State, shape: &Shape, key: &str) -> Result<KeyedRow> {
+        let number = state.stamp().0 + 1;
+        let edits = vec![Edit { scope: shape.scope, key: key.into(), op: Op::Add(1) }];
+        let group =
+            Group { dot: Dot { writer: WriterId([1; 10]), sequence: number }, home: shape.scope, edits };
+        let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
+        Ok(state.apply(Step { position, causes: Vec::new(), groups: vec![group] })?.rows.remove(0).1)
+    }
+
+    #[test]
+    fn a_row_that_changed_after_it_was_passed_is_never_sent_as_it_was() -> Result<()> {
+        for is_change_dropped in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut state = State::open(Box::new(Database::open(directory.path())?), 1)?;
+            let shape = Shape::new("site".parse().unwrap(), "");
+            state.start_scope(shape.scope, Readiness::Replaying(Frontier::default()))?;
+            state.replay(shape.scope, Vec::new(), Frontier::default())?;
+            add(&mut state, &shape, "a")?;
+            add(&mut state, &shape, "b")?;
+
+            let (mut changes, mut look_back) =
+                (Changes::new(state.stamp()), LookBack::new(Stamp(0), state.stamp()));
+            assert!(look_back.scan(&shape, &state, &mut 1)?.is_continue());
+            changes.push(Stamp(3), &add(&mut state, &shape, "a")?);
+            if is_change_dropped {
+                changes.drop_oldest(Stamp(4));
+            }
+            assert!(look_back.scan(&shape, &state, &mut 1000)?.is_break());
+            look_back.finish(&mut changes, Stamp(0));
+
+            assert_eq!(changes.reaches(Stamp(0)), !is_change_dropped);
+            if !is_change_dropped {
+                let rows = changes.since(Stamp(0), usize::MAX).rows;
+                assert!(rows.iter().map(|row| (row.0.as_str(), row.1.count)).eq([("b", 1), ("a", 2)]));
+            }
+        }
+        Ok(())
     }
 }

@@ -25,7 +25,7 @@ use seamline_core::rights::RIGHT_PREFIX;
 use seamline_core::{Moment, Scope, WriterId};
 
 use self::feed::Feed;
-use self::follower::{Age, Follower};
+use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
 use self::wake::Wake;
 use self::watches::Watches;
 use crate::disk::Result;
@@ -41,8 +41,6 @@ const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 const SCAN_PAGES_PER_POLL: usize = 2;
 /// However little a scan finds, it counts as this fraction of a page.
 const SHORT_SCANS_PER_PAGE: usize = 16;
-/// A till cannot sell while it stores a page, so those of a long catch-up are this many times smaller than others.
-const SCAN_PAGE_DIVISOR: usize = 4;
 
 pub(crate) struct Cuts {
     feeds: BTreeMap<SessionId, Feed>,
@@ -168,9 +166,12 @@ impl Cuts {
         self.feeds.get(&session).map_or(0, |feed| feed.after_cut.len())
     }
 
-    /// Whether any of a device's shapes is having a pass.
+    /// Whether any of a device's shapes is too far behind for one cut.
     pub fn is_catching_up(&self, session: SessionId) -> bool {
-        self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(Follower::is_in_pass))
+        let is_behind = |follower: &Follower| {
+            follower.is_staged || follower.needs_scan(self.watches.get(&follower.shape))
+        };
+        self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(is_behind))
     }
 
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
@@ -196,7 +197,9 @@ impl Cuts {
         }
     }
 
-    pub fn tick(&mut self, now: Moment) {
+    pub fn tick(&mut self, context: &Context) {
+        let now = context.now;
+        self.watches.tick(context.state.stamp());
         for (&session, feed) in self.feeds.iter_mut().filter(|(_, feed)| now - feed.cut_at > REFRESH_INTERVAL)
         {
             feed.is_owed = true;
@@ -232,7 +235,7 @@ impl Cuts {
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.
     fn scan(&mut self, context: &mut Context) -> Result<()> {
-        let page_bytes = self.tuning.page_bytes.div_ceil(SCAN_PAGE_DIVISOR);
+        let page_bytes = self.tuning.page_bytes.div_ceil(STAGED_PAGE_DIVISOR);
         let mut spent_bytes = 0;
         while spent_bytes < SCAN_PAGES_PER_POLL * page_bytes
             && let Some(session) = self.scans.pop_front()

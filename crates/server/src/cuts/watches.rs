@@ -22,11 +22,15 @@ use crate::state::{Stamp, State};
 const RECENT_STAMPS: u64 = 2048;
 /// A look back goes this many stamps further than its device needs, since others are likely to be a little further behind.
 const LOOK_BACK_MARGIN: u64 = 256;
+/// All look backs together may hold as much as this many full shapes.
+const LOOKED_BACK_SHAPES_MAX: usize = 4;
 
 pub(super) struct Watches {
     scopes: BTreeMap<Scope, ScopeWatches>,
     /// How much of each shape's changes is kept.
     bytes_max: usize,
+    /// What is held by the shapes that have lately looked back.
+    looked_back_bytes: usize,
 }
 
 #[derive(Default)]
@@ -45,12 +49,12 @@ pub(super) struct Watch {
     overflowed_at: Stamp,
     look_back: Option<LookBack>,
     /// When a device last needed it to look back. What was found is kept as long as changes of that moment.
-    needed_at: Stamp,
+    needed_at: Option<Stamp>,
 }
 
 impl Watches {
     pub fn new(bytes_max: usize) -> Self {
-        Self { scopes: BTreeMap::new(), bytes_max }
+        Self { scopes: BTreeMap::new(), bytes_max, looked_back_bytes: 0 }
     }
 
     pub fn add(&mut self, shape: &Shape, watcher: (SessionId, ShapeId), interval: Duration, now: Stamp) {
@@ -86,7 +90,7 @@ impl Watches {
         &self.scopes[&shape.scope].by_prefix[&shape.prefix]
     }
 
-    pub fn get_mut(&mut self, shape: &Shape) -> &mut Watch {
+    fn get_mut(&mut self, shape: &Shape) -> &mut Watch {
         let watch =
             self.scopes.get_mut(&shape.scope).and_then(|watches| watches.by_prefix.get_mut(&shape.prefix));
         watch.expect("the shape is watched")
@@ -99,6 +103,38 @@ impl Watches {
             && let Some(older) = wake.changes(shape, since)
         {
             changes.reach_back(since, older);
+        }
+    }
+
+    /// Whether there may be room for a shape's changes after a cut.
+    pub fn has_room(&self, shape: &Shape, since: Stamp) -> bool {
+        self.get(shape).overflowed_at <= since
+            && self.looked_back_bytes < LOOKED_BACK_SHAPES_MAX * self.bytes_max
+    }
+
+    /// Scans a page of the shape's [`LookBack`], or of a new one for the changes after `since`.
+    pub fn look_back(
+        &mut self,
+        shape: &Shape,
+        since: Stamp,
+        state: &State,
+        budget_bytes: &mut usize,
+    ) -> Result<()> {
+        let watch = self.get_mut(shape);
+        let before = watch.looked_back_bytes();
+        watch.look_back(shape, since, state, budget_bytes)?;
+        self.looked_back_bytes += watch.looked_back_bytes().saturating_sub(before);
+        Ok(())
+    }
+
+    /// Lets go of what was looked back for long ago, also in shapes that have not changed since.
+    pub fn tick(&mut self, now: Stamp) {
+        if self.looked_back_bytes > 0 {
+            self.looked_back_bytes = 0;
+            for watch in self.scopes.values_mut().flat_map(|watches| watches.by_prefix.values_mut()) {
+                watch.trim(now);
+                self.looked_back_bytes += watch.looked_back_bytes();
+            }
         }
     }
 
@@ -138,19 +174,14 @@ impl Watches {
 }
 
 impl Watch {
-    /// Whether it is worth looking back for the changes after a cut.
-    pub fn has_room_since(&self, since: Stamp) -> bool {
-        self.overflowed_at <= since
-    }
-
-    /// Scans a page of the [`LookBack`] that is under way, or of a new one for the changes after `since`.
-    pub fn look_back(
+    fn look_back(
         &mut self,
-        (shape, since): (&Shape, Stamp),
+        shape: &Shape,
+        since: Stamp,
         state: &State,
         budget_bytes: &mut usize,
     ) -> Result<()> {
-        self.needed_at = state.stamp();
+        self.needed_at = Some(state.stamp());
         let begin = || LookBack::new(Stamp(since.0.saturating_sub(LOOK_BACK_MARGIN)), state.stamp());
         let mut look_back = self.look_back.take().unwrap_or_else(begin);
         let flow = look_back.scan(shape, state, budget_bytes)?;
@@ -166,10 +197,17 @@ impl Watch {
         Ok(())
     }
 
+    /// What it holds, if some of that was read for it alone. Live changes share their rows with other shapes.
+    fn looked_back_bytes(&self) -> usize {
+        let found = self.look_back.as_ref().map_or(0, |look_back| look_back.bytes);
+        self.needed_at.map_or(0, |_| self.changes.bytes() + found)
+    }
+
     fn trim(&mut self, now: Stamp) {
-        if self.needed_at.0 + RECENT_STAMPS < now.0 {
-            self.look_back = None;
-            while self.changes.drop_oldest(Stamp(now.0 - RECENT_STAMPS)) {}
+        let recent = Stamp(now.0.saturating_sub(RECENT_STAMPS));
+        if self.needed_at.is_none_or(|at| at < recent) {
+            (self.needed_at, self.look_back) = (None, None);
+            while self.changes.drop_oldest(recent) {}
         }
         while self.changes.bytes() > self.bytes_max {
             self.changes.drop_oldest(Stamp(u64::MAX));

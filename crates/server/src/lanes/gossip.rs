@@ -17,8 +17,9 @@ pub(crate) struct Gossip {
     pub(super) start: u64,
     /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
     pub(super) held: Frontier,
-    /// How slow the sender has been lately. None unless it is serving, since it is then nobody's rival.
-    pub(super) slowdown: Option<Slowdown>,
+    /// How slow the sender has been lately.
+    pub(super) slowdown: Slowdown,
+    pub(super) is_serving: bool,
     /// Whether it is serving, and would do better by a limping neighbour's devices.
     pub(super) is_brisk: bool,
     /// Sent only now and then, being larger and less urgent.

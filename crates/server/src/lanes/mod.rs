@@ -31,7 +31,7 @@ pub(crate) use slowdown::Slowdown;
 use self::batch::Packer;
 use self::early::Early;
 use self::gossip::{Gossip, Report};
-use self::limp::Limp;
+use self::limp::{Limp, Tick};
 use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
 use self::peers::Peers;
@@ -243,10 +243,11 @@ impl Lanes {
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let slowdown = self.lag.tick(context.now);
         self.peers.judge_slowdown(slowdown, context);
-        self.limp.tick(self.own.oldest_wait(context.now), delay);
+        self.limp.tick(Tick { wait: self.own.oldest_wait(context.now), delay });
         let is_serving = self.condition == Condition::Serving;
-        let (slowdown, is_brisk) = (is_serving.then_some(slowdown), is_serving && self.limp.is_brisk());
-        let mut gossip = Gossip { start: self.own.id.nonce, held, slowdown, is_brisk, report: None };
+        let is_brisk = is_serving && self.limp.is_brisk();
+        let mut gossip =
+            Gossip { start: self.own.id.nonce, held, slowdown, is_serving, is_brisk, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
             gossip.report = Some(Report::new(context.state, checkpoint, floor));
@@ -312,10 +313,10 @@ impl Lanes {
         context.topology.servers.len() > 1 && !self.peers.is_any_prompt(context.now)
     }
 
-    /// If this server limps and it is time to say so, the homes whose devices would do better elsewhere.
-    pub fn stand_aside(&mut self, context: &mut Context) -> Option<(BTreeSet<Scope>, Shedding)> {
+    /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
+    pub fn shed(&mut self, context: &mut Context) -> Option<(BTreeSet<Scope>, Shedding)> {
         let homes = self.peers.briskly_hosted(context);
-        let shedding = if homes.is_empty() { None } else { self.limp.stand_aside(context.now) };
+        let shedding = if homes.is_empty() { None } else { self.limp.shed(context.now) };
         Some(homes).zip(shedding)
     }
 

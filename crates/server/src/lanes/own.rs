@@ -1,7 +1,7 @@
 //! This server's own lane: when to seal a batch, and what it comes after.
 //!
 //! Other lanes' batches are never applied on their own. They queue here in log order until an own batch names
-//! them as causes, and are applied with it once a peer has acknowledged it. So every cut is one own batch and
+//! them as causes, and are applied with it once a peer has acknowledged it. So every cut is some own batch and
 //! exactly its past, all of it on two disks.
 
 use std::collections::VecDeque;

@@ -59,7 +59,8 @@ pub(super) struct Peers {
 struct Peer {
     heard_at: Option<Moment>,
     start: u64,
-    slowdown: Option<Slowdown>,
+    slowdown: Slowdown,
+    is_serving: bool,
     is_brisk: bool,
     /// What it last said that it holds.
     held: Frontier,
@@ -84,7 +85,8 @@ impl Peers {
         let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
-        (peer.held, peer.slowdown, peer.is_brisk) = (gossip.held, gossip.slowdown, gossip.is_brisk);
+        (peer.held, peer.slowdown) = (gossip.held, gossip.slowdown);
+        (peer.is_serving, peer.is_brisk) = (gossip.is_serving, gossip.is_brisk);
         if let Some(report) = gossip.report {
             compare_digests(from, &report, context);
             peer.report = report;
@@ -148,8 +150,11 @@ impl Peers {
         let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(Slowdown::MAX, context.now));
         let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
         let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
-        let rivals = heard().filter(|(id, _)| !has_neighbours || is_near(id));
-        self.slowdown = rivals.filter_map(|(_, peer)| peer.slowdown).min().unwrap_or(own);
+        let rivals = || heard().filter(|(id, _)| !has_neighbours || is_near(id)).map(|(_, peer)| peer);
+        let serving = rivals().filter(|peer| peer.is_serving).map(|peer| peer.slowdown).min();
+        // With nowhere for devices to go, it waits both for itself and for whoever must acknowledge it.
+        let patient = rivals().map(|peer| peer.slowdown).min().map_or(own, |quickest| quickest.max(own));
+        self.slowdown = serving.unwrap_or(patient);
     }
 
     /// Whether `applied` has all that the peer held when this server came back.

@@ -405,7 +405,7 @@ impl Sessions {
             self.forget(id);
             context.output.actions.push(Action::Close(id));
         }
-        self.cuts.tick(now);
+        self.cuts.tick(context);
         self.allowances.tick(now);
         self.open_waiting(context)
     }

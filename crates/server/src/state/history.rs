@@ -54,4 +54,11 @@ impl History {
         let (last, stamp) = self.own.iter().find(|(last, _)| last.lane == position.lane)?;
         Some(Stamp(stamp.0 - last.number.saturating_sub(position.number)))
     }
+
+    /// The own batch that has a stamp, unless its lane is forgotten.
+    pub fn position_of(&self, stamp: Stamp) -> Option<Position> {
+        let (last, last_stamp) = self.own.iter().find(|(_, last_stamp)| stamp <= *last_stamp)?;
+        let number = last.number.checked_sub(last_stamp.0 - stamp.0).filter(|&number| number > 0)?;
+        Some(Position { number, ..*last })
+    }
 }

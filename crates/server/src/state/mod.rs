@@ -162,6 +162,16 @@ impl State {
         positions.filter_map(|&position| self.history.stamp_of(position)).max()
     }
 
+    /// Makes a bookmark stand for a later cut to this server, and leaves it as it was to every other.
+    pub fn advance_bookmark(&self, bookmark: &Bookmark, stamp: Stamp) -> Bookmark {
+        let Some(position) = self.history.position_of(stamp) else { return bookmark.clone() };
+        let earlier = bookmark.includes.iter().chain([&bookmark.position]).copied();
+        Bookmark {
+            position,
+            includes: earlier.filter(|other| other.lane.server != position.lane.server).collect(),
+        }
+    }
+
     /// Every row of a scope that was removed after this cut still has its tombstone.
     pub fn horizon(&self, scope: Scope) -> Stamp {
         self.scopes.get(&scope).map_or(Stamp(u64::MAX), |kept| kept.graveyard.horizon)

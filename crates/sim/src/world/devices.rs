@@ -29,7 +29,7 @@ pub(crate) struct Handheld {
     pub offline_until: Duration,
     pub is_gone: bool,
     /// Until then, any piece of a catch-up may be the last that its connection brings.
-    pub(super) chased_until: Duration,
+    pub chased_until: Duration,
     pub(super) start_at: Duration,
     pub(super) wires: BTreeMap<ConnectionId, WireId>,
     inbox: Vec<Input>,
