@@ -1,7 +1,7 @@
 //! Brings one device's copy of one shape up to the latest cut.
 //!
 //! A device that is only a little behind gets the shape's recent changes from memory, once a
-//! [look back](super::look_back) has put them there if need be. One that has missed more than fits needs a *pass* of
+//! [look back](super::look_back) has put them there if need be. One that is alone, or has missed more than fits, needs a *pass* of
 //! its own over the shape's keys, for the rows stamped later than its copy. A pass holds no snapshot: the state moves
 //! on beneath it, and at its end the copy is merely no older than the cut at which the pass began. So the device is
 //! then only a little behind. It shows none of this until a cut says that it is whole, and can resume a pass on any host.
@@ -13,7 +13,7 @@ use seamline_core::protocol::{Bookmark, KeyedRow, Progress, ShapeId, Stage, Watc
 
 use super::changes::is_used_up;
 use super::page::scan_page;
-use super::watches::{Watch, Watches};
+use super::watches::{RECENT_STAMPS, Watch, Watches};
 use crate::disk::Result;
 use crate::state::{Stamp, State};
 
@@ -93,7 +93,8 @@ impl Follower {
     pub fn next(&mut self, watch: &Watch, state: &State, latest: &Age, bytes_max: usize) -> Next {
         let needs_scan = self.needs_scan(watch);
         let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Next::Scan };
-        let bytes_max = if self.is_staged { bytes_max / STAGED_PAGE_DIVISOR } else { bytes_max };
+        let is_long = since.stamp.0 + RECENT_STAMPS < latest.stamp.0;
+        let bytes_max = if is_long { bytes_max / STAGED_PAGE_DIVISOR } else { bytes_max };
         let recent = watch.changes.since(since.stamp, bytes_max);
         let Some(stamp) = recent.stopped_at else { return Next::Ready(recent.rows) };
         // What this cut includes of other hosts' is no longer known. So a device that is cut off again and again
@@ -115,7 +116,8 @@ impl Follower {
             (self.since, self.pass) = (None, None);
         }
         let since = self.since();
-        if let Some(since) = since.filter(|&since| !self.is_in_pass() && watches.has_room(&self.shape, since))
+        if let Some(since) =
+            since.filter(|&since| !self.is_in_pass() && watches.is_worth_looking_back(&self.shape, since))
         {
             return watches.look_back(&self.shape, since, state, budget_bytes).map(|()| None);
         }

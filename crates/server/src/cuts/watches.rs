@@ -19,10 +19,10 @@ use crate::disk::Result;
 use crate::state::{Stamp, State};
 
 /// Changes are kept for this many stamps: twenty seconds on a busy server, enough for a device to fail over.
-const RECENT_STAMPS: u64 = 2048;
+pub(super) const RECENT_STAMPS: u64 = 2048;
 /// A look back goes this many stamps further than its device needs, since others are likely to be a little further behind.
 const LOOK_BACK_MARGIN: u64 = 256;
-/// All look backs together may hold as much as this many full shapes.
+/// No look back begins once they hold as much as this many full shapes between them. Those under way may double that.
 const LOOKED_BACK_SHAPES_MAX: usize = 4;
 
 pub(super) struct Watches {
@@ -106,10 +106,15 @@ impl Watches {
         }
     }
 
-    /// Whether there may be room for a shape's changes after a cut.
-    pub fn has_room(&self, shape: &Shape, since: Stamp) -> bool {
-        self.get(shape).overflowed_at <= since
-            && self.looked_back_bytes < LOOKED_BACK_SHAPES_MAX * self.bytes_max
+    /// Whether to look back for a shape's changes after a cut. A lone watcher is better off with a pass, which it can
+    /// resume after losing its connection.
+    pub fn is_worth_looking_back(&self, shape: &Shape, since: Stamp) -> bool {
+        let watch = self.get(shape);
+        let shapes_max =
+            if watch.look_back.is_some() { 2 * LOOKED_BACK_SHAPES_MAX } else { LOOKED_BACK_SHAPES_MAX };
+        watch.watchers.len() > 1
+            && watch.overflowed_at <= since
+            && self.looked_back_bytes < shapes_max * self.bytes_max
     }
 
     /// Scans a page of the shape's [`LookBack`], or of a new one for the changes after `since`.
@@ -131,7 +136,8 @@ impl Watches {
     pub fn tick(&mut self, now: Stamp) {
         if self.looked_back_bytes > 0 {
             self.looked_back_bytes = 0;
-            for watch in self.scopes.values_mut().flat_map(|watches| watches.by_prefix.values_mut()) {
+            let watches = self.scopes.values_mut().flat_map(|watches| watches.by_prefix.values_mut());
+            for watch in watches.filter(|watch| watch.needed_at.is_some()) {
                 watch.trim(now);
                 self.looked_back_bytes += watch.looked_back_bytes();
             }

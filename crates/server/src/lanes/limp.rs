@@ -23,8 +23,9 @@ const TICKS: usize = 10;
 const LATE_TICKS_MIN: usize = 7;
 /// A server is busy if its own long turns put off half of those ticks by this much.
 const BUSY_DELAY: Duration = Duration::from_millis(10);
-/// A batch is safe after this many turns of its server and the peer that acknowledges it. A longer wait has another cause.
+/// Among servers that are equally busy, a batch is safe within this many turns. A longer wait has another cause.
 const TURNS_PER_BATCH_MAX: u32 = 5;
+const UNEXPLAINED_TICKS_MAX: usize = 2;
 /// Long enough for a share to have arrived, and for the neighbour to say whether it is still brisk.
 const SHARE_INTERVAL: Duration = Duration::from_millis(1500);
 const SHARES_MAX: u32 = 3;
@@ -68,11 +69,11 @@ impl Limp {
         }
     }
 
-    /// Whether its turns are long, and no batch has waited longer than they explain.
+    /// Whether its turns are long, and batches have seldom waited longer than they explain.
     pub fn is_busy(&self) -> bool {
         let turn = self.ticks.iter().map(|tick| tick.delay).max().unwrap_or_default();
         self.count(|tick| tick.delay >= BUSY_DELAY) >= TICKS / 2
-            && self.count(|tick| tick.wait > LATE_WAIT + TURNS_PER_BATCH_MAX * turn) == 0
+            && self.count(|tick| tick.wait > LATE_WAIT + TURNS_PER_BATCH_MAX * turn) <= UNEXPLAINED_TICKS_MAX
     }
 
     pub fn is_brisk(&self) -> bool {
