@@ -233,7 +233,8 @@ impl Server {
 
     /// Works towards hosting the scopes that this server should, and no others.
     fn keep(&mut self, now: Moment) -> Result<Option<Moment>> {
-        let progress = self.keeping.advance(&self.kept, &self.atlas, &mut self.lanes, &mut self.state)?;
+        let progress =
+            self.keeping.advance(&self.kept, &self.atlas, &mut self.lanes, &mut self.state, now)?;
         if progress.has_dropped {
             self.sessions.dismiss_homeless(context!(self, now));
         }

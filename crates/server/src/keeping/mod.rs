@@ -24,7 +24,7 @@ use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
 pub(crate) use floor::{Checkpoint, FLOOR_KEY, Floor};
-use seamline_core::{Edit, Moment, Scope, ServerId};
+use seamline_core::{Edit, Moment, Scope, ServerId, Topology};
 
 use self::copy::{Ask, Copier};
 use self::doubt::Doubts;
@@ -111,11 +111,13 @@ impl Keeping {
         atlas: &Atlas,
         lanes: &mut Lanes,
         state: &mut State,
+        now: Moment,
     ) -> Result<Progress> {
         let mut progress = Progress::default();
         let topology = atlas.topology();
         let has_skipped = lanes.take_skipped();
-        let is_unwanted = |scope: &Scope| has_skipped || !wanted.contains(scope);
+        let is_spare = |scope| !state.hosts(scope) || self.is_safe_elsewhere(scope, topology, lanes, now);
+        let is_unwanted = |&scope: &Scope| has_skipped || (!wanted.contains(&scope) && is_spare(scope));
         for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
             tracing::info!(%scope, "dropping a scope");
             progress.has_dropped |= state.hosts(scope);
@@ -145,6 +147,14 @@ impl Keeping {
         }
         self.missing.retain(|&scope| !state.hosts(scope));
         Ok(progress)
+    }
+
+    /// Whether two of a scope's hosts have it, above this server's floor. A move sees to that before it ends. But one
+    /// that a forced root made in a partition knew nothing of how the floor rose on this side.
+    fn is_safe_elsewhere(&self, scope: Scope, topology: &Topology, lanes: &Lanes, now: Moment) -> bool {
+        let (hosts, checkpoints) = (topology.voters(scope), lanes.checkpoints(&self.floor, now));
+        let has_it = |host: &&ServerId| checkpoints.get(host).is_some_and(|at| at.scopes.contains(&scope));
+        hosts.iter().filter(has_it).count() >= hosts.len().min(2)
     }
 
     fn on_unhosted(&mut self, scope: Scope, root: Scope) {

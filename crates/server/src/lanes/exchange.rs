@@ -59,6 +59,11 @@ impl Lanes {
                 }
                 self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
+            // One floor only rises, so this is another: a forced root's old voters have gone on forgetting too. Each side
+            // now has what the other cannot replay, and if both gave up their scopes, nobody would have any.
+            LaneMessage::Pruned(_, base) if !base.covers(&self.floor) && !self.floor.covers(&base) => {
+                tracing::error!(peer = %from, "a peer has forgotten history by another floor than this server's");
+            }
             LaneMessage::Pruned(pull, base) => {
                 self.skip_to(&base)?;
                 self.append_early(context)?;
