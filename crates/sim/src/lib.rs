@@ -15,7 +15,7 @@
 //! | `workload` | an app, on the device library's public API |
 //! | `oracle` | what really happened, and whether the store agrees |
 //! | `metadata` | a calm run that measures what causality costs |
-//! | `scenes` | tests of troubles that cost only time |
+//! | `scenes` | tests of troubles that the oracle does not judge, or that no seed is sure to reach |
 
 mod churn;
 mod coverage;

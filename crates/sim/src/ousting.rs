@@ -40,7 +40,7 @@ fn secede(world: &mut World, site: Scope) -> Verdict {
 }
 
 /// Repeats an order until the server that takes it sees it done.
-fn insist(
+pub(crate) fn insist(
     world: &mut World,
     server: ServerId,
     order: &Order,

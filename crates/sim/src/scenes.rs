@@ -1,14 +1,16 @@
-//! Troubles that cost only time, which the oracle does not judge. Each is set up by hand, with the default tuning.
+//! Troubles that the oracle does not judge, since they cost only time, or that no seed is sure to reach. Each is set
+//! up by hand.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use seamline_core::{ServerId, Shape};
 use seamline_device::Error;
-use seamline_server::Condition;
+use seamline_server::{Condition, Epoch, Order, Overview};
 
 use crate::dice::Dice;
 use crate::machine::Machine;
+use crate::ousting::insist;
 use crate::plan::{Plan, scope};
 use crate::story::found;
 use crate::violation::Verdict;
@@ -111,4 +113,59 @@ fn a_busy_server_is_left_as_promptly_as_any_when_it_fails() -> Verdict {
         assert!(trade(&mut world, 10, take_long_turns)? < ms(2000));
     }
     Ok(())
+}
+
+/// Servers 3 to 5 force every seam and take over the one site, while 1 and 2 go on without them. The sides of these servers
+/// then write until their floors leave the other side behind, and the partition heals. Returns the servers that have the site.
+fn hosts_after_schism(writers: &[u16]) -> Verdict<Vec<u16>> {
+    let (root, site, ids) =
+        (scope("root"), scope("north"), |ids: &[u16]| Vec::from_iter(ids.iter().copied().map(ServerId)));
+    let mut plan = Plan::calm(12);
+    plan.topology.servers.remove(&ServerId(6));
+    plan.topology.scopes = [(root, ids(&[1, 2, 3])), (site, ids(&[1, 2, 3]))].into();
+    plan.homes = vec![site; 12];
+    let tuning = &mut plan.tuning;
+    (tuning.segment_bytes, tuning.log_bytes_min, tuning.log_bytes_max) = (4 << 10, 0, 64 << 10);
+    tuning.checkpoint_interval = ms(300);
+    let mut world = World::new(plan, Dice::new(0));
+    found(&mut world)?;
+    world.run_for(ms(2000))?;
+
+    let rebels = ids(&[3, 4, 5]);
+    world.links.divide(&ids(&[1, 2]), &rebels, false, FOR_EVER);
+    world.run_for(ms(3000))?;
+    for scope in [root, site] {
+        let is_led =
+            |overview: &Overview| overview.leader(scope).is_some_and(|leader| rebels.contains(&leader));
+        insist(&mut world, ServerId(3), &Order::ForceSeam(scope, Epoch::default()), is_led)?;
+    }
+    let has_moved = |overview: &Overview| rebels.iter().all(|host| overview.voters(site).contains(host));
+    insist(&mut world, ServerId(3), &Order::Move(site, rebels.clone()), has_moved)?;
+    for &server in writers {
+        let is_there = |device: &usize| {
+            world.handhelds[*device].status(world.now).unwrap().server == Some(ServerId(server))
+        };
+        let device = (0..12).find(is_there).unwrap();
+        for row in 0..1000 {
+            put(&mut world, device, &format!("{server}/{row}"), 20)?;
+            world.run_for(ms(20))?;
+        }
+    }
+    world.mend_servers();
+    world.run_for(ms(30_000))?;
+    let has_site = |id: &u16| {
+        let status = world.hosts[&ServerId(*id)].status(world.now).unwrap();
+        status.scopes.iter().any(|kept| kept.scope == site && kept.hosted && kept.bytes > 20_000)
+    };
+    Ok((1..=5).filter(has_site).collect())
+}
+
+#[test]
+fn a_site_that_a_forced_root_has_moved_is_copied_from_the_side_that_pruned() -> Verdict {
+    hosts_after_schism(&[1]).map(|hosts| assert_eq!(hosts, [3, 4, 5]))
+}
+
+#[test]
+fn if_both_sides_have_pruned_then_both_keep_what_they_have() -> Verdict {
+    hosts_after_schism(&[1, 3]).map(|hosts| assert_eq!(hosts, [1, 2, 3, 4, 5]))
 }
