@@ -54,6 +54,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [What a device costs](cost-of-a-device.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [A thousand devices fail over at once](failing-over-together.md)
+- [A busy server, and how it stayed busy](a-busy-server.md)
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [What a sale costs a server](server-cost.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)

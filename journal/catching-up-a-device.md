@@ -35,6 +35,7 @@ A device too far behind for one cut was staged the recent changes in pieces, eac
 newer version. That host saw no reason to send the row, and the stale one was switched in for good. It takes a row written twice, a large piece, and two failovers in quick succession.
 
 The rule that was broken is the one at the top of "No snapshots": every staged row is no older than the bookmark. Pieces now carry each row as it is at present, and a unit test holds them to it.
+([Later](a-busy-server.md), they came to leave out a row that has changed again, which keeps the same rule for less.)
 
 **Teaching the simulator.** Its pages were small enough already. What it lacked was a connection that ends *between two pieces*, on a host that has the shape in memory. So a theme of its own gives all devices one home,
 and resets a device's connection after 30% of its pieces. With the fix taken out, that failed first at the theme's seed 738. Putting the hosts 8 to 100 ms apart, so that their bookmarks of each other lag, brought it to seed 189.

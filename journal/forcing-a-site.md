@@ -40,6 +40,15 @@ A review found that the oracle excused too much, and that this hid a real fault 
 Now the site's audit tells the root which units it has both lent and given back. The root withholds those for as long as they are lent, and gathers any slice to which it has dealt them on. Freezing them
 instead was only reasoned about: a unit that came back unsold would have needed an operator. The simulator allows no double sale once the cluster is at rest.
 
+## Nobody had the site
+
+An unrelated change of timing made a kept seed, 6000003721, end with two sites hosted nowhere. The root had been forced in a partition, and had moved them to its own side. Meanwhile the old voters' logs grew
+long, and they raised the floor and pruned. When the sides met, the old hosts dropped the sites because the placement said so, and the new hosts dropped them for being below the floor. Every copy went, receipts and all.
+We had assumed one floor, since one seam agrees it. A forced root is two seams.
+
+A server now keeps a scope that it has lost until two of its hosts have it above *this server's* floor, so the new hosts copy it back. If both sides have pruned, neither can replay the other, and each would have
+given up everything. Now neither does, and an operator must choose. Letting the forced side win by itself was only reasoned about: it would destroy receipts with nobody asked. Both cases are scripted in `scenes.rs`, and end with no copy if the fix is taken out.
+
 ## What is left
 
 - A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only, and not for the forced seam's own grants.

@@ -1,10 +1,11 @@
 //! Brings one device's copy of one shape up to the latest cut.
 //!
 //! A device that is only a little behind gets the shape's recent changes from memory, once a
-//! [look back](super::look_back) has put them there if need be. One that is alone, or has missed more than fits, needs a *pass* of
-//! its own over the shape's keys, for the rows stamped later than its copy. A pass holds no snapshot: the state moves
-//! on beneath it, and at its end the copy is merely no older than the cut at which the pass began. So the device is
-//! then only a little behind. It shows none of this until a cut says that it is whole, and can resume a pass on any host.
+//! [look back](super::look_back) has put them there if need be. One that is alone, or has missed more than fits, needs
+//! a *pass* of its own over the shape's keys, for the rows stamped later than its copy. A pass holds no snapshot: the
+//! state moves on beneath it, and at its end the copy is merely no older than the cut at which the pass began. So the
+//! device is then only a little behind. It shows none of this until a cut says that it is whole, and can resume a pass
+//! on any host.
 
 use std::sync::Arc;
 
