@@ -49,8 +49,12 @@ We had assumed one floor, since one seam agrees it. A forced root is two seams.
 A server now keeps a scope that it has lost until two of its hosts have it above *this server's* floor, so the new hosts copy it back. If both sides have pruned, neither can replay the other, and each would have
 given up everything. Now neither does, and an operator must choose. Letting the forced side win by itself was only reasoned about: it would destroy receipts with nobody asked. Both cases are scripted in `scenes.rs`, and end with no copy if the fix is taken out.
 
+A review then broke that fix three ways. Reports named a floor by its number, which both sides use, so our test had passed by the luck of its seed. They now name it by a hash. A wiped server accepted both sides' floors,
+and offered everyone their sum. And a scope that only the old side knew of was still dropped.
+
 ## What is left
 
+- Two sides that have both pruned stay apart, with a line in the log and no alarm. A server that has both sides' logs, and then prunes them before the others have pulled, might still make those drop their scopes. We did not try that.
 - A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only, and not for the forced seam's own grants.
 - The theme seldom or never has both epochs answer one claim: a mutant of that fix was still alive when we stopped it after 18 minutes of CPU. A unit test guards it instead. Nothing guards the alarm for a rival.
 - The oracle cannot tell which epoch gave a unit back.

@@ -13,6 +13,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use seamline_core::{Position, Row, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Result, Volume};
 use crate::frontier::Frontier;
@@ -65,13 +66,20 @@ impl Floor {
     }
 
     fn absorb(&mut self, key: &str, row: &Row) -> Result<()> {
-        let Some(value) = decided_value(row) else { return Ok(()) };
-        if key == FLOOR_KEY {
+        if key != FLOOR_KEY {
+            // Overruled voters' versions count too, since some servers will have gone by them already.
+            for version in &row.versions {
+                self.frontier.advance(codec::decode(&version.value).map_err(Volume::State.damaged())?);
+            }
+        } else if let Some(value) = decided_value(row) {
             self.edition = codec::decode(value).map_err(Volume::State.damaged())?;
-        } else {
-            self.frontier.advance(codec::decode(value).map_err(Volume::State.damaged())?);
         }
         Ok(())
+    }
+
+    /// Names this floor. Its edition would not do, since a forced root and its old voters use the same numbers.
+    pub fn fingerprint(&self) -> u64 {
+        xxh3_64(&codec::encode(&self.frontier))
     }
 
     /// Holds for as long as this is the floor.

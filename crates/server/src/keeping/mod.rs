@@ -154,7 +154,7 @@ impl Keeping {
     fn is_safe_elsewhere(&self, scope: Scope, topology: &Topology, lanes: &Lanes, now: Moment) -> bool {
         let (hosts, checkpoints) = (topology.voters(scope), lanes.checkpoints(&self.floor, now));
         let has_it = |host: &&ServerId| checkpoints.get(host).is_some_and(|at| at.scopes.contains(&scope));
-        hosts.iter().filter(has_it).count() >= hosts.len().min(2)
+        hosts.iter().filter(has_it).count() >= hosts.len().clamp(1, 2)
     }
 
     fn on_unhosted(&mut self, scope: Scope, root: Scope) {

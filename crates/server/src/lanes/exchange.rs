@@ -59,10 +59,8 @@ impl Lanes {
                 }
                 self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
-            // One floor only rises, so this is another: a forced root's old voters have gone on forgetting too. Each side
-            // now has what the other cannot replay, and if both gave up their scopes, nobody would have any.
-            LaneMessage::Pruned(_, base) if !base.covers(&self.floor) && !self.floor.covers(&base) => {
-                tracing::error!(peer = %from, "a peer has forgotten history by another floor than this server's");
+            LaneMessage::Pruned(_, base) if self.is_another_floor(&base) => {
+                tracing::warn!(peer = %from, "a peer has forgotten history by another floor than this server's");
             }
             LaneMessage::Pruned(pull, base) => {
                 self.skip_to(&base)?;
@@ -81,6 +79,19 @@ impl Lanes {
             LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
         }
         Ok(())
+    }
+
+    /// The history that this server has forgotten, or may.
+    fn forgotten(&self) -> Frontier {
+        self.log.base().positions().chain(self.floor.positions()).collect()
+    }
+
+    /// A peer that is behind on the floor may seem to have another, and then some other peer will answer. But if a forced
+    /// root's old voters have gone on forgetting too, each side has what the other cannot replay. If both gave up their
+    /// scopes for that, nobody would have any.
+    fn is_another_floor(&self, base: &Frontier) -> bool {
+        let forgotten = self.forgotten();
+        !base.covers(&forgotten) && !forgotten.covers(base)
     }
 
     fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
@@ -110,8 +121,7 @@ impl Lanes {
     fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
         let Some(mut missing) = self.log.after(have) else {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
-            let start = self.log.base().positions().chain(self.floor.positions()).collect();
-            context.tell_peer(to, LaneMessage::Pruned(pull, start).into());
+            context.tell_peer(to, LaneMessage::Pruned(pull, self.forgotten()).into());
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);

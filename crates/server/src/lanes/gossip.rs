@@ -30,7 +30,7 @@ pub(crate) struct Gossip {
 pub(super) struct Report {
     /// The scopes that the sender hosts.
     pub digests: Vec<(Scope, Digest)>,
-    /// Its checkpoint, as a difference from this edition of the floor. None if it is not above the floor.
+    /// Its checkpoint, as a difference from the floor with this fingerprint. None if it is not above the floor.
     checkpoint: Option<(u64, Checkpoint)>,
 }
 
@@ -43,12 +43,12 @@ impl Report {
             scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),
         };
         let is_above = checkpoint.frontier.covers(&floor.frontier);
-        Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.edition.number, beyond)) }
+        Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.fingerprint(), beyond)) }
     }
 
-    /// The sender's checkpoint, if it was given against this same floor.
-    pub fn checkpoint(&self, floor: &Floor) -> Option<Checkpoint> {
-        let (_, beyond) = self.checkpoint.as_ref().filter(|(number, _)| *number == floor.edition.number)?;
+    /// The sender's checkpoint, if it was given against this same floor, whose fingerprint is given.
+    pub fn checkpoint(&self, floor: &Floor, fingerprint: u64) -> Option<Checkpoint> {
+        let (_, beyond) = self.checkpoint.as_ref().filter(|(theirs, _)| *theirs == fingerprint)?;
         let frontier = floor.frontier.positions().chain(beyond.frontier.positions()).collect();
         Some(Checkpoint { frontier, scopes: beyond.scopes.clone() })
     }

@@ -205,7 +205,11 @@ impl Lanes {
 
     /// The checkpoints of the peers that are present and above the floor.
     pub fn checkpoints(&self, floor: &Floor, now: Moment) -> BTreeMap<ServerId, Checkpoint> {
-        self.peers.reports(now).filter_map(|(peer, report)| Some((peer, report.checkpoint(floor)?))).collect()
+        let fingerprint = floor.fingerprint();
+        self.peers
+            .reports(now)
+            .filter_map(|(peer, report)| Some((peer, report.checkpoint(floor, fingerprint)?)))
+            .collect()
     }
 
     /// Syncs the log, sends what was held back and asks for overdue causes. Returns when it next wants to be called.
