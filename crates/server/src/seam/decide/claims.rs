@@ -100,7 +100,9 @@ impl Draft<'_> {
         // Gather the slices, or recall some idle units, in good time: before any customer has to wait for that.
         if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
             self.recall(&claim.item, Recall::default());
-        } else if let units @ 1.. = policy::early_recall_units(item, claim, extra.len()) {
+        } else if let units @ 1.. = policy::early_recall_units(item)
+            && !claim.for_later
+        {
             self.recall(&claim.item, Recall { units, ..Recall::default() });
         }
         self.top_up(&claim.item, home);

@@ -4,7 +4,7 @@
 //! nothing; a mean one sends every sale to the seam. `examples/grant_policy.rs` measures this one, and
 //! `journal/grant-policy.md` and `journal/dealing-stock.md` have its rivals.
 
-use seamline_core::rights::{Claim, Item, Totals};
+use seamline_core::rights::{Claim, Item};
 
 use super::dealing::Outlook;
 
@@ -30,18 +30,15 @@ pub fn can_fill(item: &Item, claim: &Claim) -> bool {
     spare.is_some_and(|spare| extra_units(item, spare, claim.extra) == claim.extra)
 }
 
-/// How many idle units to recall, from the largest loans, after a claim was granted with so many extra units.
+/// How many idle units to recall, from the largest loans, although the customer who just asked was served.
 ///
 /// Once a customer has to wait, every idle loan is recalled, and no till can sell offline until it has stocked
 /// up again. Taking a little from those who have most, in good time, puts that off until stock really runs out.
-/// It also evens things out when the tills that opened first have taken so much that later ones go short.
-pub fn early_recall_units(item: &Item, claim: &Claim, extra: u64) -> u64 {
-    let Totals { idle, loans, .. } = Outlook::of(item).lent;
-    let is_low = !claim.for_later && item.free.len() < idle / LOW_STOCK_DIVISOR;
-    let is_uneven = extra < claim.extra.min((idle / loans.max(1)).div_ceil(2));
+pub fn early_recall_units(item: &Item) -> u64 {
+    let idle = Outlook::of(item).lent.idle;
     // A slice runs low while the item is still plentiful, so that is for the root to judge.
-    let is_due = (is_low || is_uneven) && item.slice.is_none() && !item.recalling;
-    if is_due { idle / EARLY_RECALL_DIVISOR } else { 0 }
+    let is_low = item.slice.is_none() && item.free.len() < idle / LOW_STOCK_DIVISOR;
+    if is_low && !item.recalling { idle / EARLY_RECALL_DIVISOR } else { 0 }
 }
 
 /// How many units to deal to one of so many sites: an even share of half of what is free beyond the reserve.
