@@ -17,10 +17,6 @@ use crate::Error;
 
 /// Demand fades by a factor of e in this time, so a steady seller holds one to two such spells of sales.
 const MEMORY: Duration = Duration::from_secs(300);
-/// An item that a till has only begun to sell is stocked as if it had sold at that rate for this long.
-const YOUNG_SPAN: Duration = Duration::from_secs(200);
-/// Added to the time for which it has been sold, so that two customers in a row are not taken for a rush.
-const SPAN_PADDING: Duration = Duration::from_secs(30);
 /// One customer is chance. A second, before the first has half faded, is demand.
 const REQUESTS_MIN: f64 = 1.5;
 /// Standard deviations of Poisson noise that a forecast's low mark covers.
@@ -76,8 +72,6 @@ struct Observed {
     /// Faded sums, as of `at`.
     requests: f64,
     units: f64,
-    /// The time since the first request, faded likewise.
-    span_s: f64,
     at: Moment,
     /// Seats are held only when the app asks, and only a grant shows that an item has none.
     is_counted: bool,
@@ -135,7 +129,6 @@ impl Demand {
     pub fn asked(&mut self, now: Moment, item: &ItemId, units: u64) {
         let observed = self.observe(now, item);
         let fade = observed.fade(now);
-        observed.span_s = if observed.requests > 0.0 { observed.faded_span_s(fade) } else { 0.0 };
         observed.requests = observed.requests * fade + 1.0;
         observed.units = observed.units * fade + units as f64;
         observed.at = now;
@@ -216,17 +209,12 @@ impl Observed {
         (-(now - self.at).div_duration_f64(MEMORY)).exp()
     }
 
-    fn faded_span_s(&self, fade: f64) -> f64 {
-        self.span_s * fade + MEMORY.as_secs_f64() * (1.0 - fade)
-    }
-
     fn level(&self, now: Moment) -> Level {
         let fade = self.fade(now);
         if !self.is_counted || self.requests * fade < REQUESTS_MIN {
             return Level::default();
         }
-        let youth = YOUNG_SPAN.as_secs_f64() / (self.faded_span_s(fade) + SPAN_PADDING.as_secs_f64());
-        let recent = ((self.units * fade * youth.max(1.0)).round() as u64).min(UNITS_MAX);
+        let recent = ((self.units * fade).round() as u64).min(UNITS_MAX);
         Level { low: recent, high: 2 * recent }
     }
 }
