@@ -53,3 +53,17 @@ thing sinks greedy: the first tills take it all, a customer elsewhere has to wai
 - The constants were picked from about fifty combinations on these same scenarios, and the "4 h" row is sensitive to them: with a sixteenth
   in place of an eighth, its fill was 92.7%. A small-shares variant that recalled everything reached 96.5% there, but 23% in the last scenario.
   So trust the shape more than the digits.
+
+## First come, most served
+
+**Built, measured, and taken out again.** With seed 21084, `offline.toml` had a fill of 85%. In [the model](rations.md) the same seed had 74%, though its bound was 100%. Two sales in five were of an item that would last the fleet
+one to four outages, and only a third of those were filled. Our reading is that the sites which open first take their whole forecast, and the one that is cut off opened last. Of 33 other seeds, three were under 95% in the model.
+
+| | model: that seed | model: mean of 24 new seeds with less stock | real processes: that seed; another |
+| --- | ---: | ---: | ---: |
+| as it is | 74% | 91.0% | 86; 99% |
+| a till judges an item that it has only begun to sell by its rate (`7dac395`) | 75% | 91.5% | 85; 99% |
+| and one that gets under half the average loan causes a recall of the largest (`c80434a`) | 95% | 93.9% | **79; 89%** |
+
+The real runs are one each. In the last row's, the backlog's tills could make only 59 and 80% of their sales, since the largest loans were the ones that they had asked to `hold`. That is how rations lost too, and again we
+had tuned on a model with no backlog. Halving every till's share instead gave 97% in the model, but 5% of sales then waited for the root. The next try should tell a `hold` from a forecast, and even out only forecasts.
