@@ -255,6 +255,10 @@ class Gateway(Client):
         self.note("got" if what == "sent" else f"{what} got", id=key, status=status, line=line)
         return status, answer
 
+    def hear(self, of, asked_at, event):
+        content = keys(event["rows"]) if of == "rows" else {"sales": event["sales"]}
+        self.note("stream", of=of, asked_at=asked_at, reset=event["reset"], **content)
+
     def follow(self, of, away_s):
         """A reader of the stream, which hangs up now and then and comes back with its token."""
         token = None
@@ -266,8 +270,7 @@ class Gateway(Client):
                 for text in connection.getresponse():
                     if text.startswith(b"data:") and text.endswith(b"\n"):
                         event = json.loads(text[5:])
-                        content = keys(event["rows"]) if of == "rows" else {"sales": event["sales"]}
-                        self.note("stream", of=of, asked_at=asked_at, reset=event["reset"], **content)
+                        self.hear(of, asked_at, event)
                         token = event["token"]
                         if time.time() > until:
                             break

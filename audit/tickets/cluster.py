@@ -23,13 +23,13 @@ def wait_until(condition, what, limit_s=180):
 
 
 class Cluster:
-    def __init__(self, given, network, note):
+    def __init__(self, given, network, note, tuning):
         self.given, self.network, self.note = given, network, note
         self.folder, self.draw = given.folder / "cluster", random.Random(given.seed)
         self.servers, self.disks = {}, {}
         self.calm = threading.Lock()  # Whoever holds it has no fault of a server to fear but their own.
         addresses = [f"127.0.0.1:{self.port(number)}" for number in range(1, 6)]
-        found_cluster(given.binary, self.folder, addresses, HOSTS, SMALL_LOGS if given.small_logs else {})
+        found_cluster(given.binary, self.folder, addresses, HOSTS, tuning)
         for number in range(1, 6):
             self.add(number, "--found")
         self.wait_until_repaired()

@@ -16,7 +16,7 @@ from pathlib import Path
 from ..processes import SCOPES, Device, make_token
 from . import judge
 from .clients import Gateway, Handheld, digest, keys
-from .cluster import Cluster, wait_until
+from .cluster import SMALL_LOGS, Cluster, wait_until
 from .hardware import Network, spawn
 from .history import BULK_ROWS, SEATS
 from .workload import SEASON_S, Workload, catalog
@@ -68,7 +68,7 @@ def together(jobs):
 class Run:
     def __init__(self, given, note):
         self.given, self.note, self.backup = given, note, given.folder / "backup"
-        self.cluster = Cluster(given, Network(given.port), note)
+        self.cluster = Cluster(given, Network(given.port), note, SMALL_LOGS if given.small_logs else {})
         self.handhelds = [Handheld(self.cluster, f"{site}-{name}", site, kind, can_fill, is_gate="gate" in name)
                           for site in SITES for name, kind, can_fill in [*HANDHELDS, SDK_GATES[site]]]
         self.gateways = [Gateway(self.cluster, f"{site}-web", site, "gateway", site == "east", port=given.port + 98 + n) for n, site in enumerate(SITES)]

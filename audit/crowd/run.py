@@ -1,0 +1,199 @@
+"""A crowd of devices watches one large list, loses its servers together, and catches up under further faults.
+
+After audit/tickets/build, run `unshare -Urm python3 -m audit.crowd.run FOLDER` at the root of the clone.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import sys
+import time
+import types
+from pathlib import Path
+
+from ..tickets.cluster import HOSTS, Cluster, wait_until
+from ..tickets.hardware import Network, frozen, spawn
+from ..tickets.run import Recorder, together
+from . import judge
+from .clients import LIST, WRITERS, Stream, Watcher, Writer, compact
+
+TUNINGS = {
+    "default": {},
+    "small": {"recent_bytes": 1 << 17, "page_bytes": 1 << 13, "tombstones": 2000},
+    "tiny": {"recent_bytes": 1 << 14, "page_bytes": 1 << 11, "tombstones": 100, "checkpoint_interval_ms": 1000,
+             "segment_bytes": 1 << 16, "log_bytes_min": 1 << 17, "log_bytes_max": 1 << 19},
+    "pages": {"page_bytes": 1 << 11},
+}
+ABSENCES = ["linger", "restart", "empty_disk", "old_disk", "fall_behind", "move"]
+CONVERGE_WITHIN_S = 120
+
+
+class Rationing(Network):
+    """While `on_spent` is set, each device's link ends after a random number of bytes, so mostly in mid catch-up."""
+
+    on_spent = None
+
+    def _relay(self, source, sink, ends, link):
+        def recv(most):
+            nonlocal left
+            chunk = source.recv(most)
+            if not (on_spent := self.on_spent) or link[0].startswith("server"):
+                return chunk
+            if left <= 0:
+                return on_spent(link[0])
+            left -= len(chunk)
+            return chunk[:len(chunk) + min(left, 0)]
+
+        left = int(2 ** random.uniform(13, 19))
+        super()._relay(types.SimpleNamespace(recv=recv) if source is ends[1] else source, sink, ends, link)
+
+
+class Run:
+    def __init__(self, given, note):
+        self.given, self.note, self.network = given, note, Rationing(given.port)
+        self.cluster = cluster = Cluster(given, self.network, note, TUNINGS[given.tuning])
+        self.draw, self.hosts, self.doomed, self.is_lagging = cluster.draw, HOSTS["east"], set(), contextlib.ExitStack()
+        self.writers = [Writer(cluster, name) for name in WRITERS]
+        wide, narrow = {"east": LIST, "tour": LIST}, {"east": f"{LIST}east/w0/"}
+        kinds = ["kotlin", "python", "python", "python"] + ["json"] * given.devices
+        self.watchers = [Watcher(cluster, f"gate{n}", kinds[n], narrow if n % 6 == 5 else wide, 300 * (n % 7 == 6)) for n in range(given.devices)]
+        self.stream = Stream(cluster, "gateway", "east", "gateway", False, port=given.port + 98)
+        self.clients = [*self.writers, *self.watchers, self.stream]
+
+    def open(self):
+        for client in self.clients:
+            client.start()
+        together([(client.wait_until_open,) for client in self.clients])
+        spawn(self.stream.follow, "rows", 2)
+        together([(writer.fill,) for writer in self.writers])
+
+    def only(self, *hosts):
+        """The crowd can reach just these servers. So can one writer, whose outbox then has to wait with it."""
+        ports = set(map(self.cluster.port, hosts))
+        return self.network.cut(lambda caller, port: caller.startswith(("gate", "w1")) and port not in ports)
+
+    def strike(self, absence, server):
+        """What happens while the crowd is away, to the server that it will come back to."""
+        if absence in ("empty_disk", "old_disk"):
+            return getattr(self.cluster, absence)(server)
+        if absence == "restart":
+            return self.cluster.kill(server)
+        if absence == "fall_behind":
+            name, own_port = f"server{server.number}", self.cluster.port(server.number)
+            self.is_lagging.enter_context(self.network.cut(lambda caller, port: caller == name or (port == own_port and caller.startswith("server"))))
+        self.cluster.linger()
+        if absence == "move":
+            self.hosts = self.draw.sample(list(self.cluster.servers), 3)
+            self.move("--no-wait")
+
+    def move(self, *flags):
+        self.cluster.command("cluster", "move", "east", "--to", ",".join(map(str, self.hosts)), *flags)
+
+    def spent(self, name):
+        self.note(name, "fault", fault="link ended by bytes")
+        if random.random() < 0.15:
+            self.doomed.add(name)
+
+    def visit(self, host):
+        """The crowd has this host alone, which may be starved of CPU, have its links rationed, and then be killed."""
+        server, ends = self.cluster.servers[host], time.time() + self.draw.uniform(0.7, 3.5)
+        is_starved, is_rationed, dies = (self.draw.random() < share for share in (0.4, 0.6, 0.25))
+        self.note(f"server{host}", "fault", fault="visit" + ", starved" * is_starved + ", killed" * dies)
+        self.network.on_spent = self.spent if is_rationed else None
+        with self.only(host):
+            while time.time() < ends:
+                with frozen(server.process) if is_starved else contextlib.nullcontext():
+                    time.sleep(random.uniform(0.03, 0.25))
+                time.sleep(0.02)
+            if dies:
+                assert server.process.poll() is None, "a server stopped by itself"
+                server.stop()
+                server.start()
+        self.network.on_spent = None
+
+    def upset(self, until):
+        absences = []
+        while time.time() < until:
+            absences = absences or self.draw.sample(ABSENCES, len(ABSENCES))
+            absence, host = absences.pop(), self.draw.choice(self.hosts)
+            self.note(f"server{host}", "fault", fault=f"absence, {absence}")
+            with self.is_lagging:
+                with self.only():
+                    self.strike(absence, self.cluster.servers[host])
+                self.visit(host)
+                for _ in range(self.draw.randint(0, 3)):
+                    self.visit(self.draw.choice(self.hosts))
+            if absence == "move":
+                self.move()
+            time.sleep(self.draw.uniform(1, 4))
+
+    def suffer(self, client, until):
+        """A device dies when its ration does, and now and then besides. Between times it reads all that it holds."""
+        faults = ["kill", "pause"] + ["copy", "copy", "old_disk", "empty_disk"] * (client is not self.stream)
+        while time.time() < until:
+            time.sleep(0.05)
+            fault = "kill" if client.name in self.doomed else client.draw.choice(faults) if random.random() < 0.001 else None
+            if fault and {"old_disk": client.copied_at, "copy": client.has_opened}.get(fault, True):
+                client.note("fault", fault=f"device, {fault}" + " as its link ended" * (client.name in self.doomed))
+                self.doomed.discard(client.name)
+                getattr(client, fault)()
+            elif client.process.poll() is not None:
+                client.kill()
+            elif client is not self.stream and random.random() < 0.005:
+                spawn(client.read)
+
+    def trade(self):
+        until = time.time() + self.given.seconds
+        jobs = [(writer.work, until) for writer in self.writers] + [(self.suffer, client, until) for client in [*self.watchers, self.stream]]
+        together([*jobs, (self.upset, until)])
+        self.cluster.wait_until_repaired()
+
+    def converge(self):
+        """Nobody calls `sync`, which could wake a feed that had stalled. The judge names whoever has not arrived."""
+        def has_arrived(client):
+            live = dict(list(client.shapes.items())[:None if client.kind == "json" else 1])
+            return all(client.heads.get(key) == number for key, number in heads.items() if judge.covers(live, key))
+
+        heads = {f"{LIST}{scope}/{writer.name}/head": number
+                 for writer in self.writers for number in [next(writer.numbers) - 1] for scope in writer.scopes}
+        together([(client.wait_until_open,) for client in self.clients])
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: all(map(has_arrived, self.clients)), "all have arrived", CONVERGE_WITHIN_S)
+        together([(client.read,) for client in self.writers + self.watchers])
+        for scope in ("east", "tour"):
+            rows = map(json.loads, self.cluster.command("export", scope, "--rows=-", f"--prefix={LIST}").stdout.splitlines())
+            self.note("export", "view", source=f"export {scope}", shapes={scope: LIST}, reset=True, rows=compact(rows))
+        for server in self.cluster.servers.values():
+            self.note(f"server{server.number}", "counters", counters=server.status()["counters"])
+        for client in self.clients:
+            client.stop()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--binary", type=Path, default=Path("target/audit/seamline").resolve(), help="with the SDKs' builds beside it")
+    parser.add_argument("--port", type=int, default=16200, help="the first of 100")
+    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--seed", default="1")
+    parser.add_argument("--devices", type=int, default=36)
+    parser.add_argument("--rows", type=int, default=2500, help="of each writer, in each of its scopes")
+    parser.add_argument("--tuning", choices=TUNINGS, default="small")
+    given = parser.parse_args()
+    given.folder.mkdir(parents=True)
+    recorder = Recorder(given.folder / "record.gz")
+    run = Run(given, recorder.note)
+    try:
+        for phase in (run.open, run.trade, run.converge):
+            recorder.note("audit", "phase", phase=phase.__name__)
+            phase()
+    finally:
+        recorder.close()
+        for node in [*run.clients, *run.cluster.servers.values()]:
+            node.process.kill()
+    sys.exit(judge.main(given.folder / "record.gz"))
+
+
+if __name__ == "__main__":
+    main()
