@@ -73,10 +73,11 @@ class Writer(Watcher):
     def __init__(self, cluster, name):
         home, self.scopes = WRITERS[name]
         super().__init__(cluster, name, "json", {home: LIST, "tour": LIST})
-        self.numbers = itertools.count(1)
+        self.number = 0
 
     def write(self, names, removed_share):
-        number, rows = next(self.numbers), {}
+        self.number += 1
+        number, rows = self.number, {}
         for scope, name in itertools.product(self.scopes, names):
             value = f"{number}:{hashlib.shake_128(f'{number}/{name}'.encode()).hexdigest(self.draw.choice([10, 40, 200]))}"
             rows[f"{LIST}{scope}/{self.name}/{name}"] = None if self.draw.random() < removed_share else value
@@ -90,10 +91,10 @@ class Writer(Watcher):
         for first in range(0, self.given.rows, 200):
             self.write(range(first, min(first + 200, self.given.rows)), 0)
 
-    def work(self, until):
+    def work(self, is_over):
         """Spells of a few seconds: with no removals, some or many, over a few hot rows or all of them, or at rest."""
-        while time.time() < until:
-            spell_ends, removed_share = min(until, time.time() + self.draw.uniform(1, 5)), self.draw.choice([0, 0, 0.02, 0.4])
+        while not is_over.is_set():
+            spell_ends, removed_share = time.time() + self.draw.uniform(1, 5), self.draw.choice([0, 0, 0.02, 0.4])
             spread, sizes = self.draw.choice([30, self.given.rows, self.given.rows]), self.draw.choice([[], [1], [1, 3, 8], [1, 3, 8, 60]])
             while time.time() < spell_ends:
                 if sizes:

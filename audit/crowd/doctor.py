@@ -16,13 +16,13 @@ def largest_change(notes, source):
     return max((view for view in views(notes, source) if not view["reset"]), key=lambda view: len(view["rows"]))["rows"]
 
 
-def miss_an_overwrite(notes, source="live east"):
+def spoil_a_row(notes, source="live east"):
     rows = largest_change(notes, source)
     rows |= {next(key for key, value in rows.items() if value and "head" not in key): "1:0"}
 
 
-def miss_one_in_the_stream(notes):
-    miss_an_overwrite(notes, "stream")
+def spoil_one_in_the_stream(notes):
+    spoil_a_row(notes, "stream")
 
 
 def miss_removals(notes):
@@ -68,8 +68,8 @@ def invent_a_row(notes):
 
 
 FORGERIES = {
-    miss_an_overwrite: "one_whole_cut",
-    miss_one_in_the_stream: "one_whole_cut",
+    spoil_a_row: "one_whole_cut",
+    spoil_one_in_the_stream: "one_whole_cut",
     miss_removals: "one_whole_cut",
     show_a_catch_up_in_two_steps: "one_whole_cut",
     show_one_scope_late: "whole_across_scopes",

@@ -128,6 +128,10 @@ class Judge:
     def on_counters(self, who, counters, **_):
         self.expect("no_alarm", not any(counters[alarm] for alarm in ALARMS), who, counters)
 
+    def on_waited(self, seconds, late, **_):
+        self.expect("catches_up", not late, late)
+        self.counts["seconds until all had caught up"] = max(round(seconds), self.counts["seconds until all had caught up"])
+
     def on_fault(self, fault, **_):
         self.counts[fault] += 1
 

@@ -8,6 +8,7 @@ import contextlib
 import json
 import random
 import sys
+import threading
 import time
 import types
 from pathlib import Path
@@ -26,7 +27,7 @@ TUNINGS = {
     "pages": {"page_bytes": 1 << 11},
 }
 ABSENCES = ["linger", "restart", "empty_disk", "old_disk", "fall_behind", "move"]
-CONVERGE_WITHIN_S = 120
+CATCH_UP_WITHIN_S = 120
 
 
 class Rationing(Network):
@@ -112,6 +113,13 @@ class Run:
                 server.start()
         self.network.on_spent = None
 
+    def roam(self):
+        """Every host can be reached, but no link lasts, so one catch-up is served by several."""
+        self.note("crowd", "fault", fault="roam")
+        self.network.on_spent = self.spent
+        time.sleep(self.draw.uniform(2, 5))
+        self.network.on_spent = None
+
     def upset(self, until):
         absences = []
         while time.time() < until:
@@ -124,6 +132,8 @@ class Run:
                 self.visit(host)
                 for _ in range(self.draw.randint(0, 3)):
                     self.visit(self.draw.choice(self.hosts))
+                if self.draw.random() < 0.5:
+                    self.roam()
             if absence == "move":
                 self.move()
             time.sleep(self.draw.uniform(1, 4))
@@ -144,22 +154,31 @@ class Run:
                 spawn(client.read)
 
     def trade(self):
-        until = time.time() + self.given.seconds
-        jobs = [(writer.work, until) for writer in self.writers] + [(self.suffer, client, until) for client in [*self.watchers, self.stream]]
-        together([*jobs, (self.upset, until)])
-        self.cluster.wait_until_repaired()
+        """The writers go on after the last fault, until everybody has what they had written by then."""
+        def suffer_and_recover():
+            together([(self.upset, until), *((self.suffer, client, until) for client in [*self.watchers, self.stream])])
+            self.cluster.wait_until_repaired()
+            self.wait_for_all()
+            is_over.set()
 
-    def converge(self):
-        """Nobody calls `sync`, which could wake a feed that had stalled. The judge names whoever has not arrived."""
+        until, is_over = time.time() + self.given.seconds, threading.Event()
+        together([(suffer_and_recover,), *((writer.work, is_over) for writer in self.writers)])
+
+    def wait_for_all(self):
+        """Nobody calls `sync`, which could wake a feed that had stalled."""
         def has_arrived(client):
             live = dict(list(client.shapes.items())[:None if client.kind == "json" else 1])
-            return all(client.heads.get(key) == number for key, number in heads.items() if judge.covers(live, key))
+            return all(client.heads.get(key, 0) >= number for key, number in heads.items() if judge.covers(live, key))
 
-        heads = {f"{LIST}{scope}/{writer.name}/head": number
-                 for writer in self.writers for number in [next(writer.numbers) - 1] for scope in writer.scopes}
+        began = time.time()
+        heads = {f"{LIST}{scope}/{writer.name}/head": writer.number for writer in self.writers for scope in writer.scopes}
         together([(client.wait_until_open,) for client in self.clients])
         with contextlib.suppress(AssertionError):
-            wait_until(lambda: all(map(has_arrived, self.clients)), "all have arrived", CONVERGE_WITHIN_S)
+            wait_until(lambda: all(map(has_arrived, self.clients)), "all have arrived", CATCH_UP_WITHIN_S)
+        self.note("audit", "waited", seconds=time.time() - began, late=[client.name for client in self.clients if not has_arrived(client)])
+
+    def converge(self):
+        self.wait_for_all()
         together([(client.read,) for client in self.writers + self.watchers])
         for scope in ("east", "tour"):
             rows = map(json.loads, self.cluster.command("export", scope, "--rows=-", f"--prefix={LIST}").stdout.splitlines())
