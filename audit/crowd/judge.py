@@ -118,9 +118,9 @@ class Judge:
     def on_error(self, who, at, op, error, **_):
         self.expect("answered", op.startswith("watch") and error["code"] == "unavailable", who, at, op, error)
 
-    def on_exit(self, who, at, has_opened, said, **_):
+    def on_exit(self, who, at, has_opened, said, status=None, **_):
         """Enrolling needs a network."""
-        self.expect("answered", not has_opened, who, at, "stopped by itself", said)
+        self.expect("answered", not has_opened, who, at, "stopped by itself", status, said)
 
     def on_watch_failed(self, who, at, line, **_):
         self.expect("answered", False, who, at, line)

@@ -56,7 +56,7 @@ class Client:
 
     def stop(self):
         if self.process.poll() is not None:
-            self.note("exit", has_opened=self.has_opened, kind=self.kind, said=self.log.read_text()[-400:])
+            self.note("exit", has_opened=self.has_opened, kind=self.kind, status=self.process.returncode, said=self.log.read_text()[-400:])
         self.end()
         self.cluster.network.reset(lambda caller, _: caller == self.name)
 
