@@ -28,6 +28,8 @@ def lacking(heads, clock):
 
 
 class Rows:
+    """A replica, with the sum of each part."""
+
     def __init__(self):
         self.rows, self.sums, self.heads = {}, collections.Counter(), {}
 
@@ -104,8 +106,9 @@ class Judge:
             number, sums = int(view.rows.get(f"{part}head", "0").partition("|")[0]), self.sums[part]
             is_whole = number < len(sums) and view.sums[part] == sums[number]
             self.expect("one_whole_cut", is_whole, *where, part, number, *([] if is_whole else self.differences(part, number, view)))
-            if heads.setdefault(PARTS[part], min(number, len(sums) - 1)) != number or PARTS[part] == "w2" and len(shapes) > 1:
+            if PARTS[part] in heads:
                 self.expect("whole_across_scopes", heads[PARTS[part]] == number, *where, part, number, heads)
+            heads[PARTS[part]] = min(number, len(sums) - 1)
         for writer, number in heads.items():
             self.expect("after_its_causes", not (missing := lacking(heads, self.causes[writer][number])), *where, writer, number, missing)
         behind = lacking(heads, self.floors.get((who, id), {})) | lacking(heads, {} if source == "read" else before)
@@ -118,7 +121,7 @@ class Judge:
     def on_error(self, who, at, op, error, **_):
         self.expect("answered", op.startswith("watch") and error["code"] == "unavailable", who, at, op, error)
 
-    def on_exit(self, who, at, has_opened, said, status=None, **_):
+    def on_exit(self, who, at, has_opened, said, status, **_):
         """Enrolling needs a network."""
         self.expect("answered", not has_opened, who, at, "stopped by itself", status, said)
 

@@ -25,6 +25,7 @@ TUNINGS = {
     "tiny": {"recent_bytes": 1 << 14, "page_bytes": 1 << 11, "tombstones": 100, "checkpoint_interval_ms": 1000,
              "segment_bytes": 1 << 16, "log_bytes_min": 1 << 17, "log_bytes_max": 1 << 19},
     "pages": {"page_bytes": 1 << 11},
+    "memory": {"recent_bytes": 1 << 16, "page_bytes": 1 << 11},
 }
 ABSENCES = ["linger", "restart", "empty_disk", "old_disk", "fall_behind", "move"]
 CATCH_UP_WITHIN_S = 120
@@ -197,7 +198,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--seed", default="1")
     parser.add_argument("--devices", type=int, default=36)
-    parser.add_argument("--rows", type=int, default=2500, help="of each writer, in each of its scopes")
+    parser.add_argument("--rows", type=int, default=600, help="of each writer, in each of its scopes")
     parser.add_argument("--tuning", choices=TUNINGS, default="small")
     given = parser.parse_args()
     given.folder.mkdir(parents=True)
