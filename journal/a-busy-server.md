@@ -28,6 +28,16 @@ One run each, adding a change at a time:
 
 The first two rows also failed the check that final reads agree, as a fleet that is not at rest may. Single runs differ by more than the last three rows do.
 
+Those builds had no link-time optimisation. With it, a quarter of a core is nearer the edge, and the old code collapses only sometimes. Here old and new ran side by side on four new seeds, with the cores swapped for the last two, and other work on the machine:
+
+| | `e308eaf` | `26a1245` |
+| --- | ---: | ---: |
+| worst 5 s of the fault, s | 1.5; 3.7; 79; 9.5 | 4.0; 4.1; 8.3; 7.9 |
+| p99 outside it, s | 0.5; 4.3; 36; 2.9 | 2.9; 2.4; 2.2; 2.0 |
+| server CPU a sale, µs | 632; 669; 913; 677 | 609; 578; 646; 623 |
+
+So the gain is that there was no collapse. Short of one it is no faster, and in the first pair it was clearly slower, from before the fault, for a reason that we did not find.
+
 With half a core for each main thread, `offline.toml` cut to 75 s looked like the EPYC's. One run each, before and with the fifth row's code:
 
 | | backlog safe | at the gates | tap to gate, p50; p99 |

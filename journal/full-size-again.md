@@ -87,3 +87,17 @@ too little slack on cores that are shared with 474 devices.
 
 False refusals in trade were still 5.3%, although the lab now counts grants on their way as stranded, and [the model](rations.md) said 0.5%. We did not separate those that the collapse caused.
 Past sales again all but stopped for half a minute of the set-up, so dropping stale claims was not the cure for that.
+
+## A fourth run, without the collapse
+
+At `26a1245`, once, on 38 machines as before, after [the changes for a busy server](a-busy-server.md). From outside, the median machine was at 68% of its CPU and 15% of its memory, and the busiest at 80%.
+The killed server caught up in 23 s. Nobody stood aside, and two servers each shed a third of their devices once. The rate, the fault window (1.6 s) and false refusals in trade (0.8%) now meet their targets. [The rest](../docs/benchmarks.md#at-full-size) do not.
+
+- **The worst site's p99 was 3.8 s.** Five servers logged 150 to 600 slow turns each, and the other 25 at most 43. In one sample of 10 s, main threads were at 33 to 85% of a core, and the hypervisor took up to 4.6 of a machine's 8 cores.
+  Four of those five were the busiest main threads, and the fifth was on that machine. Scans, which involve no seam, were as late (3.0 s), so this is a lack of CPU and not the policy. The busiest thread's profile was flat again:
+  allocation 15%, the kernel 11%, comparing and copying 9%, and decoding, merging and encoding sets of units 8%. With enough CPU the p99 would still be [a trip to the root](rations.md).
+- **False refusals in the flash sale were 46%,** where the runs before had 12.5%. By the second, they were 70% in ten of the rush's fifteen seconds and none in the other five. Seventy in a hundred ask for any seat, and all were told "held by others".
+  So it is all or nothing: whether the next 5 s have one moment with no refunded seat on its way to a new owner. We don't know whether the rise is chance, or the price of far desks now [leaving such seats](a-rush-on-one-machine.md) more reliably (`be6caea`).
+- **In trade** they have the same cause. Most came in the first 20 s, as the best-sellers ran out. The worst item then had 79 refunded units in flight, and those that we looked at were sold again 0.2 to 0.4 s later.
+
+Past sales still all but stop for 40 s of the set-up, and we have not found out why.

@@ -58,6 +58,7 @@ thing sinks greedy: the first tills take it all, a customer elsewhere has to wai
 
 **Built, measured, and taken out again.** With seed 21084, `offline.toml` had a fill of 85%. In [the model](rations.md) the same seed had 74%, though its bound was 100%. Two sales in five were of an item that would last the fleet
 one to four outages, and only a third of those were filled. Our reading is that the sites which open first take their whole forecast, and the one that is cut off opened last. Of 33 other seeds, three were under 95% in the model.
+On real processes seed 18881 had 84% too, which we have not looked into.
 
 | | model: that seed | model: mean of 24 new seeds with less stock | real processes: that seed; another |
 | --- | ---: | ---: | ---: |

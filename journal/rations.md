@@ -70,7 +70,7 @@ Three more runs were starved of CPU, and are left out. None had a violation.
 
 **Choice: 1, for now.** Rations meet no target that was missed, and lose one that was met. The model has no backlog, so it could not show that. We think that the backlog's tills hold most of a best-seller,
 so the other sites' rations are tiny, and they recall from tills that are about to be cut off. Today's recalls go to the largest loans, which are the backlog's own. We did not prove it.
-The next try should start from `2d2ad4f`, give the model a backlog, and leave a till its forecast while the root has units free.
+[Another try](grant-policy.md#first-come-most-served) lost the same way. The next should start from `2d2ad4f`, give the model a backlog, and leave a till its forecast while the root has units free.
 
 ## What we got wrong, and how far to trust it
 
