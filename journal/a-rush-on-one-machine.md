@@ -33,6 +33,9 @@ Even in the small rush, on an idle machine, losers' p99 was 107 to 111 ms. Each 
 
 The price is fairness: while there is a crowd near the seam, far customers get no refunded seats. They seldom won that race before.
 
+**A far desk could think itself near.** We timed a round trip from the claim's last sending, and kept the quickest. So an answer that came just after a resend switched all this off for the whole rush: six test desks then forwarded
+30 to 36 claims for one refunded seat, and not none. It is now timed from when the desk took the claim (`be6caea`). Ignoring resent claims was only reasoned about. We did not measure the change by itself, and it [may have raised false refusals](full-size-again.md#a-fourth-run-without-the-collapse).
+
 ## What a refused request costs a till
 
 About 330 µs, spread over 700 functions on 440 pages of code, none above 4%. Each change ran beside the plain build, at the same time:
