@@ -25,8 +25,9 @@ pub struct Arguments {
     /// How many tokens to make
     #[arg(long, value_name = "N", default_value_t = 1)]
     count: u32,
-    /// What the device may do: member, operator (who may also change stock), or one of the cluster's own roles
-    #[arg(long, default_value = "member")]
+    /// What the device may do: one of the cluster's own roles, such as till or gate; member, who reads, writes, sells
+    /// and refunds anywhere; or operator, who also changes stock
+    #[arg(long)]
     role: Role,
     /// For how many days an unused token is good
     #[arg(long, value_name = "N", default_value_t = 30)]

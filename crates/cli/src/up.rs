@@ -82,7 +82,7 @@ Each console shows the whole cluster. The password is {password}
 
 In another terminal, make a token and start a device with it:
 
-  TOKEN=$({program} token --cluster {directory} --home {home} --name till)
+  TOKEN=$({program} token --cluster {directory} --home {home} --name till --role member)
   {program} device --data {directory}/till --token $TOKEN
 
 The servers' logs are in {directory}. Ctrl-C stops them."

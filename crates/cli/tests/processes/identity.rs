@@ -98,7 +98,7 @@ async fn a_devices_certificate_cannot_run_a_server() {
 #[tokio::test]
 async fn an_expired_token_is_refused() {
     let cluster = Cluster::start(3).await;
-    let mut command = cluster.command("token", "--cluster . --home north --name till --days 0");
+    let mut command = cluster.command("token", "--cluster . --home north --name till --role member --days 0");
     let verdict =
         RawDevice::enrol(&output_of(&mut command).await.parse().unwrap(), &DeviceKey::generate()).await;
     assert!(matches!(verdict, Err(EnrolError::Refused(EnrolRefusal::Expired))), "{verdict:?}");

@@ -28,9 +28,8 @@ async fn stop(mut up: Child, signal: Signal) -> bool {
 }
 
 async fn new_device(directory: &Path, name: &str) -> Device {
-    let token =
-        output_of(seamline("token").args(["--home", "north", "--name", name, "--cluster"]).arg(directory))
-            .await;
+    let arguments = ["--home", "north", "--name", name, "--role", "member", "--cluster"];
+    let token = output_of(seamline("token").args(arguments).arg(directory)).await;
     Device::open(Options::new(directory.join(name)).token(token.parse().unwrap())).await.unwrap()
 }
 
