@@ -236,3 +236,13 @@ async fn with_a_seam_down_held_rights_sell_and_edits_spread_wherever_two_servers
     cluster.restart(3);
     gate.event(json!({ "event": "gate", "sold": [sale("waiting")] })).await;
 }
+
+/// Tests wait for a refusal with `until`, so it must not pass over a sale on the way.
+#[tokio::test]
+#[should_panic(expected = "and not")]
+async fn the_harness_fails_on_a_sale_that_it_was_not_waiting_for() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    let spend = json!({ "op": "spend", "needs": [{ "scope": "tour", "item": "shirt", "count": 10 }] });
+    till.until(spend, json!({ "reason": "sold_out" })).await;
+}

@@ -106,7 +106,8 @@ impl Staff {
         in_time(&request.to_string(), self.handheld.answer(request)).await.unwrap()["error"]["code"].take()
     }
 
-    /// Repeats a request until it succeeds with all that is expected.
+    /// Repeats a request until it succeeds with all that is expected. A confirmed sale is final, so one that was not
+    /// expected fails the test: otherwise an oversell would pass for a slow answer, and be repeated.
     pub async fn until(&mut self, request: Value, expected: Value) -> Value {
         in_time(&format!("{request} to give {expected}"), async {
             loop {
@@ -114,6 +115,7 @@ impl Staff {
                 if has(&answer, &expected) {
                     return answer;
                 }
+                assert_ne!(answer["outcome"], "confirmed", "{request} gave {answer}, and not {expected}");
                 sleep(Duration::from_millis(20)).await;
             }
         })
