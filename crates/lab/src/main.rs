@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Parser};
 use seamline_lab::host::{Share, make_record_folder};
-use seamline_lab::machine::{Nursery, find_seamline};
+use seamline_lab::machine::{Cores, Nursery, find_seamline};
 use seamline_lab::plan::{DEFAULT_FIRST_PORT, Plan};
 use seamline_lab::report;
 use seamline_lab::saturate::{self, Bench};
@@ -31,6 +31,8 @@ enum Command {
         output: Output,
         #[command(flatten)]
         machine: Machine,
+        #[command(flatten)]
+        reserved: Reserved,
     },
     /// Judge a record against the promises
     Check {
@@ -54,6 +56,9 @@ enum Command {
         /// The names or addresses at which the hosts reach each other
         #[arg(long, value_delimiter = ',', required = true, value_name = "HOST,...")]
         hosts: Vec<String>,
+        /// Further hosts, which run the servers and no devices. Their places follow those of --hosts
+        #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+        server_hosts: Vec<String>,
         /// The directory to make
         #[arg(long, value_name = "DIR")]
         into: PathBuf,
@@ -83,6 +88,8 @@ enum Command {
         record: PathBuf,
         #[command(flatten)]
         machine: Machine,
+        #[command(flatten)]
+        reserved: Reserved,
     },
     /// Put the hosts' parts of a record together, check it, and report
     Merge {
@@ -123,6 +130,13 @@ struct Machine {
     scratch: PathBuf,
 }
 
+#[derive(Args)]
+struct Reserved {
+    /// Deal these cores out to the servers, and keep all else off them. With fewer cores than servers, they share
+    #[arg(long, value_name = "0-3,8")]
+    server_cores: Option<Cores>,
+}
+
 fn main() -> ExitCode {
     match execute(Command::parse()) {
         Ok(true) => ExitCode::SUCCESS,
@@ -137,11 +151,11 @@ fn main() -> ExitCode {
 /// Returns whether the promises were kept, as far as the command looks at them.
 fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Run { workload, output, machine } => {
+        Command::Run { workload, output, machine, reserved } => {
             let plan = Plan::on_loopback(workload.read()?);
             let prepared = tempfile::tempdir()?;
             plan.prepare(prepared.path(), &find_seamline(machine.seamline.as_deref())?)?;
-            machine.run(prepared.path(), 0, None, &output.record())?;
+            machine.run(prepared.path(), 0, None, &output.record(), reserved)?;
             prepared.close()?;
             output.judge()
         }
@@ -159,14 +173,20 @@ fn execute(command: Command) -> Result<bool> {
             }
             Ok(true)
         }
-        Command::Prepare { workload, hosts, into, first_port, real_network, seamline } => {
-            let plan = Plan { hosts, first_port, is_network_real: real_network, workload: workload.read()? };
+        Command::Prepare { workload, hosts, server_hosts, into, first_port, real_network, seamline } => {
+            let plan = Plan {
+                server_hosts: server_hosts.len(),
+                hosts: [hosts, server_hosts].concat(),
+                first_port,
+                is_network_real: real_network,
+                workload: workload.read()?,
+            };
             plan.prepare(&into, &find_seamline(seamline.as_deref())?)?;
             println!("Copy {} to each host, and run `seamline-lab host` on it there.", into.display());
             Ok(true)
         }
-        Command::Host { prepared, index, start_at, record, machine } => {
-            machine.run(&prepared, index, start_at, &record).map(|()| true)
+        Command::Host { prepared, index, start_at, record, machine, reserved } => {
+            machine.run(&prepared, index, start_at, &record, reserved).map(|()| true)
         }
         Command::Merge { records, output } => {
             gather(&records, &output.record())?;
@@ -188,18 +208,29 @@ impl WorkloadChoice {
 
 impl Machine {
     /// Runs one host's share. However that ends, its processes and their disks are gone afterwards.
-    fn run(&self, prepared: &Path, host: usize, start_unix_s: Option<f64>, record: &Path) -> Result<()> {
+    fn run(
+        &self,
+        prepared: &Path,
+        host: usize,
+        start_unix_s: Option<f64>,
+        record: &Path,
+        reserved: Reserved,
+    ) -> Result<()> {
         let scratch = self.make_scratch()?;
         let share = Share {
             prepared: prepared.to_owned(),
             host,
             start_unix_s: start_unix_s.unwrap_or(0.0),
             seamline: find_seamline(self.seamline.as_deref())?,
+            server_cores: reserved.server_cores,
             scratch: scratch.path().to_owned(),
             record: record.to_owned(),
         };
         make_record_folder(record)?;
-        supervise(async |nursery| share.run(nursery).await)
+        let all_cores = Cores::allowed()?;
+        share.server_cores.iter().try_for_each(Cores::reserve)?;
+        supervise(async |nursery| share.run(nursery).await)?;
+        all_cores.pin_thread()
     }
 
     fn saturate(&self, options: saturate::Options) -> Result<saturate::Report> {
@@ -240,15 +271,19 @@ impl Output {
     }
 
     fn judge(&self) -> Result<bool> {
-        eprintln!("checking {}", self.record().display());
-        let (report, verdict) = report::judge(&self.record(), &self.report)?;
-        println!("{verdict}\n{report}");
+        let show_early = |figures: &report::Report| {
+            println!("{figures}");
+            eprintln!("checking {}", self.record().display());
+        };
+        let (report, verdict) = report::judge(&self.record(), &self.report, show_early)?;
+        println!("{verdict}");
+        report.missed.iter().for_each(|line| println!("MISSED: {line}"));
         println!("Wrote {} and {}.", self.report.display(), self.report.with_extension("html").display());
         Ok(verdict.passed())
     }
 }
 
-/// Copies the hosts' files into one folder. Their logs stay where they are.
+/// Links or copies the hosts' files into one folder. Their logs stay where they are.
 fn gather(records: &[PathBuf], into: &Path) -> Result<()> {
     let is_target = |record: &PathBuf| {
         into.canonicalize()
@@ -266,7 +301,8 @@ fn gather(records: &[PathBuf], into: &Path) -> Result<()> {
         for entry in fs::read_dir(record).with_context(|| format!("cannot read {}", record.display()))? {
             let entry = entry?;
             if entry.file_type()?.is_file() {
-                fs::copy(entry.path(), into.join(entry.file_name()))?;
+                let (file, copy) = (entry.path(), into.join(entry.file_name()));
+                fs::hard_link(&file, &copy).or_else(|_| fs::copy(&file, &copy).map(drop))?;
             }
         }
     }

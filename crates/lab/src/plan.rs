@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
 use crate::workload::{RoundTrips, Workload};
-use crate::world::{Fleet, ServerIndex};
+use crate::world::{Fleet, HostCounts, ServerIndex};
 
 /// Below the range from which the kernel hands out ports, so that none is taken while its server is down.
 pub const DEFAULT_FIRST_PORT: u16 = 17400;
@@ -20,6 +20,8 @@ pub const DEFAULT_FIRST_PORT: u16 = 17400;
 pub struct Plan {
     /// The name or IPv4 address at which each host is reached by the others.
     pub hosts: Vec<String>,
+    /// How many of those, counted from the end, run the servers and nothing else.
+    pub server_hosts: usize,
     /// Each host's noticeboard is on this port. Each server takes two of those that follow.
     pub first_port: u16,
     /// Whether distance is left to the network between the hosts. Faults are done by the lab all the same.
@@ -33,6 +35,7 @@ impl Plan {
     pub fn on_loopback(workload: Workload) -> Self {
         Self {
             hosts: vec![private_loopback()],
+            server_hosts: 0,
             first_port: DEFAULT_FIRST_PORT,
             is_network_real: false,
             workload,
@@ -41,11 +44,11 @@ impl Plan {
 
     /// Writes the plan into a directory, with a new cluster's identities.
     pub fn prepare(&self, directory: &Path, seamline: &Path) -> Result<()> {
-        ensure!(!self.hosts.is_empty(), "a run needs a host");
+        ensure!(self.hosts.len() > self.server_hosts, "a run needs a host for its devices");
         let last_port = usize::from(self.first_port) + 2 * self.workload.fleet.servers;
         ensure!(last_port <= u16::MAX.into(), "the servers need ports up to {last_port}: lower --first-port");
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let fleet = Fleet::new(&self.workload, self.hosts.len());
+        let fleet = Fleet::new(&self.workload, self.host_counts());
         Self::cluster(directory, seamline).init(&fleet, &self.server_addresses(&fleet))?;
         Ok(fs::write(directory.join("plan.toml"), toml::to_string(self)?)?)
     }
@@ -61,6 +64,10 @@ impl Plan {
 
     pub(crate) fn cluster(directory: &Path, seamline: &Path) -> Cluster {
         Cluster { seamline: seamline.to_owned(), directory: directory.join("cluster") }
+    }
+
+    pub(crate) fn host_counts(&self) -> HostCounts {
+        HostCounts { for_devices: self.hosts.len() - self.server_hosts, for_servers: self.server_hosts }
     }
 
     /// The distances that the proxy adds.

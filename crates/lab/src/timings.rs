@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::ServerTimings;
 use crate::machine::Exit;
+use crate::network::Lateness;
 use crate::workload::Cause;
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, SiteIndex};
 
@@ -42,12 +43,14 @@ pub struct HostTimings {
 }
 
 /// What had been used so far, at one moment.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct HostSample {
     pub at_s: f64,
     pub lab_cpu_s: f64,
     pub machine_cpu_s: f64,
     pub machine_written_bytes: f64,
+    /// Only of the deliveries since the sample before.
+    pub proxy_lateness: Lateness,
 }
 
 /// All that was measured of one device.
@@ -84,6 +87,8 @@ pub struct Action {
     pub confirmation_received_s: f64,
     pub wanted: Vec<Line>,
     pub source: Source,
+    /// Whether a confirmed sale had to wait for a grant, if its till said.
+    pub has_claimed: Option<bool>,
     /// Each unit that it was sold: its item, and its number.
     pub taken: Vec<(ItemIndex, u64)>,
     /// Each unit that it gave back: the sale that had it, its item, and its number.
@@ -190,6 +195,7 @@ impl Action {
             confirmation_received_s: f64::INFINITY,
             wanted: Vec::new(),
             source: Source::Assortment,
+            has_claimed: None,
             taken: Vec::new(),
             returned: Vec::new(),
             other_site: None,

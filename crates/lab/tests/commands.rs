@@ -44,6 +44,9 @@ fn two_hosts_run_every_fault_and_their_merged_record_keeps_the_promises() {
         "backlog_visible_s",
         "metadata_bytes_per_group",
         "device_pss_mb",
+        "server_starved_share",
+        "proxy_late_p99_ms",
+        "tap_to_gate_held_p50_ms",
     ] {
         assert!(report[key].is_number(), "{key} was not measured");
     }

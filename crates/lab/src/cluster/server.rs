@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Cluster, Status};
 use crate::clock::{Clock, wake_at};
-use crate::machine::{Blow, Exit, Process, Supervisor, usage};
+use crate::machine::{Blow, Exit, Process, Starvation, StarvationMeter, Supervisor, usage};
 use crate::world::{ServerIndex, ServerLoad};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -53,6 +53,8 @@ pub struct ServerSample {
     pub at_s: f64,
     /// The CPU time of all its runs so far.
     pub cpu_s: f64,
+    /// How long all its runs so far were ready but had no core, if the kernel says.
+    pub starvation: Option<Starvation>,
     /// How many times it had been started.
     pub run: u32,
     /// Its latest answer, unless it has since failed to give one.
@@ -73,6 +75,7 @@ struct Server {
     arguments: Vec<OsString>,
     clock: Clock,
     runs: u32,
+    starvation: StarvationMeter,
     status: watch::Sender<Option<Status>>,
     timings: watch::Sender<ServerTimings>,
 }
@@ -110,7 +113,15 @@ impl ServerHandle {
         let (supervisor, status) = (Supervisor::new(process), watch::Sender::default());
         let polling =
             poll_status(format!("http://{}/status", at.admin), cluster.file("monitor.token"), status.clone());
-        let server = Server { supervisor, arguments, clock, runs: 0, status, timings: publisher };
+        let server = Server {
+            supervisor,
+            arguments,
+            clock,
+            runs: 0,
+            starvation: StarvationMeter::default(),
+            status,
+            timings: publisher,
+        };
         let task = tokio::spawn(async move {
             tokio::select! { outcome = server.run(inbox) => outcome, outcome = polling => outcome }
         });
@@ -208,7 +219,14 @@ impl Server {
         let exit = self.supervisor.notice_exit().map(|how| Exit { at_s, was_under_fault, how });
         let process = &self.supervisor.process;
         let status = process.id().and_then(|_| self.status.borrow().clone());
-        let sample = ServerSample { at_s, cpu_s: process.cpu_time().as_secs_f64(), run: self.runs, status };
+        let starvation = self.starvation.read(process.id(), process.cores());
+        let sample = ServerSample {
+            at_s,
+            cpu_s: process.cpu_time().as_secs_f64(),
+            starvation,
+            run: self.runs,
+            status,
+        };
         let resident_bytes = process.id().and_then(usage::peak_resident_bytes).unwrap_or(0);
         self.timings.send_modify(|timings| {
             timings.exits.extend(exit);

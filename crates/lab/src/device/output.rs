@@ -44,6 +44,7 @@ pub(super) struct Outcome<'a> {
     pub reason: Option<Refusal>,
     /// Which line a refusal is about.
     pub index: Option<usize>,
+    pub claimed: Option<bool>,
     pub group: Option<&'a str>,
     #[serde(default)]
     pub lines: Vec<Units<'a>>,

@@ -21,7 +21,7 @@ use futures::future::try_join_all;
 use crate::clock::Clock;
 use crate::cluster::{Cluster, ServerHandle};
 use crate::device::{DeviceHandle, Noticeable};
-use crate::machine::{self, Exposure, Nursery, Process};
+use crate::machine::{self, Cores, Exposure, Nursery, Process};
 use crate::network::{Network, Proxy};
 use crate::plan::Plan;
 use crate::recorder::{Recorder, Recording};
@@ -47,6 +47,8 @@ pub struct Share {
     pub start_unix_s: f64,
     /// The `seamline` binary.
     pub seamline: PathBuf,
+    /// The cores to deal out to this host's servers, if they have any of their own.
+    pub server_cores: Option<Cores>,
     /// An empty directory for the processes' disks.
     pub scratch: PathBuf,
     /// An empty folder for this host's part of the record.
@@ -74,6 +76,7 @@ struct Host {
     plan: Plan,
     venue: Arc<Venue>,
     board: Board,
+    server_cores: Option<Cores>,
     servers: Vec<ServerHandle>,
     devices: BTreeMap<DeviceIndex, DeviceHandle>,
     timings: HostTimings,
@@ -84,11 +87,12 @@ impl Share {
     pub async fn run(&self, nursery: Arc<Nursery>) -> Result<()> {
         let plan = Plan::read(&self.prepared)?;
         ensure!(self.host < plan.hosts.len(), "the plan has only {} hosts, counted from 0", plan.hosts.len());
-        let world = World::new(plan.workload.clone(), plan.hosts.len())?;
+        let world = World::new(plan.workload.clone(), plan.host_counts())?;
         let exposures = exposures(&world)?;
         let own = world.fleet.devices_where(|device| device.host == self.host).len();
         let servers = world.fleet.servers.len();
-        machine::make_room_for(own, servers.div_ceil(plan.hosts.len()) * servers)?;
+        let own_servers = world.fleet.servers.iter().filter(|server| server.host == self.host).count();
+        machine::make_room_for(own, own_servers * servers)?;
 
         let local_clock = Clock::local();
         let board = Board::open(&plan, self.host, local_clock.clone()).await?;
@@ -107,7 +111,7 @@ impl Share {
 
         let network = Network::new(Arc::clone(&world.fleet), plan.round_trips());
         let venue = Arc::new(Venue {
-            proxy: Proxy::start(network.clone(), plan.server_addresses(&world.fleet)).await?,
+            proxy: Proxy::start(network.clone(), plan.server_addresses(&world.fleet))?,
             cluster: Plan::cluster(&self.prepared, &self.seamline),
             recorder: recording.recorder(),
             noticeable: Noticeable::default(),
@@ -119,11 +123,21 @@ impl Share {
             network,
             exposures,
         });
-        let cores = std::thread::available_parallelism()?.get();
+        let server_cores = self.server_cores.clone();
+        let cores =
+            std::thread::available_parallelism()?.get() + server_cores.as_ref().map_or(0, Cores::count);
         let timings = HostTimings { plan: plan_text, host: self.host, cores, ..HostTimings::default() };
         let (servers, devices) = Default::default();
-        let host =
-            Host { index: self.host, plan, venue: Arc::clone(&venue), board, servers, devices, timings };
+        let host = Host {
+            index: self.host,
+            plan,
+            venue: Arc::clone(&venue),
+            board,
+            server_cores,
+            servers,
+            devices,
+            timings,
+        };
 
         let mut samples = Vec::new();
         let outcome = tokio::select! {

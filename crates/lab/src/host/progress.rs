@@ -75,6 +75,7 @@ impl Venue {
             lab_cpu_s: usage::cpu_time(std::process::id())?.as_secs_f64(),
             machine_cpu_s: usage::machine_cpu_time()?.as_secs_f64(),
             machine_written_bytes: usage::machine_written_bytes()? as f64,
+            proxy_lateness: self.proxy.take_lateness(),
         })
     }
 
@@ -86,8 +87,8 @@ impl Venue {
             ticks.tick().await;
             let Some(sample) = self.sample() else { continue };
             if samples.len().is_multiple_of(SAMPLES_PER_LINE) {
-                let now = (self.progress.counts(), sample);
-                if let Some(earlier) = earlier.replace(now) {
+                let now = (self.progress.counts(), sample.clone());
+                if let Some(earlier) = earlier.replace(now.clone()) {
                     self.say(summary(&earlier, &now));
                 }
             }

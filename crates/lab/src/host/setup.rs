@@ -62,13 +62,18 @@ impl Host {
 
     async fn start_servers(&mut self) -> Result<()> {
         let (venue, fleet) = (&self.venue, &self.venue.world.fleet);
-        for server in
-            fleet.server_indices().filter(|&server| fleet.host_of(Node::Server(server)) == self.index)
-        {
+        let own: Vec<_> = fleet
+            .server_indices()
+            .filter(|&server| fleet.host_of(Node::Server(server)) == self.index)
+            .collect();
+        for (place, &server) in own.iter().enumerate() {
             let [listen, admin] = self.plan.listen_addresses(self.index, server)?;
             let proxy = Some(venue.proxy.url_for(&fleet.name_of(Node::Server(server))));
-            let (process, endpoints) =
-                (venue.process(Node::Server(server))?, Endpoints { listen, admin, proxy });
+            let endpoints = Endpoints { listen, admin, proxy };
+            let mut process = venue.process(Node::Server(server))?;
+            if let Some(cores) = &self.server_cores {
+                process.pin(cores.part(place, own.len()));
+            }
             self.servers.push(ServerHandle::start(
                 &venue.cluster,
                 server,

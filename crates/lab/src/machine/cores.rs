@@ -33,6 +33,24 @@ impl Cores {
         Some(Self(&self.0 - &taken.0)).filter(|rest| !rest.0.is_empty())
     }
 
+    /// One of so many even parts. With more parts than cores, neighbouring parts share a core.
+    pub fn part(&self, index: usize, parts: usize) -> Self {
+        let [first, end] = [index, index + 1].map(|index| index * self.count() / parts);
+        Self(self.0.iter().copied().skip(first).take((end - first).max(1)).collect())
+    }
+
+    /// Keeps this thread, and all that it goes on to start, off these cores.
+    pub fn reserve(&self) -> Result<()> {
+        let allowed = Self::allowed()?;
+        ensure!(self.0.is_subset(&allowed.0), "this machine lets the lab use only the cores {:?}", allowed.0);
+        allowed.without(self).context("leave the lab and the devices at least one core")?.pin_thread()
+    }
+
+    /// Whether this core is one of them.
+    pub fn contains(&self, core: usize) -> bool {
+        self.0.contains(&core)
+    }
+
     /// Pins this thread, and with it every thread and process that it goes on to start.
     pub fn pin_thread(&self) -> Result<()> {
         let mut set = CpuSet::new();
@@ -74,6 +92,16 @@ mod tests {
     fn reads_lists_and_ranges() {
         assert_eq!("0-2,8".parse::<Cores>().unwrap(), Cores([0, 1, 2, 8].into()));
         assert!(["", "3-1", "a", "0-99999"].iter().all(|text| text.parse::<Cores>().is_err()));
+    }
+
+    #[test]
+    fn parts_have_cores_of_their_own_or_share_one_evenly() {
+        let parts = |cores: &str, count| -> Vec<Vec<_>> {
+            let cores: Cores = cores.parse().unwrap();
+            (0..count).map(|index| cores.part(index, count).0.into_iter().collect()).collect()
+        };
+        assert_eq!(parts("2-7", 3), [[2, 3], [4, 5], [6, 7]]);
+        assert_eq!(parts("4,9", 6), [[4], [4], [4], [9], [9], [9]]);
     }
 
     #[test]

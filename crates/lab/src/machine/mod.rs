@@ -3,6 +3,7 @@
 mod cores;
 mod nursery;
 mod process;
+mod starvation;
 mod supervisor;
 pub mod usage;
 
@@ -14,6 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use cores::Cores;
 pub use nursery::Nursery;
 pub use process::{Exposure, Process};
+pub use starvation::{Starvation, StarvationMeter};
 pub(crate) use supervisor::Exit;
 pub use supervisor::{Blow, Supervisor};
 

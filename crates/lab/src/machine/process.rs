@@ -75,6 +75,11 @@ impl Process {
         self.cores = Some(cores);
     }
 
+    /// The only cores that it may run on, if it is pinned.
+    pub fn cores(&self) -> Option<&Cores> {
+        self.cores.as_ref()
+    }
+
     /// A path in its directory.
     pub fn path(&self, name: &str) -> PathBuf {
         self.directory.join(name)

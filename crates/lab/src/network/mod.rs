@@ -4,6 +4,7 @@
 //! user name. The proxy therefore knows both ends of every connection, and holds each byte back for as long
 //! as the path between them would.
 
+mod lateness;
 mod path;
 mod proxy;
 mod relay;
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::workload::{Cause, Harm, RoundTrips};
 use crate::world::{Fleet, Job, Node, ServerIndex};
+pub use lateness::Lateness;
 use path::Path;
 pub use proxy::Proxy;
 
@@ -85,7 +87,7 @@ mod tests {
     async fn connect(network: &Network) -> (Proxy, TcpStream, TcpStream) {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = server.local_addr().unwrap();
-        let proxy = Proxy::start(network.clone(), vec![address.to_string()]).await.unwrap();
+        let proxy = Proxy::start(network.clone(), vec![address.to_string()]).unwrap();
         let mut device = TcpStream::connect(proxy.address).await.unwrap();
         let name = network.fleet.name_of(DEVICE);
         let [high, low] = address.port().to_be_bytes();
@@ -131,6 +133,18 @@ mod tests {
         tokio::join!(send, server.read_to_end(&mut got)).1.unwrap();
         assert!(got == sent);
         assert!(began.elapsed() >= Duration::from_millis(59));
+    }
+
+    #[tokio::test]
+    async fn the_proxy_delivers_while_the_labs_own_runtime_is_stuck_and_counts_what_it_did() {
+        let (proxy, device, mut server) = connect(&network()).await;
+        server.write_all(b"news").await.unwrap();
+        let mut device = device.into_std().unwrap();
+        device.set_nonblocking(false).unwrap();
+        // This blocks the only thread of the test's runtime.
+        std::io::Read::read_exact(&mut device, &mut [0; 4]).unwrap();
+        assert_eq!(proxy.bytes_delivered_to(DEVICE), 4);
+        assert!(proxy.take_lateness().percentile_ms(0.5).is_some());
     }
 
     #[tokio::test]

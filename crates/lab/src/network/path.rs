@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Impairments;
 use crate::workload::Harm;
@@ -25,6 +26,8 @@ pub(super) struct Path {
     healthy_round_trip: Duration,
     impairments: watch::Receiver<Impairments>,
     conditions: Conditions,
+    /// When it was last found to be no longer cut.
+    pub opened_at: Instant,
 }
 
 /// The state of a path at one moment.
@@ -38,7 +41,13 @@ pub(super) struct Conditions {
 impl Path {
     pub fn new(ends: [Node; 2], round_trip: Duration, mut impairments: watch::Receiver<Impairments>) -> Self {
         impairments.mark_changed();
-        Self { ends, healthy_round_trip: round_trip, impairments, conditions: Conditions::default() }
+        Self {
+            ends,
+            healthy_round_trip: round_trip,
+            impairments,
+            conditions: Conditions::default(),
+            opened_at: Instant::now(),
+        }
     }
 
     /// The conditions now. This is asked for every chunk, and costs one atomic load unless they changed.
@@ -60,6 +69,9 @@ impl Path {
                 }
             }
             conditions.is_cut |= conditions.loss >= 1.0;
+            if self.conditions.is_cut && !conditions.is_cut {
+                self.opened_at = Instant::now();
+            }
             self.conditions = conditions;
         }
         self.conditions

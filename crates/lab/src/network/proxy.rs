@@ -1,6 +1,7 @@
 //! The SOCKS5 proxy (RFC 1928 and 1929) through which this host's processes connect.
 //!
-//! It listens on loopback only, and connects only to the run's own servers.
+//! It listens on loopback only, and connects only to the run's own servers. It has threads of its own, so that no
+//! delivery waits while the lab parses a gate's output.
 
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -11,10 +12,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Network;
+use super::lateness::{Lateness, LatenessMeter};
 use super::relay::relay;
 use crate::world::{Node, ServerIndex};
 
@@ -29,37 +32,67 @@ const CONNECTION_REFUSED: u8 = 5;
 /// A whole site may reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The proxy has a thread for every so many cores. A thread too many only sleeps.
+const CORES_PER_THREAD: usize = 2;
 
-/// A running proxy. It takes no more connections once dropped.
+/// A running proxy. Dropping it ends its connections.
 pub struct Proxy {
     pub(super) address: SocketAddr,
-    failed_accepts: Arc<AtomicU64>,
-    _accepting: AbortOnDropHandle<()>,
+    directory: Arc<Directory>,
+    _keep_running: oneshot::Sender<()>,
 }
 
+/// What all connections share.
 struct Directory {
     network: Network,
     nodes: HashMap<String, Node>,
     servers: Vec<String>,
+    failed_accepts: AtomicU64,
+    lateness: LatenessMeter,
+    delivered_bytes: HashMap<Node, AtomicU64>,
 }
 
 impl Proxy {
     /// Starts a proxy to the servers at these addresses, in the fleet's order.
-    pub async fn start(network: Network, servers: Vec<String>) -> Result<Self> {
+    pub fn start(network: Network, servers: Vec<String>) -> Result<Self> {
+        let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_THREAD);
         let socket = TcpSocket::new_v4()?;
         socket.bind(([127, 0, 0, 1], 0).into())?;
-        let listener = socket.listen(ACCEPT_BACKLOG)?;
-        let address = listener.local_addr()?;
-        let nodes = network.fleet.nodes().map(|node| (network.fleet.name_of(node), node)).collect();
-        let directory = Arc::new(Directory { network, nodes, servers });
-        let failed_accepts = Arc::new(AtomicU64::new(0));
-        let accepting = tokio::spawn(accept(listener, directory, Arc::clone(&failed_accepts)));
-        Ok(Self { address, failed_accepts, _accepting: AbortOnDropHandle::new(accepting) })
+        let address = socket.local_addr()?;
+        let runtime =
+            Builder::new_multi_thread().worker_threads(threads).thread_name("proxy").enable_all().build()?;
+        let listener = {
+            let _context = runtime.enter();
+            socket.listen(ACCEPT_BACKLOG)?
+        };
+        let directory = Arc::new(Directory {
+            nodes: network.fleet.nodes().map(|node| (network.fleet.name_of(node), node)).collect(),
+            delivered_bytes: network.fleet.nodes().map(|node| (node, AtomicU64::new(0))).collect(),
+            failed_accepts: AtomicU64::new(0),
+            lateness: LatenessMeter::new(),
+            network,
+            servers,
+        });
+        runtime.spawn(accept(listener, Arc::clone(&directory)));
+        // A runtime cannot be dropped from within another, so a thread owns it.
+        let (keep_running, dropped) = oneshot::channel();
+        std::thread::spawn(move || runtime.block_on(dropped));
+        Ok(Self { address, directory, _keep_running: keep_running })
     }
 
     /// How often it could not take a connection, for want of descriptors. No workload asks for that fault.
     pub fn failed_accepts(&self) -> u64 {
-        self.failed_accepts.load(Ordering::Relaxed)
+        self.directory.failed_accepts.load(Ordering::Relaxed)
+    }
+
+    /// How late its deliveries have been since the last call.
+    pub fn take_lateness(&self) -> Lateness {
+        self.directory.lateness.take()
+    }
+
+    /// How much it has delivered to a process, over all connections.
+    pub fn bytes_delivered_to(&self, node: Node) -> u64 {
+        self.directory.delivered_bytes[&node].load(Ordering::Relaxed)
     }
 
     /// What to pass as `--proxy` to the process with this name.
@@ -68,13 +101,13 @@ impl Proxy {
     }
 }
 
-async fn accept(listener: TcpListener, directory: Arc<Directory>, failures: Arc<AtomicU64>) {
+async fn accept(listener: TcpListener, directory: Arc<Directory>) {
     loop {
         match listener.accept().await {
             // A connection that fails later is routine: processes are killed in mid-handshake on purpose.
             Ok((client, _)) => drop(tokio::spawn(carry(client, Arc::clone(&directory)))),
             Err(_) => {
-                failures.fetch_add(1, Ordering::Relaxed);
+                directory.failed_accepts.fetch_add(1, Ordering::Relaxed);
                 sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
@@ -88,7 +121,8 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
     let from = *directory.nodes.get(&name).context("not one of this run's processes")?;
     let to = directory.servers.iter().position(|server| *server == address).context("not a server")?;
     ensure!(directory.network.has_route(from, ServerIndex(to)), "not this office's server");
-    let mut path = directory.network.path(from, Node::Server(ServerIndex(to)));
+    let to = Node::Server(ServerIndex(to));
+    let mut path = directory.network.path(from, to);
 
     // TCP's own handshake takes a round trip, and across a partition it hangs until the caller gives up.
     tokio::select! {
@@ -106,11 +140,12 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
 
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
+    let Directory { lateness, delivered_bytes, .. } = &*directory;
     // Nothing in the store half-closes, so one end's close ends the connection. Waiting for an overloaded
     // server to close its end too would pile up descriptors just when its devices are all redialling.
     tokio::select! {
-        () = relay(from_client, to_server, path.clone()) => Ok(()),
-        () = relay(from_server, to_client, path) => Ok(()),
+        () = relay(from_client, to_server, path.clone(), lateness, &delivered_bytes[&to]) => Ok(()),
+        () = relay(from_server, to_client, path, lateness, &delivered_bytes[&from]) => Ok(()),
     }
 }
 

@@ -8,12 +8,14 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::time::{Instant, sleep_until};
 
+use super::lateness::LatenessMeter;
 use super::path::Path;
 
 /// The most that is in flight one way: the size to which Linux lets a send buffer grow.
@@ -34,21 +36,33 @@ struct Chunk {
 }
 
 /// Relays until the sender's end of stream is due.
-pub(super) async fn relay(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, mut path: Path) {
+pub(super) async fn relay(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    mut path: Path,
+    lateness: &LatenessMeter,
+    delivered_bytes: &AtomicU64,
+) {
     let mut in_flight = VecDeque::<Chunk>::new();
     let mut in_flight_bytes = 0;
     let mut has_ended = false;
+    let mut written_at = Instant::now();
     loop {
         tokio::select! {
             biased;
             () = arrival(in_flight.front().map(|chunk| chunk.due), &mut path) => {
+                // Waiting behind an earlier chunk, for a slow receiver or for a partition is not lateness.
+                let free_at = (in_flight[0].due + TIMER_LATENESS).max(written_at).max(path.opened_at);
+                lateness.count(free_at.elapsed());
                 let bytes = take_due(&mut in_flight);
                 if bytes.is_empty() {
                     return;
                 }
                 in_flight_bytes -= bytes.len();
+                delivered_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                 // If the receiver is gone, the other direction finds that out, and delivers its last words.
                 let _ = to.write_all(&bytes).await;
+                written_at = Instant::now();
             }
             bytes = read(&mut from), if !has_ended && in_flight_bytes < WINDOW_BYTES => {
                 has_ended = bytes.is_empty();

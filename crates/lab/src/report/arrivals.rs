@@ -9,6 +9,7 @@ use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 
 use super::figures::Figure;
+use super::legs::Leg;
 use super::run::overlap;
 use super::{Report, Run, percentile_ms, worst};
 use crate::timings::{Action, Source};
@@ -26,7 +27,9 @@ pub(super) struct Arrival {
     pub wait_s: f32,
     pub what: What,
     /// Whether it was on its way during a server fault's window.
-    is_in_window: bool,
+    pub is_in_window: bool,
+    pub has_claimed: Option<bool>,
+    pub longest_leg: Leg,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -170,7 +173,14 @@ fn at_gate(
         let touches = |spans: &[Range<f64>]| spans.iter().any(|span| overlap(span, &on_its_way));
         if !touches(&excuses[id.device.0 as usize]) && !touches(&excuses[gate.0 as usize]) {
             let (tapped_s, wait_s) = (action.scheduled_s as f32, (seen_s - action.scheduled_s) as f32);
-            arrivals.push(Arrival { tapped_s, wait_s, what, is_in_window: touches(&windows) });
+            arrivals.push(Arrival {
+                tapped_s,
+                wait_s,
+                what,
+                is_in_window: touches(&windows),
+                has_claimed: action.has_claimed,
+                longest_leg: Leg::longest(action, seen_s),
+            });
         }
     }
     // A gate that was lost for good owes nobody the backlog.

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, cost, tills};
+use super::{Arrivals, Run, cost, legs, strain, tills};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -41,6 +41,7 @@ pub struct Report {
     pub server_cpu_us_per_sale: Figure,
     pub server_rss_mb: Figure,
     pub device_pss_mb: Figure,
+    pub server_starved_share: Figure,
     /// What else helps: the run's particulars, and where its time went.
     #[serde(flatten)]
     pub details: BTreeMap<String, Value>,
@@ -77,7 +78,9 @@ impl Report {
         report.note("faults", faults.collect::<Vec<_>>());
         tills::add_figures(run, &mut report);
         arrivals.add_figures(run, &mut report);
+        legs::add_figures(run, arrivals, &mut report);
         cost::add_figures(run, &mut report);
+        strain::add_figures(run, &mut report);
         report
     }
 
@@ -95,6 +98,7 @@ impl Report {
         self.missed = missed
             .map(|(key, bound)| format!("{key} is {}, expected {bound}", show(&figures[key])))
             .collect();
+        self.missed.extend(strain::complaint(self));
     }
 
     /// Every key with its value.
@@ -119,12 +123,15 @@ impl fmt::Display for Report {
         if self.issued_on_time.0.is_some_and(|share| share < ISSUED_ON_TIME_MIN) {
             writeln!(formatter, "THE FIGURES DO NOT COUNT: under 99% of actions were issued on time")?;
         }
-        for (key, heading) in [("reductions", "REDUCED"), ("exits", "RESTARTED")] {
+        if let Some(complaint) = strain::complaint(self) {
+            writeln!(formatter, "THE FIGURES DO NOT COUNT: {complaint}")?;
+        }
+        for (key, heading) in [("slow_sales", "SLOW"), ("reductions", "REDUCED"), ("exits", "RESTARTED")] {
             for line in self.details.get(key).and_then(Value::as_array).into_iter().flatten() {
                 writeln!(formatter, "{heading}: {}", show(line))?;
             }
         }
-        self.missed.iter().try_for_each(|line| writeln!(formatter, "MISSED: {line}"))
+        Ok(())
     }
 }
 

@@ -7,9 +7,11 @@ mod arrivals;
 mod chart;
 mod cost;
 mod figures;
+mod legs;
 mod page;
 mod run;
 mod stock;
+mod strain;
 mod tills;
 
 use std::fs;
@@ -23,11 +25,19 @@ pub use figures::Report;
 use run::Run;
 
 /// Judges the record in a folder, and writes the report to a file and the page beside it.
-pub fn judge(record: &Path, output: &Path) -> Result<(Report, Verdict)> {
-    let verdict = seamline_check::check(record)?;
+///
+/// The figures need only the timings, so they are written and given to `show_early` before the record is checked.
+/// Until then `violations` is null.
+pub fn judge(record: &Path, output: &Path, show_early: impl FnOnce(&Report)) -> Result<(Report, Verdict)> {
+    let write =
+        |path: &Path, text| fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
     let run = Run::read(record)?;
     let arrivals = Arrivals::new(&run);
     let mut report = Report::of(&run, &arrivals);
+    write(output, serde_json::to_string_pretty(&report)? + "\n")?;
+    show_early(&report);
+
+    let verdict = seamline_check::check(record)?;
     report.violations = Some(verdict.violation_count());
     (report.converged, report.stranded_units) = (verdict.converged, verdict.stranded_units);
     report.leaked_units = verdict.leaked_units;
@@ -36,8 +46,6 @@ pub fn judge(record: &Path, output: &Path) -> Result<(Report, Verdict)> {
     report.note("edits_lost_with_devices", verdict.edits_lost_with_devices);
     report.compare_with(&run.world.workload.expect);
 
-    let write =
-        |path: &Path, text| fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
     write(output, serde_json::to_string_pretty(&report)? + "\n")?;
     write(&output.with_extension("html"), page::render(&run, &arrivals, &report, &verdict.to_string())?)?;
     Ok((report, verdict))

@@ -7,7 +7,8 @@ use serde_json::Value;
 use super::arrivals::{Arrival, What};
 use super::chart::{Band, Chart, Series, Timeline};
 use super::figures::show;
-use super::{Arrivals, Report, Run, cost, percentile_ms, worst};
+use super::legs::{self, Leg};
+use super::{Arrivals, Report, Run, cost, percentile_ms, strain, worst};
 use crate::timings::{Action, Answer};
 use crate::world::Kind;
 
@@ -41,7 +42,8 @@ pub(super) fn render(
     let timeline = Timeline { duration_s: run.duration_s(), bands: bands(run) };
     writeln!(page, "<h2>Over time</h2>")?;
     timeline.draw_key(&mut page)?;
-    for chart in [throughput(run), latency(run, arrivals), cores(run)] {
+    for chart in [throughput(run), latency(run, arrivals), slow_sales(run, arrivals), cores(run), strain(run)]
+    {
         timeline.draw(&chart, &mut page)?;
     }
 
@@ -171,6 +173,32 @@ fn latency(run: &Run, arrivals: &Arrivals) -> Chart<'static> {
         series,
         is_logarithmic: true,
     }
+}
+
+fn slow_sales(run: &Run, arrivals: &Arrivals) -> Chart<'static> {
+    let slow_s = legs::slow_ms(run) / 1e3;
+    let series = |leg: Leg| {
+        let sales = arrivals.by_site.iter().flatten().filter(|arrival| arrival.is_sale());
+        let slow = sales.filter(|sale| sale.longest_leg == leg && f64::from(sale.wait_s) > slow_s);
+        let seconds = by_second(run, slow.map(|sale| (sale.tapped_s.into(), 1.0)));
+        Series { name: leg.name(), values: seconds.iter().map(|second| Some(second.len() as f64)).collect() }
+    };
+    Chart {
+        title: "Slow arrivals at the timed gates a second, by their longest leg",
+        series: Leg::ALL.map(series).into(),
+        is_logarithmic: false,
+    }
+}
+
+fn strain(run: &Run) -> Chart<'static> {
+    let spans = || (0..run.duration_s().ceil() as u32).map(f64::from).map(|second| second..second + 1.0);
+    let starved = spans().map(|span| Some(strain::starved_share(run, &span)? * 1e3));
+    let late = spans().map(|span| strain::proxy_lateness_ms(run, 0.99, &span));
+    let series = vec![
+        Series { name: "worst server with no core, in each second", values: starved.collect() },
+        Series { name: "proxy late, p99", values: late.collect() },
+    ];
+    Chart { title: "Milliseconds that are the machine's", series, is_logarithmic: false }
 }
 
 fn cores(run: &Run) -> Chart<'static> {

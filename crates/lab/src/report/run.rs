@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 
 use crate::cluster::ServerTimings;
 use crate::plan::Plan;
@@ -26,13 +27,10 @@ pub(super) struct Run {
 
 impl Run {
     pub fn read(folder: &Path) -> Result<Self> {
-        let mut hosts = Vec::new();
-        for entry in std::fs::read_dir(folder)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                hosts.push(HostTimings::read(&path)?);
-            }
-        }
+        let mut paths =
+            std::fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
+        let hosts = paths.par_iter().map(|path| HostTimings::read(path)).collect::<Result<Vec<_>>>()?;
         let text = &hosts.first().with_context(|| format!("{} has no timings", folder.display()))?.plan;
         ensure!(hosts.iter().all(|host| host.plan == *text), "the records are of different runs");
         let plan: Plan = toml::from_str(text)?;
@@ -41,7 +39,8 @@ impl Run {
             "the run had {} hosts: merge all their records",
             plan.hosts.len()
         );
-        Ok(Self::new(World::new(plan.workload, plan.hosts.len())?, hosts))
+        let host_counts = plan.host_counts();
+        Ok(Self::new(World::new(plan.workload, host_counts)?, hosts))
     }
 
     pub fn new(world: World, mut hosts: Vec<HostTimings>) -> Self {

@@ -198,3 +198,33 @@ fn a_rush_on_a_busy_seam_is_not_free_and_one_that_was_not_sampled_to_its_end_has
         assert_eq!(run.report().flash_seam_entries.0, entries);
     }
 }
+
+#[test]
+fn a_run_with_a_starved_server_is_never_a_pass() {
+    for (starved_share, misses) in [(0.04, 0), (0.06, 1)] {
+        let mut run = empty_run();
+        run.servers = vec![steady_voter("tour", 25), steady_voter("tour", 25)];
+        for sample in &mut run.servers[1].samples {
+            let lost_s = sample.at_s * starved_share / 2.0;
+            sample.starvation = Some(crate::machine::Starvation { queued_s: lost_s, stolen_s: lost_s });
+        }
+        let mut report = run.report();
+        report.compare_with(&Default::default());
+        assert_eq!(report.figures()["server_starved_share"], starved_share);
+        assert_eq!(report.missed.len(), misses);
+    }
+}
+
+#[test]
+fn sales_are_classed_by_whether_they_waited_for_a_grant_and_slow_ones_by_their_longest_leg() {
+    let mut run = empty_run();
+    run.world.workload.faults.clear();
+    run.sell(run.till(0, 0), 1.0, 0.125).has_claimed = Some(false);
+    run.sell(run.till(1, 0), 6.0, 0.5).has_claimed = Some(true);
+    let figures = run.report().figures();
+    assert_eq!(figures["tap_to_gate_held_p99_ms"], 125.0);
+    assert_eq!(figures["tap_to_gate_claimed_p99_ms"], 500.0);
+    let legs = "100.00% of sales; longest leg: rights 0%, till 0%, receipt 0%, gate 100%";
+    assert_eq!(figures["slow_sales_by_site"], json!([format!("site1: {legs}")]));
+    assert_eq!(figures["slow_sales_by_time"], json!([format!("from 5 s: {legs}")]));
+}

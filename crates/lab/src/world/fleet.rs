@@ -43,6 +43,15 @@ pub enum Node {
     Device(DeviceIndex),
 }
 
+/// How many lab hosts a run has.
+#[derive(Debug, Clone, Copy)]
+pub struct HostCounts {
+    /// The first hosts, which run the devices.
+    pub for_devices: usize,
+    /// The hosts after those, which run only servers. With none, servers share the devices' hosts.
+    pub for_servers: usize,
+}
+
 /// Everything that runs.
 #[allow(missing_docs, reason = "each field is named for what it holds")]
 pub struct Fleet {
@@ -108,13 +117,32 @@ pub enum Job {
     Loader,
 }
 
+impl From<usize> for HostCounts {
+    fn from(shared: usize) -> Self {
+        Self { for_devices: shared, for_servers: 0 }
+    }
+}
+
+impl HostCounts {
+    fn host_of_server(self, index: usize) -> usize {
+        match self.for_servers {
+            0 => index % self.for_devices,
+            count => self.for_devices + index % count,
+        }
+    }
+}
+
 impl Fleet {
     /// Lays out a workload's fleet over so many lab hosts.
-    pub fn new(workload: &Workload, hosts: usize) -> Self {
+    pub fn new(workload: &Workload, hosts: impl Into<HostCounts>) -> Self {
+        let hosts = hosts.into();
         let size = &workload.fleet;
         let mut random = seeded(workload.seed, Stream::Fleet, 0);
         let servers: Vec<_> = (0..size.servers)
-            .map(|index| Server { region: index * size.regions() / size.servers, host: index % hosts })
+            .map(|index| Server {
+                region: index * size.regions() / size.servers,
+                host: hosts.host_of_server(index),
+            })
             .collect();
         let mut fleet =
             Self { sites: Vec::new(), devices: Vec::new(), root_voters: spread(&servers), servers };
@@ -131,7 +159,7 @@ impl Fleet {
         fleet.deal_rates(workload, &mut random);
         // Dealt out in turn, so that a host has some of every site's orders to refund at another site.
         for (index, device) in fleet.devices.iter_mut().enumerate() {
-            device.host = index % hosts;
+            device.host = index % hosts.for_devices;
         }
         fleet
     }
@@ -329,6 +357,13 @@ mod tests {
         assert!(at(0) > 4 * at(39));
         let rate: f64 = fleet.devices.iter().map(|device| device.actions_per_s).sum();
         assert!((rate - 19_500.0).abs() < 1e-3);
+    }
+
+    #[test]
+    fn servers_with_hosts_of_their_own_share_them_with_no_device() {
+        let fleet = Fleet::new(&example("smoke"), HostCounts { for_devices: 2, for_servers: 3 });
+        assert_eq!(Vec::from_iter(fleet.servers.iter().map(|server| server.host)), [2, 3, 4, 2]);
+        assert_eq!(BTreeSet::from_iter(fleet.devices.iter().map(|device| device.host)), [0, 1].into());
     }
 
     #[test]

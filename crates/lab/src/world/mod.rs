@@ -19,7 +19,7 @@ use crate::random::{Stream, seeded};
 use crate::workload::Workload;
 pub use aim::ServerLoad;
 pub use catalog::{Catalog, ItemIndex, Line, Listing, Owner, Section};
-pub use fleet::{Device, DeviceIndex, Fleet, Job, Node, ROOT, ServerIndex, SiteIndex};
+pub use fleet::{Device, DeviceIndex, Fleet, HostCounts, Job, Node, ROOT, ServerIndex, SiteIndex};
 pub use name::{ActionId, TODAY};
 pub use preload::{customer, past_sales};
 pub use schedule::{Kind, Schedule};
@@ -49,7 +49,7 @@ impl World {
     pub const PREPARE_HOURS: f64 = 0.05;
 
     /// The world of a workload that is spread over so many hosts.
-    pub fn new(workload: Workload, hosts: usize) -> anyhow::Result<Self> {
+    pub fn new(workload: Workload, hosts: impl Into<HostCounts>) -> anyhow::Result<Self> {
         let fleet = Arc::new(Fleet::new(&workload, hosts));
         let flash_sites: Vec<_> = (workload.flashes.iter().enumerate())
             .map(|(index, flash)| {

@@ -1,7 +1,10 @@
 //! The till and the gate.
 
+use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::poll_immediate;
 use seamline_device::{Entry, Error, Fetched, Scope, Shape, Transaction};
 use seamline_tickets::{Gate, GateList, Name, Parts, Receipt, Sale, SaleName, Sample, Ticket};
 use serde_json::{Value, json};
@@ -28,6 +31,26 @@ impl Commands {
             name,
         };
         Ok(show::answer(self.till.sell_with(sale, also).await?))
+    }
+
+    /// Sells, and adds to a confirmation whether the sale had to wait for a grant.
+    pub async fn sell_noting_claim(&self, sell: Sell) -> Reply {
+        let is_written = Cell::new(false);
+        let mut selling = pin!(self.sell(sell, |_, _| {
+            is_written.set(true);
+            Ok(())
+        }));
+        // A sale from held rights is written before it first waits, which is for the disk.
+        let at_once = poll_immediate(&mut selling).await;
+        let has_claimed = !is_written.get();
+        let mut answer = match at_once {
+            Some(answer) => answer?,
+            None => selling.await?,
+        };
+        if is_written.get() {
+            answer["claimed"] = has_claimed.into();
+        }
+        Ok(answer)
     }
 
     /// `also` adds edits to the refund's group.

@@ -88,7 +88,7 @@ impl Dialogue {
             Op::Hold(hold) => commands.hold(hold).await,
             Op::HandBack { scope, item } => commands.hand_back(scope, item).await,
 
-            Op::Sell(sell) => commands.sell(sell, |_, _| Ok(())).await,
+            Op::Sell(sell) => commands.sell_noting_claim(sell).await,
             Op::Refund(refund) => commands.refund(refund, timeout, |_, _| Ok(())).await,
             Op::Upgrade(upgrade) => commands.upgrade(upgrade, timeout).await,
             Op::Scan { sale, day, scan } => commands.scan(sale, day, scan).await,

@@ -131,6 +131,7 @@ impl Driver {
         let is_trade = matches!(action.kind, Kind::Sale | Kind::Upgrade | Kind::Backlog);
         if answer == Answer::Confirmed && !action.is_confirmed() {
             action.confirmed_s = now_s;
+            action.has_claimed = outcome.claimed.or((action.answer == Answer::Pending).then_some(true));
             let (taken, ended) = if action.kind == Kind::Refund {
                 (&[][..], &outcome.lines)
             } else {

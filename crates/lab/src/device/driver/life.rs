@@ -26,8 +26,13 @@ impl Driver {
         arguments.extend(self.admission.token.iter().flat_map(|token| ["--token".into(), token.into()]));
         arguments.extend(["--data".into(), process.path("data").into()]);
         arguments.extend(["--witness".into(), process.path("witness").into()]);
-        // Real handhelds take no CPU from the servers or from the network, which here is the lab.
-        let terminal = Terminal::new(self.supervisor.process.start_in_crowd(&arguments)?)?;
+        // Real handhelds take no CPU from the servers or from the network, which here is the lab. But a timed gate
+        // that waited for a core would add that wait to every sale, and an office would to the final reads.
+        let is_instrument = matches!(self.device().job, Job::Gate { is_timed: true } | Job::Office { .. });
+        let process = &mut self.supervisor.process;
+        let pipes =
+            if is_instrument { process.start(&arguments) } else { process.start_in_crowd(&arguments) };
+        let terminal = Terminal::new(pipes?)?;
         self.run = Some(Run { terminal, is_ready: false, is_connected: false, open: HashMap::new() });
         Ok(())
     }
