@@ -9,11 +9,13 @@ mod export;
 mod gateway;
 mod import;
 mod init;
+mod open_files;
 mod password;
 mod restore;
 mod server;
 mod signals;
 mod status;
+mod terminal;
 mod token;
 mod up;
 

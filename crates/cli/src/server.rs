@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use seamline_console::Console;
 use seamline_link::{Dialer, Proxy, ServerIdentity};
 use seamline_server::FOUNDING_VERSION;
@@ -14,6 +13,7 @@ use seamline_server::shell::{self, Addresses, Admin, Options};
 use tokio::sync::oneshot;
 
 use crate::config::Config;
+use crate::open_files::allow_many_connections;
 use crate::signals::stop_signal;
 
 #[derive(clap::Args)]
@@ -72,15 +72,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
 fn read_identity(path: &Path) -> Result<ServerIdentity> {
     let read = || anyhow::Ok(ServerIdentity::from_pem(&fs::read_to_string(path)?)?);
     read().with_context(|| format!("cannot use the identity {}", path.display()))
-}
-
-/// The usual soft limit of 1,024 open files is less than two sites' devices.
-fn allow_many_connections() {
-    let raised = getrlimit(Resource::RLIMIT_NOFILE)
-        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
-    if let Err(error) = raised {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }
 
 async fn until_asked_to_stop(supervised: bool) {

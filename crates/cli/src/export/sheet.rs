@@ -8,6 +8,8 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempPath};
 
+const FORMULA_STARTS: [char; 5] = ['=', '+', '-', '@', '\''];
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {
     Csv,
@@ -85,10 +87,12 @@ fn open(path: &Path) -> io::Result<(Box<dyn Write>, Option<Draft>)> {
     Ok((Box::new(file.try_clone()?), Some(Draft { file, path: draft_path, final_path: path.to_owned() })))
 }
 
-/// Lists and objects stay JSON.
+/// Lists and objects stay JSON. Text that a spreadsheet would run as a formula gets an apostrophe in front, and
+/// so does text that starts with one, so that a program can always take it off again.
 fn cell(value: &Value) -> String {
     match value {
         Value::Null => String::new(),
+        Value::String(text) if text.trim_start().starts_with(FORMULA_STARTS) => format!("'{text}"),
         Value::String(text) => text.clone(),
         other => other.to_string(),
     }

@@ -5,7 +5,6 @@
 //!
 //! | file | what is in it |
 //! | --- | --- |
-//! | `listener` | connections, and their limits |
 //! | `bearer` | who may call |
 //! | `routes` | what can be asked, as `openapi.json` describes it |
 //! | `problem` | errors, as HTTP has them |
@@ -15,7 +14,6 @@
 mod bearer;
 mod changes;
 mod feed;
-mod listener;
 mod once;
 mod problem;
 mod routes;
@@ -27,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use seamline_device::{Device, Shape};
+use seamline_server::shell::{http, within_file_limit};
 use seamline_tickets::{Books, Name};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
@@ -36,8 +35,11 @@ use self::changes::{Changes, Recorder};
 use self::once::Once;
 use crate::device::Opening;
 use crate::device::commands::Commands;
+use crate::open_files::allow_many_connections;
 use crate::signals::stop_signal;
 
+/// Of callers with a token, and as many again of strangers.
+const CONNECTIONS_MAX: usize = 2048;
 const CATCH_UP_NOTICE_TIME: Duration = Duration::from_secs(3);
 const HAND_BACK_TIME: Duration = Duration::from_secs(5);
 
@@ -69,6 +71,8 @@ struct Gateway {
 
 #[tokio::main]
 pub async fn run(Arguments { opening, listen, bearer_tokens, days, follow }: Arguments) -> Result<()> {
+    allow_many_connections();
+    let connections_max = within_file_limit(CONNECTIONS_MAX);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     let directory = opening.data.clone();
     let device = opening.open().await?;
@@ -80,7 +84,7 @@ pub async fn run(Arguments { opening, listen, bearer_tokens, days, follow }: Arg
             start(&device, &directory, bearers, followed(&device, days, follow)).await?;
         println!("Serving http://{} to the tokens in {}", listener.local_addr()?, bearers_path.display());
         tokio::select! {
-            never = listener::serve(listener, routes::router(Arc::new(gateway))) => match never {},
+            never = http::serve(listener, routes::router(Arc::new(gateway)), connections_max) => match never {},
             outcome = recorder.run() => outcome,
         }
     };

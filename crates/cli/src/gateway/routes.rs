@@ -13,6 +13,7 @@ use axum::response::Response;
 use axum::routing::{MethodRouter, get, on};
 use axum::{Json, Router};
 use seamline_device::{Read, Refusal, Scope};
+use seamline_server::shell::http;
 use seamline_tickets::{Name, SaleName};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -90,6 +91,7 @@ async fn admit(
     next: Next,
 ) -> Result<Response, Problem> {
     gateway.bearers.check(request.headers())?;
+    http::recognise(&request);
     let _place = places.try_acquire().map_err(|_| Problem::Busy("requests"))?;
     Ok(next.run(request).await)
 }

@@ -12,6 +12,7 @@ use seamline_console::{
 use seamline_device::{Need, Want};
 
 use super::Summary;
+use crate::terminal::printable;
 
 pub fn summary(Summary { cluster, fleet, attention: found }: &Summary) -> Vec<String> {
     let server = |it: &ServerRow| {
@@ -45,7 +46,7 @@ pub fn attention(
         .extend(pending.iter().map(|it| format!("  {}: {}", it.sale, list(it.needs.iter().map(need), ", "))));
     lines.extend(left_out("Not searched yet (`seamline status alarms` waits for them)", &coverage.searching));
     lines.extend(left_out("Not searched, since no host serves them", &coverage.unserved));
-    lines
+    lines.iter().map(|line| printable(line)).collect()
 }
 
 pub fn devices(page: &DevicePage, skipped: usize) -> Vec<String> {
@@ -66,7 +67,7 @@ pub fn devices(page: &DevicePage, skipped: usize) -> Vec<String> {
 }
 
 pub fn items(page: &ItemPage) -> Vec<String> {
-    let more = page.next.as_ref().map(|next| format!("For more: --after {next}"));
+    let more = page.next.as_ref().map(|next| format!("For more: --after {}", printable(next)));
     [stock_table(&page.items)].into_iter().chain(more).collect()
 }
 
@@ -122,7 +123,10 @@ fn list(things: impl IntoIterator<Item = impl Display>, separator: &str) -> Stri
 /// With a blank line after it.
 fn table<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
-    table.load_preset(NOTHING).set_header(headings).add_rows(rows);
+    table
+        .load_preset(NOTHING)
+        .set_header(headings)
+        .add_rows(rows.map(|row| row.map(|cell| printable(&cell))));
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt() + "\n"
 }

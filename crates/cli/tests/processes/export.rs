@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use seamline_core::codec;
+use seamline_device::{Need, PendingRow, PendingState};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -112,4 +114,28 @@ async fn orders_and_the_ledger_are_decoded() {
     )
     .await;
     assert!(!cluster.path("rows").exists());
+}
+
+#[tokio::test]
+async fn what_a_till_wrote_is_not_run_by_a_spreadsheet_or_a_terminal() {
+    let cluster = Cluster::start(3).await;
+    let till = cluster.device("till", north()).await;
+    let needs = vec![Need::count(north(), "\x1b[2J\nAlarms: 0", 1)];
+    let pending = PendingRow { state: PendingState::Pending, needs, intent: Default::default() };
+    let commit = till.transact(|tx| {
+        tx.put(north(), "sheet/formula", "=HYPERLINK(1)")?;
+        tx.add(north(), "sheet/number", -5)?;
+        tx.put(north(), "order/fri/main/s/pending", codec::encode(&pending))
+    });
+    commit.await.unwrap();
+    for server in 1..=3 {
+        cluster.move_to(&till, server).await;
+        in_time("each server to have it", till.sync()).await.unwrap();
+    }
+
+    let mut export = cluster.command("export", "north --cluster . --rows - --format csv --prefix sheet/");
+    let sheet = output_of(&mut export).await;
+    assert!(sheet.contains(",'=HYPERLINK(1),") && sheet.contains(",-5\n"), "{sheet}");
+    let alarms = output_of(&mut cluster.command("status", "alarms --cluster .")).await;
+    assert!(alarms.contains(r"\u{1b}[2J\nAlarms: 0") && !alarms.contains('\x1b'), "{alarms:?}");
 }

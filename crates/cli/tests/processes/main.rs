@@ -20,4 +20,5 @@ mod restoring;
 mod revocation;
 mod roles;
 mod selling;
+mod strangers;
 mod up;

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 
+use crate::net::http;
+
 const PAGE: &str = include_str!("login.html");
 const SESSION_LIFE: Duration = Duration::from_secs(12 * 60 * 60);
 /// One more login ends the oldest session.
@@ -121,6 +123,7 @@ pub(super) async fn log_out(State(door): State<Arc<Door>>, headers: HeaderMap) -
 pub(super) async fn operators_only(State(door): State<Arc<Door>>, request: Request, next: Next) -> Response {
     let headers = request.headers();
     if door.knows_as_operator(headers) {
+        http::recognise(&request);
         next.run(request).await
     } else if text(headers, ACCEPT).contains("text/html") {
         login_page("")
@@ -132,6 +135,7 @@ pub(super) async fn operators_only(State(door): State<Arc<Door>>, request: Reque
 
 pub(super) async fn monitors_too(door: State<Arc<Door>>, request: Request, next: Next) -> Response {
     if bearer_hash(request.headers()).is_some_and(|bearer| bearer == door.logins.monitor_token_sha256) {
+        http::recognise(&request);
         return next.run(request).await;
     }
     operators_only(door, request, next).await

@@ -30,9 +30,12 @@ use tokio::time::timeout;
 use self::login::Door;
 pub use self::login::{Logins, Secrets};
 use crate::DiskReport;
+use crate::net::http;
 use crate::shell::{Inbox, Input};
 use crate::{Status, Traffic};
 
+/// Of operators and monitors, and as many again of strangers.
+const CONNECTIONS_MAX: usize = 128;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 const LOGIN_BYTES_MAX: usize = 1024;
 const CONTENT_POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; \
@@ -76,9 +79,7 @@ pub(crate) async fn serve(listener: TcpListener, server: ServerId, admin: Admin,
         .merge(entrance.layer(DefaultBodyLimit::max(LOGIN_BYTES_MAX)).with_state(door.clone()))
         .fallback_service(admin.console.layer(from_fn_with_state(door, login::operators_only)))
         .layer(map_response(keep_private));
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!(%error, "the admin port has stopped");
-    }
+    match http::serve(listener, routes, CONNECTIONS_MAX).await {}
 }
 
 async fn keep_private(response: Response) -> impl IntoResponse {

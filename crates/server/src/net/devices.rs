@@ -16,6 +16,7 @@ use seamline_link::{
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
+use super::lobby::Place;
 use super::outlet;
 use crate::shell::{Inbox, Input};
 use crate::{Event, Presented, SessionId};
@@ -102,19 +103,29 @@ async fn write(
     Ok(())
 }
 
-pub(super) async fn enrol(session: SessionId, link: Link, identity: &ServerIdentity, inbox: &Inbox) {
-    let application = match Application::receive(link, identity, today()).await {
-        Ok(application) => application,
-        Err(refusal) => return tracing::info!(%refusal, "refused to enrol a caller"),
+/// A newcomer keeps its place in the lobby throughout, since a token that has been used looks like any other.
+pub(super) async fn enrol(
+    session: SessionId,
+    link: Link,
+    mut place: Place,
+    identity: &ServerIdentity,
+    inbox: &Inbox,
+) {
+    let application = match place.while_held(Application::receive(link, identity, today())).await {
+        Some(Ok(application)) => application,
+        Some(Err(refusal)) => return tracing::info!(%refusal, "refused to enrol a caller"),
+        None => return,
     };
     let (reply, admission) = oneshot::channel();
     let event = Event::Enrol(session, application.enrolment().clone());
     inbox.post_from_caller(Input::Opened(session, Reply::Newcomer(reply), event), 0).await;
-    let admission = match timeout(ENROL_TIMEOUT, admission).await {
-        Ok(Ok(admission)) => admission,
-        Ok(Err(_)) | Err(_) => Err(EnrolRefusal::Unavailable),
-    };
+    let admission = place.while_held(timeout(ENROL_TIMEOUT, admission)).await;
     inbox.post_from_caller(Input::Ended(session), 0).await;
+    let admission = match admission {
+        Some(Ok(Ok(admission))) => admission,
+        Some(Ok(Err(_)) | Err(_)) => Err(EnrolRefusal::Unavailable),
+        None => return,
+    };
     // If the answer is lost, the device asks again.
-    application.answer(admission).await.ok();
+    place.while_held(application.answer(admission)).await;
 }

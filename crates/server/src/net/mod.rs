@@ -3,6 +3,8 @@
 //! Devices, peers, operators and newcomers all call one port, and are told apart by their certificates.
 
 mod devices;
+pub mod http;
+mod lobby;
 mod operators;
 mod outlet;
 mod peers;
@@ -10,14 +12,15 @@ mod peers;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
-use seamline_link::{Acceptor, Caller, ServerIdentity};
+use nix::sys::resource::{Resource, getrlimit};
+use seamline_core::Topology;
+use seamline_link::{Acceptor, Caller, Link, ServerIdentity};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::devices::Reply;
+use self::lobby::{Lobby, Place};
 pub(crate) use self::peers::PeerLinks;
 use crate::OperatorCall;
 use crate::SessionId;
@@ -25,9 +28,8 @@ use crate::shell::Inbox;
 
 /// Room for all of a site's devices to call at once.
 const BACKLOG: u32 = 4096;
-/// How many callers may be unidentified at a time. Further ones wait in the backlog.
-const STRANGERS_MAX: usize = 2048;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How many callers may be unidentified at a time: several sites' devices, when their servers have failed.
+const STRANGERS_MAX: usize = 8192;
 
 /// Claims a port without listening on it, so that callers are refused at once while the server recovers.
 pub(crate) fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -41,47 +43,77 @@ pub(crate) fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// So many connections, or a quarter of the files that the process may open if that is fewer.
+pub fn within_file_limit(connections: usize) -> usize {
+    let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    connections.min(usize::try_from(files / 4).unwrap_or(usize::MAX))
+}
+
 /// Takes incoming connections, and hands each to the code for its kind of caller.
+///
+/// It runs on threads of its own until a caller is known, so that a flood cannot slow established connections.
 pub(crate) struct Reception {
-    pub identity: Arc<ServerIdentity>,
-    pub acceptor: Acceptor,
-    /// Handshakes get threads to themselves, so that a flood of them cannot slow established connections.
-    pub handshakes: Handle,
-    pub inbox: Inbox,
+    identity: Arc<ServerIdentity>,
+    acceptor: Acceptor,
+    lobby: Lobby,
+    /// The threads for established connections.
+    network: Handle,
+    inbox: Inbox,
 }
 
 impl Reception {
+    pub fn new(
+        identity: ServerIdentity,
+        acceptor: Acceptor,
+        topology: &Topology,
+        network: Handle,
+        inbox: Inbox,
+    ) -> Self {
+        let lobby = Lobby::new(within_file_limit(STRANGERS_MAX));
+        // A peer that is known by a name, or that joins later, has places kept from its first call onwards.
+        let peers = topology.servers.values().filter_map(|peer| peer.address.parse::<SocketAddr>().ok());
+        peers.for_each(|address| lobby.keep_places_for(address.ip()));
+        Self { identity: identity.into(), acceptor, lobby, network, inbox }
+    }
+
     pub async fn run(self, listener: TcpListener) {
-        let (reception, strangers) = (Arc::new(self), Arc::new(Semaphore::new(STRANGERS_MAX)));
+        let reception = Arc::new(self);
         for session in (1..).map(SessionId) {
-            let place = strangers.clone().acquire_owned().await.expect("the semaphore is never closed");
-            match listener.accept().await {
-                Ok((stream, address)) => {
-                    tokio::spawn(reception.clone().serve(session, stream, address, place));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
+            let (stream, address, place) = reception.lobby.accept(&listener).await;
+            tokio::spawn(reception.clone().identify(session, stream, address, place));
         }
     }
 
-    async fn serve(
+    async fn identify(
         self: Arc<Self>,
         session: SessionId,
         stream: TcpStream,
         address: SocketAddr,
-        place: OwnedSemaphorePermit,
+        mut place: Place,
     ) {
-        let acceptor = self.acceptor.clone();
-        let (caller, link) = match self.handshakes.spawn(async move { acceptor.accept(stream).await }).await {
-            Ok(Ok(accepted)) => accepted,
-            Ok(Err(error)) => return tracing::debug!(%address, %error, "a handshake failed"),
-            Err(_stopping) => return,
-        };
+        let handshake = async { self.acceptor.accept(self.move_to_network(stream)?).await };
+        match place.while_held(handshake).await {
+            Some(Ok((caller, link))) => {
+                if let Caller::Server(_) = caller {
+                    self.lobby.keep_places_for(address.ip());
+                }
+                self.network.clone().spawn(self.serve(session, caller, link, place));
+            }
+            Some(Err(error)) => tracing::debug!(%address, %error, "a handshake failed"),
+            None => tracing::debug!(%address, "a caller lost its place to another"),
+        }
+    }
+
+    /// A socket is watched for life by the runtime in which it is made.
+    fn move_to_network(&self, stream: TcpStream) -> io::Result<TcpStream> {
+        let stream = stream.into_std()?;
+        let _within_network = self.network.enter();
+        TcpStream::from_std(stream)
+    }
+
+    async fn serve(self: Arc<Self>, session: SessionId, caller: Caller, link: Link, place: Place) {
         match caller {
-            Caller::Stranger => devices::enrol(session, link, &self.identity, &self.inbox).await,
+            Caller::Stranger => devices::enrol(session, link, place, &self.identity, &self.inbox).await,
             Caller::Device(certificate) => {
                 drop(place);
                 let renewal = devices::Renewal { issuer: self.identity.clone(), certificate };

@@ -32,6 +32,7 @@ pub use crate::admin::{Admin, Logins, Report, Secrets};
 pub use crate::backup::take_backup;
 use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
+pub use crate::net::{http, within_file_limit};
 pub use crate::storage::DirectoryError;
 use crate::storage::{DataDirectory, Syncer};
 pub use crate::{DiskReport, OperatorAnswer, OperatorCall};
@@ -119,20 +120,16 @@ pub fn run(
 
     // All that can be wrong with the options has been ruled out. Only now is anything written.
     let clock = Clock::start();
-    let mut recovery = Recovery::new(directory, Settings { id, topology, found, seed: 0, tuning }, clock);
+    let mut recovery =
+        Recovery::new(directory, Settings { id, topology: topology.clone(), found, seed: 0, tuning }, clock);
     let first = recovery.start();
 
     let (inbox, inputs) = inbox::open();
     let (handshakes, network) =
         (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("network", NETWORK_THREADS)?);
+    let reception = Reception::new(identity, acceptor, &topology, network.handle().clone(), inbox.clone());
+    start_reception(socket, reception, &handshakes)?;
     let _within_network = network.enter();
-    let reception = Reception {
-        identity: identity.into(),
-        acceptor,
-        handshakes: handshakes.handle().clone(),
-        inbox: inbox.clone(),
-    };
-    network.spawn(reception.run(net::listen(socket)?));
     let _admin =
         admin_socket.zip(admin).map(|(socket, admin)| start_admin(socket, id, admin, &inbox)).transpose()?;
     network.spawn(post_when_stopped(stop, inbox.clone()));
@@ -188,6 +185,12 @@ fn bind(address: SocketAddr) -> Result<TcpSocket, Error> {
 
 fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+}
+
+fn start_reception(socket: TcpSocket, reception: Reception, runtime: &Runtime) -> io::Result<()> {
+    let _within_runtime = runtime.enter();
+    runtime.spawn(reception.run(net::listen(socket)?));
+    Ok(())
 }
 
 /// On a thread of its own, so that drawing a console never holds up a device's message.

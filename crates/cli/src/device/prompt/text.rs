@@ -3,13 +3,15 @@
 use seamline_device::Refusal;
 use serde_json::Value;
 
+use crate::terminal::printable;
+
 pub fn format(message: &Value, bytes: &mut Vec<u8>) {
     let lines = match (message["event"].as_str(), message.get("error")) {
         (_, Some(error)) => vec![format!("error: {}", plain(&error["message"]))],
         (Some(name), None) => event(name, message).iter().map(|line| format!("· {line}")).collect(),
         (None, None) => answer(&message["ok"]),
     };
-    bytes.extend(lines.iter().flat_map(|line| line.bytes().chain([b'\n'])));
+    bytes.extend(lines.iter().flat_map(|line| printable(line).into_bytes().into_iter().chain([b'\n'])));
 }
 
 fn event(name: &str, event: &Value) -> Vec<String> {
