@@ -10,7 +10,7 @@ use crate::disk::Volume;
 use crate::frontier::Frontier;
 use crate::placement::Atlas;
 use crate::state::State;
-use crate::{Counters, PeerMessage, Presented};
+use crate::{Counters, PeerMessage, Presented, Probe};
 
 /// How often a server gossips, sends heartbeats and looks at its timeouts.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,6 +71,7 @@ pub(crate) struct Output {
     /// Positions that something is waiting to see in a cut. Forgotten at every tick, so waiters ask again.
     pub awaited: Frontier,
     pub counters: Counters,
+    pub probe: Box<dyn Probe>,
 }
 
 /// What a part of the server can see and do during one call.

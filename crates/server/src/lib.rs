@@ -25,6 +25,7 @@ mod keeping;
 mod lanes;
 mod message;
 mod placement;
+mod probe;
 mod records;
 mod seam;
 mod server;
@@ -55,6 +56,7 @@ pub use message::PeerMessage;
 pub use placement::{
     Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Verdict,
 };
+pub use probe::{Phase, Probe, Wait};
 pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};
 pub use server::Server;
 pub use sessions::{Contact, Presence};

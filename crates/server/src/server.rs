@@ -17,7 +17,7 @@ use crate::sessions::Sessions;
 use crate::state::State;
 use crate::{
     Action, BackupAnswer, BackupRequest, Condition, DeviceAnswer, DeviceCall, DeviceRefusal, Event, Finding,
-    Inquiry, Order, Overview, SessionId, Settings, Status, Tuning, Verdict,
+    Inquiry, Order, Overview, Phase, Probe, SessionId, Settings, Status, Tuning, Verdict,
 };
 
 /// A busy server's batches take this many times less from devices. The excess has to wait somewhere, and in a batch it
@@ -94,6 +94,11 @@ impl Server {
         Ok(server)
     }
 
+    /// What it tells where its time goes. A shell may replace it, and tell it of its own phases.
+    pub fn probe(&mut self) -> &mut Box<dyn Probe> {
+        &mut self.output.probe
+    }
+
     /// Takes in one event.
     pub fn handle(&mut self, event: Event, now: Moment) -> Result<()> {
         let unfitness = self.unfitness();
@@ -142,14 +147,19 @@ impl Server {
     /// Does a bounded amount of what is due. Returns the actions to carry out, in order, and when to call again
     /// if no event comes first. That may be `now`.
     pub fn poll(&mut self, now: Moment) -> Result<(Vec<Action>, Moment)> {
+        self.output.probe.enter(Phase::Upkeep);
         let keeping_at = self.keep(now)?;
         let stepped = self.apply_step(now)?;
         if self.tick_at <= now {
+            self.output.probe.enter(Phase::Upkeep);
             self.tick(now)?;
         }
+        self.output.probe.enter(Phase::Cuts);
         let cuts_at = self.sessions.poll(|peer| self.lanes.is_present(peer, now), context!(self, now))?;
+        self.output.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none() && !self.lanes.is_aside(now);
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), context!(self, now))?;
+        self.output.probe.enter(Phase::Lanes);
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
             let divisor = if self.lanes.is_busy() { BUSY_BATCH_DIVISOR } else { 1 };
@@ -159,6 +169,7 @@ impl Server {
         }
         let lanes_at = self.lanes.poll(context!(self, now));
 
+        self.output.probe.enter(Phase::Send);
         let actions = std::mem::take(&mut self.output.actions);
         self.sessions.on_sent(&actions, now);
         let wishes = [stepped.then_some(now), keeping_at, cuts_at, Some(seams_at), lanes_at, self.seal_at()];
@@ -247,6 +258,7 @@ impl Server {
 
     /// Moves to the next cut, if a batch has become safe.
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
+        self.output.probe.enter(Phase::Merge);
         let Some(step) = self.lanes.take_step(&self.state, now)? else { return Ok(false) };
         self.sessions.note_groups(&step.groups, now);
         let applied = self.state.apply(step)?;
@@ -258,6 +270,7 @@ impl Server {
         }
         self.keeping.on_cut(&applied, self.atlas.topology().root)?;
         self.seams.on_cut(&applied, now);
+        self.output.probe.enter(Phase::Cuts);
         self.sessions.on_cut(&applied, context!(self, now))?;
         if placement::has_news(&applied) {
             self.learn(None, now)?;

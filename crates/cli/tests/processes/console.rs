@@ -308,3 +308,29 @@ async fn dead_servers_a_leaderless_seam_and_a_pending_sale_all_show() {
     eventually("a server that is alone to say so", is_unready).await;
     assert_eq!(fetch(cluster.get(1, "/healthz")).await.0, StatusCode::OK);
 }
+
+#[tokio::test]
+async fn metrics_time_each_step_of_a_sale_and_each_phase() {
+    let cluster = Cluster::start(3).await;
+    stock_up(&cluster.operator("office", north()).await, north()).await;
+    let till = cluster.device_at("till", north(), 1).await;
+    hold_everything(&till).await;
+    hold_shirts(&till, north(), 1).await;
+    in_time("a receipt", sell_held_shirt(&till, north()).await.received()).await.unwrap();
+
+    let waits = ["upload_to_receipt", "claim_to_answer", "merge_to_cut"];
+    let phases = ["inbox", "devices", "peers", "merge", "cuts", "seams", "lanes", "upkeep", "send"];
+    let others = [
+        "turn_seconds_count",
+        r#"inbox_seconds_count{queue="devices"}"#,
+        r#"inbox_seconds_count{queue="peers"}"#,
+        r#"sync_seconds_count{volume="lanes"}"#,
+    ];
+    let waits = waits.map(|wait| format!("wait_seconds_count{{wait={wait:?}}}"));
+    let phases = phases.map(|phase| format!("phase_cpu_seconds_total{{phase={phase:?}}}"));
+    let (_, metrics) = fetch(cluster.get(1, "/metrics").bearer_auth(cluster.secret("monitor.token"))).await;
+    for series in waits.into_iter().chain(phases).chain(others.map(String::from)) {
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&format!("seamline_{series} ")));
+        assert!(value.is_some_and(|value| value != "0"), "{series} has counted nothing in {metrics}");
+    }
+}

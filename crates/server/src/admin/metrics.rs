@@ -4,9 +4,10 @@ use prometheus::core::Collector;
 use prometheus::{GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
 
 use super::Report;
+use crate::shell::Meters;
 use crate::{SeamCondition, SeamStatus};
 
-pub(super) fn render(Report { serving, status, disk, traffic }: &Report) -> Result<String> {
+pub(super) fn render(Report { serving, status, disk, traffic }: &Report, meters: &Meters) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("seamline".to_owned()), None)?);
     metrics.gauge("serving", "Whether it takes devices", *serving)?;
     metrics.gauge("repaired", "Whether it holds again all that it ever acknowledged", status.repaired)?;
@@ -34,6 +35,7 @@ pub(super) fn render(Report { serving, status, disk, traffic }: &Report) -> Resu
     for (name, count) in counters.as_object().into_iter().flatten() {
         metrics.counter(name, &format!("counters.{name} of /status"), count.as_u64().unwrap_or(0))?;
     }
+    meters.register(&metrics.0)?;
     TextEncoder::new().encode_to_string(&metrics.0.gather())
 }
 

@@ -20,7 +20,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -31,7 +31,7 @@ use self::login::Door;
 pub use self::login::{Logins, Secrets};
 use crate::DiskReport;
 use crate::net::http;
-use crate::shell::{Inbox, Input};
+use crate::shell::{Inbox, Input, Meters};
 use crate::{Status, Traffic};
 
 /// Of operators and monitors, and as many again of strangers.
@@ -67,9 +67,16 @@ pub struct Report {
 
 type Failure = (StatusCode, String);
 
-pub(crate) async fn serve(listener: TcpListener, server: ServerId, admin: Admin, inbox: Inbox) {
+pub(crate) async fn serve(
+    listener: TcpListener,
+    server: ServerId,
+    admin: Admin,
+    inbox: Inbox,
+    meters: Meters,
+) {
     let door = Arc::new(Door::new(server, admin.logins));
-    let figures = Router::new().route("/status", get(status)).route("/metrics", get(scrape));
+    let figures =
+        Router::new().route("/status", get(status)).route("/metrics", get(scrape).layer(Extension(meters)));
     let entrance = Router::new().route("/login", post(login::log_in)).route("/logout", post(login::log_out));
     let routes = Router::new()
         .route("/healthz", get(health))
@@ -104,8 +111,8 @@ async fn status(State(inbox): State<Inbox>) -> Result<Json<Report>, Failure> {
     report(&inbox).await.map(Json)
 }
 
-async fn scrape(State(inbox): State<Inbox>) -> Result<String, Failure> {
-    metrics::render(&report(&inbox).await?).map_err(unavailable)
+async fn scrape(State(inbox): State<Inbox>, Extension(meters): Extension<Meters>) -> Result<String, Failure> {
+    metrics::render(&report(&inbox).await?, &meters).map_err(unavailable)
 }
 
 async fn report(inbox: &Inbox) -> Result<Report, Failure> {

@@ -8,9 +8,9 @@ use seamline_core::{Dot, Moment, Scope, WriterId, codec};
 
 use super::follower::{Age, Follower, Next};
 use super::watches::Watches;
-use crate::SessionId;
 use crate::disk::Result;
 use crate::event::Context;
+use crate::{SessionId, Wait};
 
 pub(super) struct Feed {
     session: SessionId,
@@ -26,6 +26,8 @@ pub(super) struct Feed {
     sent: u64,
     applied: u64,
     pub cut_at: Moment,
+    /// When the oldest unsent row that the device wants at once was merged.
+    pub news_at: Option<Moment>,
     /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
     pub due_at: Option<Moment>,
     pub is_scanning: bool,
@@ -52,6 +54,7 @@ impl Feed {
             sent: 0,
             applied: 0,
             cut_at: now,
+            news_at: None,
             due_at: None,
             is_scanning: false,
         }
@@ -130,6 +133,9 @@ impl Feed {
             follower.on_shown(latest);
             has_news
         });
+        if let Some(news_at) = self.news_at.take() {
+            context.output.probe.waited(Wait::MergeToCut, context.now - news_at);
+        }
         if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {
             return;
         }

@@ -178,9 +178,12 @@ impl Cuts {
     pub fn on_cut(&mut self, applied: &Applied, context: &Context) {
         self.latest.clear();
         let (now, stamp) = (context.now, context.state.stamp());
-        let Self { feeds, watches, schedule, .. } = self;
+        let Self { feeds, watches, schedule, tuning, .. } = self;
         let mut notify = |session, interval| {
             let feed = feeds.get_mut(&session).expect("watchers have feeds");
+            if interval <= tuning.cut_interval {
+                feed.news_at.get_or_insert(now);
+            }
             reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
         };
         applied.mended.iter().for_each(|&scope| watches.forget(scope, stamp, &mut notify));

@@ -152,9 +152,14 @@ impl Seams {
             if claim.scope == context.topology.root && with_cut(context, claim.scope, is_for_slice)? {
                 let item = Slice::name(claim.scope, &claim.item);
                 let on_slice = Claim { scope: claimant.home, item, ..claim.clone() };
-                self.claim(Client::Slice(session, claimant, claim), claimant, on_slice, context)?;
+                self.claim(
+                    Client::Slice(session, claimant, claim, context.now),
+                    claimant,
+                    on_slice,
+                    context,
+                )?;
             } else {
-                self.claim(Client::Claim(session, claim.id), claimant, claim, context)?;
+                self.claim(Client::Claim(session, claim.id, context.now), claimant, claim, context)?;
             }
         }
         Ok(())
@@ -278,8 +283,8 @@ impl Seams {
             }
             passed_on.extend(reply(desk.take_replies(), &is_open, context));
         }
-        for (session, claimant, claim) in passed_on {
-            self.claim(Client::Claim(session, claim.id), claimant, claim, context)?;
+        for (session, claimant, claim, taken_at) in passed_on {
+            self.claim(Client::Claim(session, claim.id, taken_at), claimant, claim, context)?;
             due_at = context.now;
         }
         self.deliver(context);

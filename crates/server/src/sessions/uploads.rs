@@ -15,7 +15,7 @@ use super::backlogs::{Backlogs, GROUPS_PER_TURN};
 use crate::access::{Clerk, Custody, Entitlement};
 use crate::event::Context;
 use crate::state::late_marker;
-use crate::{SessionId, Tuning};
+use crate::{SessionId, Tuning, Wait};
 
 pub(super) struct Uploads {
     pub clerk: Clerk,
@@ -38,6 +38,8 @@ struct Queue {
     /// Uploaded and not yet given a receipt.
     window_groups: usize,
     window_bytes: usize,
+    /// For each of those groups, oldest first, how it waits and since when.
+    arrivals: VecDeque<(Wait, Moment)>,
     /// Set if the device is revoked. Its groups then wait here already wrapped for quarantine.
     custody: Option<Custody>,
 }
@@ -117,8 +119,11 @@ impl Uploads {
             }
             groups.push((Group { dot, home, edits }, bytes));
         }
+        let is_live = queue.window_groups <= GROUPS_PER_TURN;
+        let wait = if is_live { Wait::UploadToReceipt } else { Wait::BacklogToReceipt };
+        queue.arrivals.resize(queue.window_groups, (wait, context.now));
         if queue.groups.is_empty() && !groups.is_empty() {
-            if queue.window_groups <= GROUPS_PER_TURN {
+            if is_live {
                 self.fresh.push_back(session);
             } else {
                 self.backlogs.push(home, session, context.now);
@@ -196,6 +201,9 @@ impl Uploads {
                 if let Some(queue) = self.queues.get_mut(&owed.session) {
                     queue.window_groups -= owed.groups;
                     queue.window_bytes -= owed.bytes;
+                    for (wait, arrived_at) in queue.arrivals.drain(..owed.groups) {
+                        context.output.probe.waited(wait, context.now - arrived_at);
+                    }
                     receipts.insert(owed.session, owed.dot);
                 }
             }

@@ -11,11 +11,11 @@ use seamline_link::EnrolRefusal;
 
 use super::inbox::{Input, Inputs};
 use super::recovery::{self, Recovery};
-use super::{OperatorAnswer, OperatorCall};
+use super::{Meters, OperatorAnswer, OperatorCall};
 use crate::admin::Report;
 use crate::disk::{Result, Volume};
 use crate::net::{PeerLinks, Reply};
-use crate::{Action, Condition, EnrolError, Event, Server, SessionId};
+use crate::{Action, Condition, EnrolError, Event, Phase, Server, SessionId};
 
 /// A turn or a log's sync that takes longer than this shows in tap-to-gate times, so it is logged.
 pub(super) const SLOW_TURN: Duration = Duration::from_millis(50);
@@ -38,6 +38,7 @@ impl Clock {
 pub(super) struct Driver<'a> {
     pub server: Server,
     pub clock: Clock,
+    pub meters: &'a Meters,
     pub recovery: &'a mut Recovery,
     pub peers: &'a mut PeerLinks,
     pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
@@ -47,6 +48,7 @@ pub(super) struct Driver<'a> {
 impl Driver<'_> {
     /// Runs until it is told to stop, or the disk fails.
     pub fn run(mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
+        *self.server.probe() = Box::new(self.meters.probe());
         self.take_turns(inputs, on_serving)
             .inspect_err(|_| self.replies.values().for_each(recovery::send_away))
     }
@@ -64,9 +66,11 @@ impl Driver<'_> {
                 self.recovery.on_repaired()?;
             }
             let took = self.clock.now() - began_at;
+            self.meters.turns.observe(took.as_secs_f64());
             if took > SLOW_TURN {
                 tracing::warn!(?took, "a slow turn kept every device waiting");
             }
+            self.server.probe().enter(Phase::Inbox);
             let turn = inputs.take(wake_at - self.clock.now());
             // An error drops the rest of the turn, and this must not be lost with it.
             if turn.iter().any(|input| matches!(input, Input::Stop(Ok(())))) {
@@ -78,6 +82,11 @@ impl Driver<'_> {
     }
 
     fn take_in(&mut self, input: Input, now: Moment) -> Result<()> {
+        self.server.probe().enter(match input {
+            Input::Event(Event::Peer(..) | Event::Synced(_)) => Phase::Peers,
+            Input::Event(_) | Input::Opened(..) | Input::Ended(_) => Phase::Devices,
+            Input::Report(_) | Input::Operator(..) | Input::Stop(_) => Phase::Operators,
+        });
         match input {
             Input::Event(event) => self.server.handle(event, now)?,
             Input::Opened(session, reply, event) => {

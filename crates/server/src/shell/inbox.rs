@@ -13,11 +13,13 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+use prometheus::Histogram;
 use seamline_core::ServerId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{OperatorAnswer, OperatorCall};
+use super::driver::Clock;
+use super::{Meters, OperatorAnswer, OperatorCall};
 use crate::admin::Report;
 use crate::disk::DiskError;
 use crate::net::Reply;
@@ -41,8 +43,8 @@ pub(crate) enum Input {
     Stop(Result<(), DiskError>),
 }
 
-/// An input, and its share of a budget.
-type Queued = (Input, Option<OwnedSemaphorePermit>);
+/// An input, its share of a budget, and a clock that was started before it waited for that.
+type Queued = (Input, Option<OwnedSemaphorePermit>, Clock);
 
 /// The sending side. Whatever is sent after the server has stopped is dropped.
 #[derive(Clone)]
@@ -61,9 +63,11 @@ pub(super) struct Inputs {
     devices: mpsc::Receiver<Queued>,
     /// Whether the reader will soon look for inputs without being woken.
     is_gathering: Arc<AtomicBool>,
+    urgent_waits: Histogram,
+    device_waits: Histogram,
 }
 
-pub(super) fn open() -> (Inbox, Inputs) {
+pub(super) fn open(meters: &Meters) -> (Inbox, Inputs) {
     let (urgent, devices) = (mpsc::channel(), mpsc::channel());
     let inbox = Inbox {
         urgent: urgent.0,
@@ -73,28 +77,36 @@ pub(super) fn open() -> (Inbox, Inputs) {
         reader: thread::current(),
         is_gathering: Arc::default(),
     };
-    let inputs = Inputs { urgent: urgent.1, devices: devices.1, is_gathering: inbox.is_gathering.clone() };
+    let inputs = Inputs {
+        urgent: urgent.1,
+        devices: devices.1,
+        is_gathering: inbox.is_gathering.clone(),
+        urgent_waits: meters.inbox("peers"),
+        device_waits: meters.inbox("devices"),
+    };
     (inbox, inputs)
 }
 
 impl Inbox {
     /// For the shell's own inputs, of which only a few can be outstanding.
     pub fn post(&self, input: Input) {
-        self.urgent.send((input, None)).ok();
+        self.urgent.send((input, None, Clock::start())).ok();
         self.reader.unpark();
     }
 
     pub async fn post_from_peer(&self, peer: ServerId, message: PeerMessage, bytes: usize) {
+        let waiting = Clock::start();
         let share = self.peer_budget.take(bytes).await;
         let is_unhurried = message.is_unhurried();
-        self.urgent.send((Input::Event(Event::Peer(peer, message)), Some(share))).ok();
+        self.urgent.send((Input::Event(Event::Peer(peer, message)), Some(share), waiting)).ok();
         if is_unhurried { self.wake_soon() } else { self.reader.unpark() }
     }
 
     /// Callers wait their turn in order, so one that floods gets no more turns than any other.
     pub async fn post_from_caller(&self, input: Input, bytes: usize) {
+        let waiting = Clock::start();
         let share = self.device_budget.take(bytes).await;
-        self.devices.send((input, Some(share))).ok();
+        self.devices.send((input, Some(share), waiting)).ok();
         self.wake_soon();
     }
 
@@ -126,14 +138,16 @@ impl Inputs {
     fn take_queued(&self) -> Vec<Input> {
         // Shares are given back only at the end, so the budget bounds this turn too.
         let mut taken: Vec<_> = self.urgent.try_iter().collect();
+        taken.iter().for_each(|(.., waiting)| self.urgent_waits.observe(waiting.now().0.as_secs_f64()));
         let mut bytes = 0;
         while bytes < DEVICE_BYTES_PER_TURN
             && let Ok(queued) = self.devices.try_recv()
         {
             bytes += queued.1.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
+            self.device_waits.observe(queued.2.now().0.as_secs_f64());
             taken.push(queued);
         }
-        taken.into_iter().map(|(input, _share)| input).collect()
+        taken.into_iter().map(|(input, ..)| input).collect()
     }
 }
 
@@ -162,7 +176,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_from_devices_is_held_back_and_overtaken() {
-        let (inbox, inputs) = open();
+        let (inbox, inputs) = open(&Meters::default());
         let flood = || {
             inbox.post_from_caller(Input::Ended(SessionId(1)), DEVICE_BYTES_PER_TURN - MESSAGE_OVERHEAD_BYTES)
         };

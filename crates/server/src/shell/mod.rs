@@ -11,6 +11,7 @@
 
 mod driver;
 mod inbox;
+mod meters;
 mod recovery;
 
 use std::io;
@@ -27,6 +28,7 @@ use tokio::runtime::{self, Runtime};
 use self::driver::{Clock, Driver, SLOW_TURN};
 use self::inbox::Inputs;
 pub(crate) use self::inbox::{Inbox, Input};
+pub(crate) use self::meters::Meters;
 use self::recovery::{Recovery, Run};
 pub use crate::admin::{Admin, Logins, Report, Secrets};
 pub use crate::backup::take_backup;
@@ -124,19 +126,22 @@ pub fn run(
         Recovery::new(directory, Settings { id, topology: topology.clone(), found, seed: 0, tuning }, clock);
     let first = recovery.start();
 
-    let (inbox, inputs) = inbox::open();
+    let meters = Meters::default();
+    let (inbox, inputs) = inbox::open(&meters);
     let (handshakes, network) =
         (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("network", NETWORK_THREADS)?);
     let reception = Reception::new(identity, acceptor, &topology, network.handle().clone(), inbox.clone());
     start_reception(socket, reception, &handshakes)?;
     let _within_network = network.enter();
-    let _admin =
-        admin_socket.zip(admin).map(|(socket, admin)| start_admin(socket, id, admin, &inbox)).transpose()?;
+    let _admin = admin_socket
+        .zip(admin)
+        .map(|(socket, admin)| start_admin(socket, id, admin, &inbox, &meters))
+        .transpose()?;
     network.spawn(post_when_stopped(stop, inbox.clone()));
     tracing::info!(%id, address = %addresses.listen, "started");
 
     let peers = PeerLinks::new(dialer, network.handle().clone());
-    keep_running(first, recovery, clock, peers, (&inbox, &inputs), || on_serving(addresses))
+    keep_running(first, recovery, clock, peers, (&inbox, &inputs), &meters, || on_serving(addresses))
 }
 
 /// Drives one run after another, each until its disk fails.
@@ -146,16 +151,18 @@ fn keep_running(
     clock: Clock,
     mut peers: PeerLinks,
     (inbox, inputs): (&Inbox, &Inputs),
+    meters: &Meters,
     on_serving: impl FnOnce(),
 ) -> Result<(), Error> {
     let mut on_serving = Some(on_serving);
     loop {
         let outcome = match run {
             Ok((server, syncers)) => thread::scope(|scope| {
-                let start = |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, inbox)?));
+                let start =
+                    |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, inbox, meters)?));
                 let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
                 let (recovery, peers, replies) = (&mut recovery, &mut peers, Default::default());
-                let driver = Driver { server, clock, recovery, peers, syncs, replies };
+                let driver = Driver { server, clock, meters, recovery, peers, syncs, replies };
                 io::Result::Ok(driver.run(inputs, &mut on_serving))
             })?,
             Err(failure) => Err(failure),
@@ -194,10 +201,16 @@ fn start_reception(socket: TcpSocket, reception: Reception, runtime: &Runtime) -
 }
 
 /// On a thread of its own, so that drawing a console never holds up a device's message.
-fn start_admin(socket: TcpSocket, id: ServerId, admin: Admin, inbox: &Inbox) -> io::Result<Runtime> {
+fn start_admin(
+    socket: TcpSocket,
+    id: ServerId,
+    admin: Admin,
+    inbox: &Inbox,
+    meters: &Meters,
+) -> io::Result<Runtime> {
     let runtime = start_runtime("admin", 1)?;
     let _within_runtime = runtime.enter();
-    runtime.spawn(admin::serve(net::listen(socket)?, id, admin, inbox.clone()));
+    runtime.spawn(admin::serve(net::listen(socket)?, id, admin, inbox.clone(), meters.clone()));
     Ok(runtime)
 }
 
@@ -215,7 +228,9 @@ fn start_syncing<'scope>(
     volume: Volume,
     sync: Syncer,
     inbox: &'scope Inbox,
+    meters: &Meters,
 ) -> io::Result<mpsc::Sender<()>> {
+    let times = meters.syncs(volume);
     let (requester, requests) = mpsc::channel();
     thread::Builder::new().name(format!("sync {volume}")).spawn_scoped(scope, move || {
         for () in requests {
@@ -225,6 +240,7 @@ fn start_syncing<'scope>(
                 Err(error) => return inbox.post(Input::Stop(Err(error))),
             }
             let took = clock.now().0;
+            times.observe(took.as_secs_f64());
             if took > SLOW_TURN && volume != Volume::State {
                 tracing::warn!(?took, %volume, "a slow sync");
             }
