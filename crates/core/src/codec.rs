@@ -2,6 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The version of every encoding: on the wire, on a server's and a device's disk, in backups, and in rows.
+///
+/// Encoded values do not describe themselves, so another format's bytes may well decode, to nonsense. Every link, data
+/// directory and backup therefore names its format, and any but this one is refused. `scripts/new-format` raises it.
+pub const FORMAT: u32 = match u32::from_str_radix(include_str!("../format-version").trim_ascii(), 10) {
+    Ok(format) => format,
+    Err(_) => panic!("crates/core/format-version is not a number: run scripts/new-format"),
+};
+
 /// Bytes that are not a whole, valid value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]

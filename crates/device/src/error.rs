@@ -51,7 +51,10 @@ pub enum Error {
     Stopped(String),
     #[error("{} is already open, in this process or another: close that device first", .0.display())]
     InUse(PathBuf),
-    #[error("the database has format version {found}, and this release reads version {supported}: upgrade")]
+    #[error(
+        "the device's files have format {found}, and this release reads only format {supported}: \
+         open them with the release that wrote them, and let it sync"
+    )]
     UnknownFormat { found: u32, supported: u32 },
     #[error("{} holds no enrolled device: give a token to enrol one", .0.display())]
     NotEnrolled(PathBuf),

@@ -6,6 +6,7 @@
 )]
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -144,4 +145,24 @@ async fn memos_are_all_found_while_many_megabytes_are_filed_and_after_reopening(
     }
     device.close().await;
     assert!(has_all(&Device::open(Options::new(directory.path())).await.unwrap(), 60_000));
+}
+
+#[tokio::test]
+async fn no_other_user_can_read_its_files_even_in_a_directory_that_is_open_to_them() {
+    let directory = tempdir().unwrap();
+    let open_to_all = |path: &Path| fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    let assert_private = || {
+        for file in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
+            let metadata = file.metadata().unwrap();
+            assert!(metadata.len() == 0 || metadata.permissions().mode() & 0o077 == 0, "{file:?}");
+        }
+    };
+    open_to_all(directory.path());
+    let device = enrolled(directory.path()).await;
+    assert_private();
+    device.close().await;
+
+    open_to_all(&directory.path().join("device.db"));
+    let _device = Device::open(Options::new(directory.path())).await.unwrap();
+    assert_private();
 }

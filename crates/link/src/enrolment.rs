@@ -72,6 +72,8 @@ pub enum EnrolError {
     Refused(EnrolRefusal),
     #[error("no server could enrol this device, so try again later: {0}")]
     Unreachable(String),
+    #[error("{}", LinkError::Version)]
+    Version,
     #[error(transparent)]
     Credentials(#[from] InvalidCredentials),
 }
@@ -83,6 +85,7 @@ pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Res
     let hosts = token.hosts();
     let first = rand::random_range(0..hosts.len().max(1));
     let (mut failures, mut has_expired) = (Vec::new(), false);
+    let mut other_releases = 0;
     for (host, address) in hosts.iter().cycle().skip(first).take(hosts.len()) {
         match ask(&dialer, *host, address, &request).await {
             Ok(Ok((chain, topology))) => {
@@ -94,11 +97,16 @@ pub async fn enrol(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Res
             Ok(Err(EnrolRefusal::Expired)) => has_expired = true,
             Ok(Err(refusal @ EnrolRefusal::Unavailable)) => failures.push(format!("{address}: {refusal}")),
             Ok(Err(refusal)) => return Err(EnrolError::Refused(refusal)),
-            Err(error) => failures.push(format!("{address}: {error}")),
+            Err(error) => {
+                other_releases += usize::from(matches!(error, LinkError::Version));
+                failures.push(format!("{address}: {error}"));
+            }
         }
     }
     Err(if has_expired {
         EnrolError::Refused(EnrolRefusal::Expired)
+    } else if other_releases == hosts.len() {
+        EnrolError::Version
     } else {
         EnrolError::Unreachable(failures.join("; "))
     })

@@ -3,9 +3,7 @@
 use std::io;
 
 use rustls::AlertDescription;
-use seamline_core::codec::Malformed;
-
-use crate::PROTOCOL;
+use seamline_core::codec::{FORMAT, Malformed};
 
 /// Why a connection could not be made, or is over.
 #[derive(Debug, thiserror::Error)]
@@ -15,7 +13,9 @@ pub enum LinkError {
     Closed,
     #[error("the other end did not answer in time")]
     TimedOut,
-    #[error("the other end does not speak {PROTOCOL}: upgrade whichever is older")]
+    #[error(
+        "the other end is another release, which does not speak format {FORMAT}: run one release on both"
+    )]
     Version,
     #[error("the other end is not who it should be, or belongs to another cluster ({0})")]
     Untrusted(String),

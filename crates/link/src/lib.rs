@@ -30,5 +30,5 @@ pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, 
 pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};
 pub use proxy::{InvalidProxy, Proxy};
-pub use tls::{Acceptor, Dialer, PROTOCOL};
+pub use tls::{Acceptor, Dialer, protocol};
 pub use token::{InvalidToken, Token, unix_seconds};

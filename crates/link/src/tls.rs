@@ -14,6 +14,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use seamline_core::codec::FORMAT;
 use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::{Incarnation, ServerId};
 use tokio::net::TcpStream;
@@ -26,7 +27,9 @@ use crate::{
 use crate::{Token, certificate, proxy};
 
 /// The wire format's version, agreed in the handshake (by ALPN) before any message is read.
-pub const PROTOCOL: &str = "seamline/1";
+pub fn protocol() -> String {
+    format!("seamline/{FORMAT}")
+}
 
 /// Long enough for a bad mobile link. A caller in more of a hurry sets its own limit around the call.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,7 +77,7 @@ impl Dialer {
                 .map_err(InvalidCredentials::because)?,
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = vec![PROTOCOL.into()];
+        config.alpn_protocols = vec![protocol().into()];
         config.resumption = Resumption::disabled();
         Ok(Self {
             connector: Arc::new(config).into(),
@@ -128,7 +131,7 @@ impl Acceptor {
             .with_client_cert_verifier(verifier)
             .with_single_cert(credentials.tls_chain(), credentials.tls_key())
             .map_err(InvalidCredentials::because)?;
-        config.alpn_protocols = vec![PROTOCOL.into()];
+        config.alpn_protocols = vec![protocol().into()];
         config.send_tls13_tickets = 0;
         Ok(Self { tls: Arc::new(config).into(), incarnation: identity.incarnation() })
     }
@@ -155,7 +158,7 @@ impl Acceptor {
 
 /// TLS itself fails if the two ends offer different protocols, but not if one offers none.
 fn agreed(stream: TlsStream<TcpStream>) -> Result<Link, LinkError> {
-    if stream.get_ref().1.alpn_protocol() == Some(PROTOCOL.as_bytes()) {
+    if stream.get_ref().1.alpn_protocol() == Some(protocol().as_bytes()) {
         Ok(Link(stream))
     } else {
         Err(LinkError::Version)

@@ -11,10 +11,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use seamline_core::codec::FORMAT;
+
 use crate::Action;
 use crate::disk::{DiskError, Files, Result, Volume};
 
-const FORMAT_VERSION: u32 = 1;
 const FRAME_BYTES: usize = 8;
 
 /// Where a record is. Later records have greater places.
@@ -83,7 +84,7 @@ impl Records {
             self.lengths.back().map_or((1, 0), |&(file, length)| (file + 1, length));
         self.files.create(file)?;
         self.lengths.push_back((file, 0));
-        self.append(&[&FORMAT_VERSION.to_le_bytes()[..], &previous_length.to_le_bytes()].concat())?;
+        self.append(&[&FORMAT.to_le_bytes()[..], &previous_length.to_le_bytes()].concat())?;
         Ok(file)
     }
 
@@ -184,7 +185,7 @@ fn replay_file(
     let Some((version, previous_length)) = unframe(bytes).and_then(<[u8]>::split_first_chunk) else {
         return Ok(0);
     };
-    if u32::from_le_bytes(*version) != FORMAT_VERSION {
+    if u32::from_le_bytes(*version) != FORMAT {
         return Err(DiskError::UnknownVersion(volume, u32::from_le_bytes(*version)));
     }
     if previous.is_some_and(|(number, length)| number + 1 != file || previous_length != length.to_le_bytes())

@@ -8,7 +8,7 @@ use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::{Incarnation, Role, ServerId};
 use seamline_link::{
-    Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, PROTOCOL, Proxy,
+    Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, Proxy,
     ServerIdentity, Token, enrol,
 };
 use serde::ser::{Serialize, SerializeTuple, Serializer};
@@ -90,7 +90,7 @@ impl Port {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        config.alpn_protocols = vec![PROTOCOL.into()];
+        config.alpn_protocols = vec![seamline_link::protocol().into()];
         let (acceptor, connector) = (Acceptor::new(&identity)?, Arc::new(config).into());
         Ok(Self { runtime, listener, authority, identity, acceptor, connector, token })
     }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use seamline_core::codec::{decode, encode};
+use seamline_core::codec::{FORMAT, decode, encode};
 use seamline_core::protocol::Read;
 use seamline_core::{ServerId, ServerInfo};
 use seamline_server::disk::Result;
@@ -20,7 +20,6 @@ pub const OPERATOR: Target = Target { name: "operator", seeds: operator_seeds, r
 pub const BACKUP: Target = Target { name: "backup", seeds: || vec![take_backup().0], run: backup };
 pub const BACKUP_FILE: Target = Target { name: "backup_file", seeds: file_seeds, run: backup_file };
 
-const FILE_FORMAT: &[u8] = b"seamline backup, format 1\n";
 /// A file's input is a tag, and then either the whole file or what is compressed and given a right checksum here.
 const WHOLE_FILE: u8 = 0;
 const FILE_CONTENTS: u8 = 1;
@@ -108,7 +107,7 @@ fn backup(input: &[u8]) {
 }
 
 fn file_of(contents: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut stream = zstd::Encoder::new(FILE_FORMAT.to_vec(), 1)?;
+    let mut stream = zstd::Encoder::new(format!("seamline backup, format {FORMAT}\n").into_bytes(), 1)?;
     stream.include_checksum(true)?;
     stream.write_all(contents)?;
     stream.finish()

@@ -1,6 +1,7 @@
 //! Bad input gets a clear error, crashes nothing and loses nothing.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use seamline_core::limits::{KEY_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX, VALUE_BYTES_MAX};
 use seamline_core::protocol::ToServer;
@@ -142,12 +143,46 @@ async fn a_server_leaves_alone_a_directory_that_is_not_for_it() {
     }
     let path = cluster.path("data-1/stamp");
     let stamp = fs::read_to_string(&path).unwrap();
-    fs::write(&path, stamp.replace("format 1", "format 2")).unwrap();
-    assert_fails(&mut cluster.server_command(1), "this release cannot read").await;
+    fs::write(&path, "seamline server data, format 1\nserver 1\n").unwrap();
+    assert_fails(&mut cluster.server_command(1), "format 1, which this release cannot read").await;
 
     fs::write(&path, stamp).unwrap();
     cluster.restart(1);
     assert_unharmed(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn the_advice_for_a_damaged_stamp_works() {
+    let mut cluster = Cluster::start(3).await;
+    receipt(&bump(&cluster.device("till", north()).await, north(), "sold").await).await;
+    cluster.kill(1).await;
+    let path = cluster.path("data-1/stamp");
+    let stamp = fs::read_to_string(&path).unwrap();
+    fs::write(&path, stamp.replace("format", "gormat")).unwrap();
+    assert_fails(&mut cluster.server_command(1), "delete that one file").await;
+
+    fs::remove_file(&path).unwrap();
+    cluster.restart(1);
+    cluster.until_all_serve().await;
+    assert_eq!(fs::read_to_string(&path).unwrap(), stamp);
+    assert_unharmed(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn no_other_user_can_read_a_servers_data_even_if_its_folders_existed() {
+    let mut cluster = Cluster::configure(3).await;
+    let folders = ["lanes", "seams", "state"].map(|name| cluster.path("data-1").join(name));
+    for folder in &folders {
+        fs::create_dir_all(folder).unwrap();
+        fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    for server in 1..=3 {
+        cluster.spawn(server, cluster.server_command(server).arg("--found"));
+    }
+    cluster.until_all_serve().await;
+    for folder in folders {
+        assert_eq!(folder.metadata().unwrap().permissions().mode() & 0o077, 0, "{folder:?}");
+    }
 }
 
 #[tokio::test]

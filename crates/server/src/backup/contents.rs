@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use seamline_core::codec::FORMAT;
 use seamline_core::{Group, Position, Scope, ServerId, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +18,12 @@ pub enum BackupError {
     NoHost(Scope),
     #[error("server {0} failed the backup ({1}): try again")]
     Interrupted(ServerId, String),
-    #[error("this is no backup, or is one in a format that this release cannot read")]
-    UnknownFormat,
+    #[error("this is no backup, or the line that names its format is damaged")]
+    NoBackup,
+    #[error(
+        "the backup has format {0}, and this release reads only format {FORMAT}: use the release that wrote it"
+    )]
+    OtherFormat(u32),
     #[error("the backup is damaged or cut short ({0}): use another")]
     Damaged(String),
     #[error("the configuration must have the backup's root, and all its scopes: {0} is not as it was")]

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use seamline_core::{ServerId, Topology, codec};
 use serde::Serialize;
 
-use super::stream::FORMAT;
+use super::stream::TITLE;
 use super::{Backup, BackupError, Label};
 use crate::disk::{self, Store};
 use crate::storage::{self, Database, Syncer};
@@ -27,7 +27,7 @@ impl Writer {
         draft.push(".partial");
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&draft)?;
-        file.write_all(FORMAT)?;
+        writeln!(file, "{TITLE}{}", codec::FORMAT)?;
         let mut stream = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
         stream.include_checksum(true)?;
         let mut writer = Self { stream, draft: draft.into(), path };

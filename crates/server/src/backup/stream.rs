@@ -3,7 +3,7 @@
 //! Nothing that is read from it is used until the stream's checksum has held, and each scope has added up to the
 //! digest that its host had.
 
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 
 use seamline_core::codec;
 use seamline_core::limits::FRAME_BYTES_MAX;
@@ -13,20 +13,25 @@ use super::contents::{Content, damaged};
 use super::{Backup, BackupError, Label, Piece};
 use crate::disk::Store;
 
-pub(super) const FORMAT: &[u8] = b"seamline backup, format 1\n";
+/// The first line, which ends with the format's number.
+pub(super) const TITLE: &str = "seamline backup, format ";
+const FIRST_LINE_BYTES_MAX: u64 = 64;
 /// Backups are written with a window of 2 MiB. A damaged header could ask for 128.
 const WINDOW_BITS_MAX: u32 = 24;
 
 struct Reader<R>(zstd::Decoder<'static, BufReader<R>>);
 
 impl<R: Read> Reader<R> {
-    fn open(mut file: R) -> Result<(Self, Label), BackupError> {
-        let mut format = Vec::new();
-        (&mut file).take(FORMAT.len() as u64).read_to_end(&mut format)?;
-        if format != FORMAT {
-            return Err(BackupError::UnknownFormat);
+    fn open(file: R) -> Result<(Self, Label), BackupError> {
+        let (mut file, mut line) = (BufReader::new(file), Vec::new());
+        (&mut file).take(FIRST_LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
+        let line = String::from_utf8_lossy(&line);
+        match line.strip_prefix(TITLE).and_then(|number| number.strip_suffix('\n')?.parse().ok()) {
+            Some(codec::FORMAT) => {}
+            Some(other) => return Err(BackupError::OtherFormat(other)),
+            None => return Err(BackupError::NoBackup),
         }
-        let mut reader = Self(zstd::Decoder::new(file)?);
+        let mut reader = Self(zstd::Decoder::with_buffer(file)?);
         reader.0.window_log_max(WINDOW_BITS_MAX)?;
         reader.read().map(|label| (reader, label))
     }

@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::{Syncer, create_directory, failed_at};
+use super::{Syncer, create_private_directory, failed_at};
 use crate::disk::{Files, Result};
 
 const EXTENSION: &str = ".log";
@@ -61,7 +61,7 @@ impl Tail {
 impl Folder {
     /// Opens a folder, and makes sure that whatever can be read from it is on the disk.
     pub fn open(path: PathBuf) -> Result<Self> {
-        create_directory(&path).map_err(failed_at(&path))?;
+        create_private_directory(&path).map_err(failed_at(&path))?;
         let folder = Self { path, tail: SharedTail::default() };
         for number in folder.list()? {
             let path = folder.path_of(number);

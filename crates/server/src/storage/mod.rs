@@ -11,13 +11,16 @@
 mod files;
 mod layer;
 mod rocks;
+mod stamp;
 mod store;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use nix::sys::statvfs::fstatvfs;
+use seamline_core::codec::FORMAT;
 
 pub(crate) use self::files::Folder;
 pub(crate) use self::store::Database;
@@ -30,8 +33,6 @@ const PROBE_FILE: &str = "probe";
 const PROBE_BYTES: usize = 4 << 20;
 /// Enough for a checkpoint and some log. With less, a server would fail again at once.
 const ROOM_BYTES_MIN: u64 = 64 << 20;
-/// The stamp's first line. The logs and the state each carry a version of their own as well.
-const FORMAT: &str = "seamline server data, format 1";
 
 /// Why a server will not use a directory. Nothing in it has been changed.
 #[derive(Debug, thiserror::Error)]
@@ -39,8 +40,15 @@ const FORMAT: &str = "seamline server data, format 1";
 pub enum DirectoryError {
     #[error("another process is using it")]
     InUse,
-    #[error("its format is {0:?}, which this release cannot read: run the release that wrote it")]
-    UnknownFormat(String),
+    #[error(
+        "it has format {0}, which this release cannot read (it has {FORMAT}): run the release that wrote it"
+    )]
+    OtherFormat(u32),
+    #[error(
+        "its file `stamp` is damaged. If you are sure that this is the data of {0}, and that this release wrote it, \
+         delete that one file and start again. If not, start with an empty directory, and without --found"
+    )]
+    DamagedStamp(String),
     #[error("it belongs to {owner}, and this is {claimant}")]
     WrongOwner { owner: String, claimant: String },
     #[error("it already holds data, and --found is only for a new cluster's first start: leave it out")]
@@ -70,8 +78,8 @@ impl DataDirectory {
             TryLockError::Error(error) => error.into(),
         })?;
         let new_stamp = match fs::read(path.join(STAMP_FILE)) {
-            Ok(stamp) => check_stamp(&String::from_utf8_lossy(&stamp), claimant).map(|()| None)?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(format!("{FORMAT}\n{claimant}\n")),
+            Ok(stamp) => stamp::check(&String::from_utf8_lossy(&stamp), claimant).map(|()| None)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(stamp::text(FORMAT, claimant)),
             Err(error) => return Err(error.into()),
         };
         // Ignoring it would let it stay in a start-up script, until the day that the disk is empty.
@@ -144,15 +152,11 @@ impl DataDirectory {
     }
 }
 
-fn check_stamp(stamp: &str, claimant: &str) -> Result<(), DirectoryError> {
-    let (format, owner) = stamp.trim_end().split_once('\n').unwrap_or((stamp.trim_end(), "nobody"));
-    if format != FORMAT {
-        return Err(DirectoryError::UnknownFormat(format.to_owned()));
-    }
-    if owner != claimant {
-        return Err(DirectoryError::WrongOwner { owner: owner.to_owned(), claimant: claimant.to_owned() });
-    }
-    Ok(())
+/// Makes a volume's folder if it is missing, and closes it to other users, since it has every customer's details.
+/// The directory above it is the operator's, and is left as it is.
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    create_directory(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o700))
 }
 
 /// Makes a directory and its missing parents, durably: a synced file is lost if the path to it is.

@@ -13,7 +13,7 @@ use std::thread::{self, JoinHandle};
 
 use super::layer::{self, Layer, Layered};
 use super::rocks::{Frozen, Rocks};
-use super::{Syncer, create_directory, failed_at};
+use super::{Syncer, create_private_directory, failed_at};
 use crate::disk::{DiskError, Result, Snapshot, Store, Visit};
 
 pub(crate) struct Database {
@@ -37,7 +37,7 @@ struct DatabaseSnapshot {
 
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
-        create_directory(path).map_err(failed_at(path))?;
+        create_private_directory(path).map_err(failed_at(path))?;
         let shared = Shared { rocks: Rocks::open(path)?, layers: Mutex::default(), filing: Mutex::default() };
         Ok(Self { shared: Arc::new(shared), filer: None })
     }

@@ -15,12 +15,15 @@ use itertools::Itertools;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
 use seamline_core::Bytes;
+use seamline_core::codec::FORMAT;
 
 use super::block::{self, Block};
+use super::open_private;
 use crate::{Error, Record, StorageError};
 
-/// Covers the schema, the journal, and the encoding of every record.
-const FORMAT_VERSION: u32 = 5;
+const SQLITE_TITLE: &[u8] = b"SQLite format 3\0";
+/// Where a file's header has SQLite's `user_version`, which is the format of the database and of the journal.
+const FORMAT_OFFSET: u64 = 60;
 /// Where a file's header has SQLite's `application_id`, which serves as the tag.
 const TAG_OFFSET: u64 = 68;
 
@@ -51,19 +54,29 @@ pub(super) type Changes = BTreeMap<Bytes, Option<Bytes>>;
 pub(super) struct Database(Connection);
 
 impl Database {
+    /// Refuses another release's database without SQLite's help, since SQLite writes to whatever it opens.
+    pub fn check_format(path: &Path) -> Result<(), Error> {
+        match header_field(path, FORMAT_OFFSET).map_err(StorageError::from)?.cast_unsigned() {
+            0 | FORMAT => Ok(()),
+            found => Err(Error::UnknownFormat { found, supported: FORMAT }),
+        }
+    }
+
     /// Opens a database, or creates it.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let tag = tag_of_file(path).map_err(StorageError::from)?;
+        // SQLite would let anyone read a new database. It gives its other files the permissions of this one.
+        open_private(path).map_err(StorageError::from)?;
+        let tag = header_field(path, TAG_OFFSET).map_err(StorageError::from)?;
         let database = Self::connect(path)?;
         let version = database.0.pragma_query_value(None, "user_version", |row| row.get(0));
         match version.map_err(StorageError::from)? {
             0 => {
-                let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;");
+                let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;");
                 database.0.execute_batch(&create).map_err(StorageError::from)?;
             }
-            FORMAT_VERSION if database.follows(tag)? => {}
-            FORMAT_VERSION => return Ok(database.without_log(path)?),
-            found => return Err(Error::UnknownFormat { found, supported: FORMAT_VERSION }),
+            FORMAT if database.follows(tag)? => {}
+            FORMAT => return Ok(database.without_log(path)?),
+            found => return Err(Error::UnknownFormat { found, supported: FORMAT }),
         }
         Ok(database)
     }
@@ -170,12 +183,14 @@ fn blob<'a>(row: &'a Row<'_>, column: usize) -> rusqlite::Result<&'a [u8]> {
     Ok(row.get_ref(column)?.as_blob()?)
 }
 
-/// The tag of the file itself, whatever its log says. Zero before the first filing.
-fn tag_of_file(path: &Path) -> io::Result<i32> {
-    let mut tag = [0; size_of::<i32>()];
-    match File::open(path).and_then(|file| file.read_exact_at(&mut tag, TAG_OFFSET)) {
+/// A field of the header in the file itself, whatever its log says. Zero if the file has no header of SQLite's.
+fn header_field(path: &Path, offset: u64) -> io::Result<i32> {
+    let (mut title, mut field) = ([0; SQLITE_TITLE.len()], [0; size_of::<i32>()]);
+    let read =
+        |file: File| file.read_exact_at(&mut title, 0).and_then(|()| file.read_exact_at(&mut field, offset));
+    match File::open(path).and_then(read) {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => Ok(0),
-        read => read.map(|()| i32::from_be_bytes(tag)),
+        read => read.map(|()| if title == SQLITE_TITLE { i32::from_be_bytes(field) } else { 0 }),
     }
 }
 

@@ -16,14 +16,16 @@ mod store;
 mod tests;
 mod witness;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 pub(super) use store::Store;
 
+use self::database::Database;
+use self::store::DATABASE_NAME;
 use self::witness::WitnessFile;
 use crate::{Error, StorageError, SyncFailure, Witness};
 
@@ -38,7 +40,7 @@ impl Disk {
     /// Opens or creates a device's files. Also returns what its witness says.
     pub fn open(directory: &Path, witness_path: &Path) -> Result<(Store, Self, Option<Witness>), Error> {
         let failed = |path: &Path, error| StorageError::Failed(format!("{}: {error}", path.display()));
-        // The database holds the device's private key.
+        Database::check_format(&directory.join(DATABASE_NAME))?;
         create_private_directory(directory).map_err(|error| failed(directory, error))?;
         let lock_path = directory.join("lock");
         let lock = File::create(&lock_path).map_err(|error| failed(&lock_path, error))?;
@@ -88,9 +90,14 @@ fn create_private_directory(path: &Path) -> io::Result<()> {
     path.ancestors().take(missing.max(1)).try_for_each(sync_directory_of)
 }
 
-/// Opens a file, or creates it for its owner alone.
+/// Opens or creates a file, for its owner alone: a device's files hold its private key, and its customers' details.
 fn open_private(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    // A copy from a backup may have other permissions. A file system that has none, such as FAT, refuses the change.
+    let metadata = file.metadata()?;
+    if metadata.is_file() && metadata.permissions().mode() & 0o077 != 0 {
+        file.set_permissions(Permissions::from_mode(0o600)).ok();
+    }
     sync_directory_of(path)?;
     Ok(file)
 }

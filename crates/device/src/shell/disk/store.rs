@@ -19,7 +19,7 @@ use super::database::{Changes, Database};
 use super::journal::{self, Files, Journal};
 use crate::{Error, Record, Storage, StorageError, WriteBatch};
 
-const DATABASE_NAME: &str = "device.db";
+pub(super) const DATABASE_NAME: &str = "device.db";
 /// How much is written between two filings, before compression. A gate's rows arrive at one place in the keys for each till of its
 /// site, so it takes thousands before they share pages.
 #[cfg(not(test))]
