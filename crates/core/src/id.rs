@@ -33,7 +33,19 @@ pub struct WriterId(pub [u8; 10]);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HolderId(pub [u8; 10]);
 
+impl DeviceId {
+    /// A short form for keys. A device that ends its keys with this cannot write under another device's.
+    pub fn tag(self) -> String {
+        tag(self.0)
+    }
+}
+
 impl WriterId {
+    /// A short form for keys, which tells the runs of one device apart.
+    pub fn tag(self) -> String {
+        tag(self.0.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+    }
+
     /// The writer for one run of a device.
     pub fn of_run(device: DeviceId, run: RunId) -> Self {
         Self(fingerprint(&[b"run", &device.0.to_le_bytes(), &run.0.to_le_bytes()]))
@@ -136,6 +148,12 @@ pub struct Issuance {
 fn write_hex(bytes: &[u8; 10], f: &mut fmt::Formatter<'_>) -> fmt::Result {
     let number = bytes.iter().fold(0u128, |number, &byte| number << 8 | u128::from(byte));
     write!(f, "{number:020x}")
+}
+
+/// Six letters or digits, which keep 35 bits of a random number.
+fn tag(number: u64) -> String {
+    const DIGITS: &[u8; 62] = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+    (0..6).map(|place| char::from(DIGITS[(number / 62_u64.pow(place) % 62) as usize])).collect()
 }
 
 impl fmt::Display for WriterId {
