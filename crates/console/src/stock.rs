@@ -102,7 +102,7 @@ impl RowSource for Console {
     type Error = Error;
 
     async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
-        let Page { rows, stopped_at } = self.page(read.scope, Inquiry::Read(read.clone())).await?;
+        let Page { rows, stopped_at, .. } = self.page(read.scope, Inquiry::Read(read.clone())).await?;
         let rows = rows.into_iter().map(Arc::unwrap_or_clone);
         Ok((rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect(), stopped_at))
     }

@@ -219,6 +219,8 @@ pub struct Page {
     pub rows: Vec<KeyedRow>,
     /// If the answer was too large, the key at which it stops. The next page may come from a later cut.
     pub stopped_at: Option<String>,
+    /// For each of the asking device's runs, the last group that the rows include. The device adds its later ones.
+    pub marks: Vec<Dot>,
 }
 
 /// Why a detached read has no answer.

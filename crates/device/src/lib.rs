@@ -45,7 +45,7 @@ pub use replica::{
     Setup, Signal, Status, SyncFailure, WaitingFor, Witness,
 };
 pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
-pub use rows::{Changes, Entry, Kind, QueryId, QueryStep, Transaction, View};
+pub use rows::{Changes, DetachedRows, Entry, Kind, QueryId, QueryStep, Transaction, View};
 pub use seamline_core::protocol::{Bar, Read, ReadError};
 pub use seamline_core::rights::{Grant, Refusal, SeatMap, Spend, StockChange, StockError, Supply, Want};
 pub use seamline_core::{

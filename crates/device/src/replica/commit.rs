@@ -191,6 +191,7 @@ impl<S: Storage> Replica<S> {
         self.outbox.push(&group);
         self.durability.want_sync();
         group.fold_into(&mut self.overlay, &self.shapes);
+        self.detached_reads.note_group(group.dot, &group.edits);
         for edit in &group.edits {
             self.till.holdings.note_edit(edit);
             self.queries.row_changed(edit.scope, &edit.key);

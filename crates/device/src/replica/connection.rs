@@ -8,12 +8,13 @@ use rand::Rng;
 use seamline_core::limits::{READ_TARGETS_MAX, STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Bar, Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
-use seamline_core::{Moment, Scope, Topology, codec};
+use seamline_core::{Moment, Scope, Topology, codec, key};
 
+use super::outbox::Queued;
 use super::{Event, GroupNumber, Output, Replica, Signal, outbox};
-use crate::storage::{Storage, Table, WriteBatch};
+use crate::storage::{self, Storage, Table, WriteBatch};
 use crate::uplink::Session;
-use crate::{ConnectionId, Error, Reply};
+use crate::{ConnectionId, DetachedRows, Error, Reply};
 
 /// How many groups are read from the outbox at a time. A full window wastes at most one such read.
 const UPLOAD_READ_GROUPS: u64 = 32;
@@ -68,6 +69,20 @@ impl<S: Storage> Replica<S> {
         if let Err(error) = self.take_message(now, message) {
             self.leave(now, error);
         }
+    }
+
+    /// Makes a place for a detached read's pages, which lays this device's own edits over them. Call this before
+    /// [`Self::request_read`].
+    pub fn open_detached(&mut self, read: &Read) -> Result<DetachedRows, Error> {
+        let rows = self.detached_reads.open(read.clone());
+        // A long outbox is not worth reading for a sync or a report on stock, which no edit of an app touches.
+        if read.keys.iter().chain(&read.prefixes).any(|target| !key::is_system(target)) {
+            let queued = self.outbox.covered.0 + 1..self.outbox.next().0;
+            storage::for_each(&self.storage, Table::Outbox, queued, |_, group: Queued| {
+                rows.note_group(group.dot, &group.edits);
+            })?;
+        }
+        Ok(rows)
     }
 
     /// Starts a detached read of one page.

@@ -55,7 +55,7 @@ use shift::Cancellation;
 pub use status::{Status, WaitingFor};
 
 use crate::rights::Till;
-use crate::rows::{Overlay, Queries, Shapes};
+use crate::rows::{DetachedReads, Overlay, Queries, Shapes};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::uplink::{Dialer, Patience, Requests, Session};
 use crate::{Error, QueryId, QueryStep, View};
@@ -109,6 +109,7 @@ pub struct Replica<S> {
     outbox: Outbox,
     overlay: Overlay,
     queries: Queries,
+    detached_reads: DetachedReads,
     durability: Durability,
     received: GroupNumber,
 
@@ -160,6 +161,7 @@ impl<S: Storage> Replica<S> {
             late_runs: storage::load(&storage, &Table::LateRuns.key())?.unwrap_or_default(),
             restored: has_past && stored_life.is_some_and(|stored| stored.id != life.id),
             queries: Queries::default(),
+            detached_reads: DetachedReads::default(),
             durability: Durability::new(outbox.covered),
             received: outbox.covered,
             dialer: Dialer::new(now, random.random(), &identity, &topology),

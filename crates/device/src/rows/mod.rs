@@ -1,5 +1,6 @@
 //! What a device shows: the last cut of its shapes, with its own later groups laid on top.
 
+mod detached;
 mod entry;
 mod overlay;
 mod queries;
@@ -7,6 +8,8 @@ mod shapes;
 mod transaction;
 mod view;
 
+pub(crate) use detached::DetachedReads;
+pub use detached::DetachedRows;
 pub use entry::{Entry, Kind};
 pub(crate) use overlay::Overlay;
 pub(crate) use queries::Queries;

@@ -64,6 +64,15 @@ impl<'a> View<'a> {
         Ok(self.storage.get(&Table::Memos.key_at(0, name))?.is_some())
     }
 
+    /// The name of the first memo that has a prefix.
+    pub fn first_memo(&self, prefix: &str) -> Result<Option<String>, Error> {
+        let first = Table::Memos.key_at(0, prefix);
+        // No byte of UTF-8 is this large.
+        let end = [&first[..], &[u8::MAX]].concat();
+        let Some((key, _)) = self.storage.scan(&first..&end, 1)?.pop() else { return Ok(None) };
+        Ok(Some(Table::split(&key)?.1.to_owned()))
+    }
+
     /// All that there is under a key.
     pub fn entry(&self, scope: Scope, key: &str) -> Result<Option<Entry>, Error> {
         let row = self.row(scope, key)?;

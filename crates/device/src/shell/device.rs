@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use seamline_core::protocol::{Page, Read, RequestId};
+use seamline_core::protocol::{Read, RequestId};
 use seamline_core::{Dot, HolderId, Identity, Moment, Scope, Shape, Topology, WriterId};
 use seamline_link::Dialer;
 use tokio::sync::{Semaphore, broadcast, oneshot};
@@ -14,7 +14,10 @@ use super::RowSource;
 use super::disk::{Disk, Store};
 use super::driver::Driver;
 use super::shared::Shared;
-use crate::{Committed, Entry, Error, Event, GroupNumber, Replica, Reply, Signal, Status, Transaction, View};
+use crate::{
+    Committed, DetachedRows, Entry, Error, Event, GroupNumber, Replica, Reply, Signal, Status, Transaction,
+    View,
+};
 
 /// Half of what a server allows, since cancelled requests count until they are answered.
 const REQUESTS_MAX: usize = seamline_core::limits::READS_MAX / 2;
@@ -218,7 +221,7 @@ impl Device {
     /// A detached read: asks a server for keys and prefixes of any scope.
     ///
     /// The answer is no older than the view, and whatever the device commits next comes after it. It stays
-    /// out of the view, and lacks this device's groups that no server has yet. To replace what it found, use
+    /// out of the view, and has this device's own edits, uploaded or not. To replace what it found, use
     /// [`Transaction::put_over`] or [`Transaction::remove_seen`].
     pub async fn fetch(&self, scope: Scope, keys: &[&str], prefixes: &[&str]) -> Result<Fetched, Error> {
         let owned = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
@@ -251,10 +254,31 @@ impl Device {
 
     /// One page of a detached read, all from one cut. If there may be more, also the next page's [`Read::after`].
     pub async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
+        let mut rows = self.shared().call(|replica, _| replica.open_detached(read))?;
+        let after = self.add_page(read, &mut rows).await?;
+        Ok((rows.entries(), after))
+    }
+
+    /// Like [`Self::fetch`], for rows that a transaction will decide by. They go on showing whatever this device
+    /// commits, so read them inside the transaction, and drop them after it.
+    pub async fn fetch_for_update(&self, scope: Scope, prefix: &str) -> Result<DetachedRows, Error> {
+        let mut read = Read { scope, keys: Vec::new(), prefixes: vec![prefix.to_owned()], after: None };
+        let mut rows = self.shared().call(|replica, _| replica.open_detached(&read))?;
+        loop {
+            read.after = self.add_page(&read, &mut rows).await?;
+            if read.after.is_none() {
+                return Ok(rows);
+            }
+        }
+    }
+
+    /// Returns the next page's [`Read::after`].
+    async fn add_page(&self, read: &Read, rows: &mut DetachedRows) -> Result<Option<String>, Error> {
         let reply = self.request(|replica, now| replica.request_read(now, read.clone())).await?;
-        let Reply::Page(Page { rows, stopped_at }) = reply else { return Err(Error::TimedOut) };
-        let rows = rows.into_iter().map(Arc::unwrap_or_clone);
-        Ok((rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect(), stopped_at))
+        let Reply::Page(page) = reply else { return Err(Error::TimedOut) };
+        let after = page.stopped_at.clone();
+        rows.add_page(page);
+        Ok(after)
     }
 
     /// Waits, however long it takes, until all that has been committed so far is back in a cut, and the view

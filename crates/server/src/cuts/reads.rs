@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
-use seamline_core::{Moment, Position, ServerId, codec};
+use seamline_core::{Dot, Moment, Position, ServerId, WriterId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Cuts;
@@ -26,7 +26,7 @@ const GUESTS_MAX: usize = 4096;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ReadMessage {
-    Ask { id: ReadId, read: Read },
+    Ask { id: ReadId, read: Read, writers: Vec<WriterId> },
     Answer { id: ReadId, page: Page, at: Position },
 }
 
@@ -52,6 +52,7 @@ struct Asked {
     session: SessionId,
     request: RequestId,
     read: Read,
+    writers: Vec<WriterId>,
     attempts: usize,
     retry_at: Moment,
     answer: Option<(Page, Position)>,
@@ -61,6 +62,7 @@ struct Guest {
     from: ServerId,
     id: ReadId,
     read: Read,
+    writers: Vec<WriterId>,
     until: Moment,
 }
 
@@ -80,8 +82,9 @@ impl Reads {
         cuts: &mut Cuts,
         context: &mut Context,
     ) -> Result<()> {
+        let writers = cuts.feeds.get(&session).map(|feed| feed.writers.clone()).unwrap_or_default();
         if context.state.hosts(read.scope) {
-            let page = read_page(&read, context.state, self.page_bytes)?;
+            let page = read_marked_page(&read, &writers, context.state, self.page_bytes)?;
             cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), context.now);
         } else if !context.topology.scopes.contains_key(&read.scope) {
             context.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
@@ -89,8 +92,16 @@ impl Reads {
             self.ids_issued += 1;
             let after = context.state.position().expect("devices are served only once there is a cut");
             let id = ReadId { after, number: self.ids_issued };
-            let asked =
-                Asked { id, session, request, read, attempts: 0, retry_at: context.now, answer: None };
+            let asked = Asked {
+                id,
+                session,
+                request,
+                read,
+                writers,
+                attempts: 0,
+                retry_at: context.now,
+                answer: None,
+            };
             self.asked.insert(id.number, asked);
         }
         Ok(())
@@ -98,8 +109,8 @@ impl Reads {
 
     pub fn on_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
         match message {
-            ReadMessage::Ask { id, read } if self.guests.len() < GUESTS_MAX => {
-                self.guests.push(Guest { from, id, read, until: now + RETRY_INTERVAL * 2 });
+            ReadMessage::Ask { id, read, writers } if self.guests.len() < GUESTS_MAX => {
+                self.guests.push(Guest { from, id, read, writers, until: now + RETRY_INTERVAL * 2 });
             }
             ReadMessage::Ask { .. } => {}
             ReadMessage::Answer { id, page, at } => {
@@ -122,8 +133,8 @@ impl Reads {
         if let Some(at) = state.position() {
             let ready: Vec<_> =
                 self.guests.extract_if(.., |guest| context.await_position(guest.id.after)).collect();
-            for Guest { from, id, read, .. } in ready {
-                let page = read_page(&read, state, self.page_bytes)?;
+            for Guest { from, id, read, writers, .. } in ready {
+                let page = read_marked_page(&read, &writers, state, self.page_bytes)?;
                 context.tell_peer(from, ReadMessage::Answer { id, page, at }.into());
             }
         }
@@ -146,13 +157,23 @@ impl Reads {
             let mut hosts = context.topology.hosts(asked.read.scope);
             hosts.retain(|&host| host != context.me && is_present(host));
             if let Some(&host) = hosts.get((id.number as usize + asked.attempts) % hosts.len().max(1)) {
-                context.tell_peer(host, ReadMessage::Ask { id, read: asked.read.clone() }.into());
+                let ask = ReadMessage::Ask { id, read: asked.read.clone(), writers: asked.writers.clone() };
+                context.tell_peer(host, ask.into());
             }
             (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
             true
         });
         Ok(())
     }
+}
+
+/// A page that says how much it has of the asking device's own groups.
+fn read_marked_page(read: &Read, writers: &[WriterId], state: &State, page_bytes: usize) -> Result<Page> {
+    let mark = |&writer| Ok(Dot { writer, sequence: state.last_merged(read.scope, writer)? });
+    Ok(Page {
+        marks: writers.iter().map(mark).collect::<Result<_>>()?,
+        ..read_page(read, state, page_bytes)?
+    })
 }
 
 /// Reads in key order until the page is full, so that the next page can start where this one stops.
@@ -189,5 +210,5 @@ pub(crate) fn read_page(read: &Read, state: &State, page_bytes: usize) -> Result
         }
     }
     let rows = rows.into_iter().take_while(|(key, _)| limit.as_ref().is_none_or(|limit| key <= limit));
-    Ok(Page { rows: rows.map(Arc::new).collect(), stopped_at: limit })
+    Ok(Page { rows: rows.map(Arc::new).collect(), stopped_at: limit, marks: Vec::new() })
 }

@@ -1,0 +1,100 @@
+//! The rows of a detached read, with the device's own edits laid on top.
+//!
+//! A server's page may lack any group that was in the outbox when the read began, and any that was committed since.
+//! The outbox cannot be asked afterwards, because a cut may have emptied it meanwhile. So a read keeps its own copy of
+//! the edits that touch it, and the page's marks say which of them the page has already. Each edit is shown once,
+//! whenever its group is uploaded and however often the connection breaks.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use seamline_core::protocol::{Page, Read};
+use seamline_core::{Dot, Edit, Row, key};
+
+use super::Entry;
+
+/// What a detached read found, kept up to date with this device's own edits until it is dropped.
+///
+/// A transaction can therefore decide by these rows, and two transactions on one device never both find the same thing
+/// still undone. What other devices have done since the read is not shown.
+#[derive(Debug)]
+pub struct DetachedRows {
+    own: Arc<OwnEdits>,
+    pages: Vec<Page>,
+}
+
+/// The edits that touch one read, oldest first.
+#[derive(Debug)]
+struct OwnEdits {
+    read: Read,
+    edits: Mutex<Vec<(Dot, Edit)>>,
+}
+
+/// The detached reads that are told of each commit.
+#[derive(Debug, Default)]
+pub(crate) struct DetachedReads(Vec<Weak<OwnEdits>>);
+
+impl DetachedReads {
+    /// Starts a read that has no pages yet.
+    pub fn open(&mut self, read: Read) -> DetachedRows {
+        let own = Arc::new(OwnEdits { read, edits: Mutex::default() });
+        self.0.retain(|own| own.strong_count() > 0);
+        self.0.push(Arc::downgrade(&own));
+        DetachedRows { own, pages: Vec::new() }
+    }
+
+    pub fn note_group(&mut self, dot: Dot, edits: &[Edit]) {
+        self.0.retain(|own| own.upgrade().inspect(|own| own.note_group(dot, edits)).is_some());
+    }
+}
+
+impl DetachedRows {
+    /// Takes the read's next page.
+    pub fn add_page(&mut self, page: Page) {
+        self.pages.push(page);
+    }
+
+    /// The rows as they stand now, in key order.
+    pub fn entries(&self) -> Vec<Entry> {
+        let fetched = self.pages.iter().flat_map(|page| &page.rows);
+        let mut rows: BTreeMap<String, Row> = fetched.map(|keyed| (**keyed).clone()).collect();
+        for (dot, edit) in self.own.edits().iter().filter(|(dot, edit)| self.lacks(*dot, &edit.key)) {
+            rows.entry(edit.key.clone()).or_default().merge(*dot, &edit.op);
+        }
+        let entries = rows.into_iter().map(|(key, row)| Entry { scope: self.own.read.scope, key, row });
+        entries.filter(|entry| !entry.is_removed()).collect()
+    }
+
+    /// Takes a group that was in the outbox when the read began.
+    pub(crate) fn note_group(&self, dot: Dot, edits: &[Edit]) {
+        self.own.note_group(dot, edits);
+    }
+
+    /// Whether the page that answers for a key has come, and is from before a group.
+    fn lacks(&self, dot: Dot, key: &str) -> bool {
+        let page = self.pages.iter().find(|page| page.stopped_at.as_deref().is_none_or(|last| key <= last));
+        let covers = |mark: &Dot| mark.writer == dot.writer && mark.sequence >= dot.sequence;
+        page.is_some_and(|page| !page.marks.iter().any(covers))
+    }
+}
+
+impl OwnEdits {
+    fn note_group(&self, dot: Dot, edits: &[Edit]) {
+        for edit in edits.iter().filter(|edit| self.is_touched_by(edit)) {
+            self.edits().push((dot, edit.clone()));
+        }
+    }
+
+    /// Seamline's own rows are left as servers have them, since reports on stock count what was received.
+    fn is_touched_by(&self, edit: &Edit) -> bool {
+        let Read { scope, keys, prefixes, after } = &self.read;
+        edit.scope == *scope
+            && !key::is_system(&edit.key)
+            && after.as_ref().is_none_or(|after| edit.key > *after)
+            && (keys.contains(&edit.key) || prefixes.iter().any(|prefix| key::has_prefix(&edit.key, prefix)))
+    }
+
+    fn edits(&self) -> MutexGuard<'_, Vec<(Dot, Edit)>> {
+        self.edits.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,57 @@
+//! A detached read shows each of the device's own edits once, whichever of them the server's page has.
+
+use seamline_core::protocol::Page;
+use seamline_device::*;
+
+use crate::bench::*;
+
+fn open(bench: &mut Bench) -> DetachedRows {
+    let read = Read { scope: root(), keys: Vec::new(), prefixes: vec!["far/".into()], after: None };
+    bench.replica.open_detached(&read).unwrap()
+}
+
+fn add(bench: &mut Bench, key: &str, amount: i64) -> Dot {
+    let committed = bench.replica.commit(bench.now, |transaction| transaction.add(root(), key, amount));
+    bench.poll();
+    committed.unwrap().dot.unwrap()
+}
+
+fn page(counts: &[(&str, i64)], stopped_at: Option<&str>, mark: Dot) -> Page {
+    let row = |&(key, count): &(&str, i64)| (key.to_owned(), Row { count, ..Row::default() }).into();
+    Page { rows: counts.iter().map(row).collect(), stopped_at: stopped_at.map(Into::into), marks: vec![mark] }
+}
+
+fn counts(rows: &DetachedRows) -> Vec<i64> {
+    rows.entries().iter().map(Entry::count).collect()
+}
+
+#[test]
+fn own_edits_show_once_even_if_a_cut_empties_the_outbox_first() {
+    let mut bench = Bench::online();
+    let in_the_page = add(&mut bench, "far/a", 1);
+    add(&mut bench, "far/a", 10);
+    bench.restart();
+    bench.connect();
+    let mut rows = open(&mut bench);
+    add(&mut bench, "elsewhere", 7);
+    let during_the_read = add(&mut bench, "far/a", 100);
+    bench.cut(&[during_the_read], Vec::new());
+    rows.add_page(page(&[("far/a", 1)], None, in_the_page));
+    assert_eq!(counts(&rows), [111]);
+
+    add(&mut bench, "far/a", 1000);
+    assert_eq!(counts(&rows), [1111]);
+}
+
+#[test]
+fn each_page_has_its_own_marks() {
+    let mut bench = Bench::online();
+    let first = add(&mut bench, "far/a", 1);
+    add(&mut bench, "far/a", 10);
+    let last = add(&mut bench, "far/b", 100);
+    let mut rows = open(&mut bench);
+    rows.add_page(page(&[("far/a", 1)], Some("far/a"), first));
+    assert_eq!(counts(&rows), [11]);
+    rows.add_page(page(&[("far/b", 100)], None, last));
+    assert_eq!(counts(&rows), [11, 100]);
+}
