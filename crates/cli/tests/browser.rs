@@ -136,7 +136,7 @@ fn an_operator_logs_in_and_watches_the_demo_trade() {
     browser.click("button");
 
     browser.until_text(r"Servers serving\s+3\s*of 3[^]*led by \d");
-    browser.until_text(r"Second scan\s+leeds.friday.main.dev\s+2 scans, 1 admission");
+    browser.until_text(r"Second scan\s+leeds.friday.main.dev~\w+\s+2 scans, 1 admission");
     browser.until("document.querySelector('canvas.seats')");
     // With no reload, seats are sold, and the failing Wi-Fi strands some.
     browser.until_text(r"stranded\s*[1-9]\d*\s*sold\s*[1-9]\d\d");

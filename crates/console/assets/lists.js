@@ -8,6 +8,7 @@ const ALARMS = {
   overruled_decision: ["bad", "Overruled decision"],
   double_spend: ["bad", "Double spend"],
   quarantined_upload: ["warn", "Quarantined upload"],
+  ended_twice: ["warn", "Ended twice"],
   second_scan: ["warn", "Second scan"],
 };
 

@@ -9,7 +9,7 @@ use seamline_core::Scope;
 use seamline_core::rights::Right;
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
-use seamline_tickets::{Ticket, Verdict};
+use seamline_tickets::{Account, Payment, SaleName, Ticket, Verdict};
 use serde::Serialize;
 
 use crate::cluster::RollCall;
@@ -19,6 +19,7 @@ use crate::{Console, Coverage, Error};
 
 const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
 const LISTED_MAX: usize = 200;
+const PAYMENTS_LISTED_MAX: usize = 8;
 
 /// All that needs a person's attention. The lists stop short of the counts if those are large.
 #[derive(Debug, Clone, Default, Serialize)]
@@ -59,6 +60,8 @@ pub enum AlarmKind {
     DoubleSpend,
     /// A revoked device's uploads wait for an operator.
     QuarantinedUpload,
+    /// Two tills that were out of contact each refunded or upgraded one line, so it was credited twice.
+    EndedTwice,
     /// A ticket was shown at the gates more than once.
     SecondScan,
 }
@@ -84,6 +87,8 @@ impl Console {
             attention.alarms.extend(findings.double_spends.first.iter().map(|it| double_spend(it, &fleet)));
             attention.alarms.extend(findings.out_twice.first.iter().map(out_twice));
             attention.alarms.extend(findings.second_scans.first.iter().map(second_scan));
+            attention.alarm_count += findings.ended_twice.count;
+            attention.alarms.extend(findings.ended_twice.first.iter().map(ended_twice));
             attention.pending_count += findings.pending.count;
             attention.pending.extend_from_slice(&findings.pending.first);
         }
@@ -165,6 +170,22 @@ fn out_twice(OutTwice { scope, item, units }: &OutTwice) -> Alarm {
             "{} may have two buyers, after a restore or a forced seam. Its stock report says which.",
             counted(*units, "unit")
         ),
+    }
+}
+
+fn ended_twice((sale, account): &(SaleName, Option<Account>)) -> Alarm {
+    let payment = |Payment { till, site, amount, .. }: &Payment| match amount.0 {
+        ..0 => format!("{till} at {site} paid out {}", amount.0.unsigned_abs()),
+        taken => format!("{till} at {site} took {taken}"),
+    };
+    let describe = |account: &Account| {
+        let payments: Vec<_> = account.later.iter().take(PAYMENTS_LISTED_MAX).map(payment).collect();
+        format!("The customer was credited {} too much: {}.", account.overpaid().0, payments.join(", "))
+    };
+    Alarm {
+        kind: AlarmKind::EndedTwice,
+        subject: sale.to_string(),
+        detail: account.as_ref().map_or_else(|| "Its entries in the ledger cannot be read.".into(), describe),
     }
 }
 

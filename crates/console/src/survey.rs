@@ -1,4 +1,4 @@
-//! The search for what no index lists: pending sales, second scans, and units that were used or lent twice.
+//! The search for what no index lists: pending sales, second scans, lines ended twice, and units used or lent twice.
 //!
 //! A second scan is two rows that were written apart, so no device could have indexed it, and an index kept by servers
 //! would cost every sale something. Instead a *pass* walks a scope's keys in small steps, with a pause after each. A
@@ -14,7 +14,7 @@ use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
 use seamline_core::{Scope, Shape, Units, codec};
 use seamline_device::{Need, PendingRow, PendingState, RowSource};
 use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
-use seamline_tickets::{Landmark, Ticket};
+use seamline_tickets::{Account, Landmark, SaleName, Sample, Ticket};
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -47,6 +47,7 @@ pub struct Coverage {
 pub(crate) struct Findings {
     pub pending: Examples<PendingSale>,
     pub second_scans: Examples<Ticket>,
+    pub ended_twice: Examples<(SaleName, Option<Account>)>,
     pub double_spends: Examples<DoubleSpend>,
     pub out_twice: Examples<OutTwice>,
 }
@@ -145,6 +146,7 @@ impl Surveyor<'_> {
     async fn run(&mut self) -> Result<Findings, Error> {
         Ok(Findings {
             second_scans: self.second_scans().await?,
+            ended_twice: self.ended_twice().await?,
             double_spends: self.double_spends().await?,
             out_twice: self.out_twice().await?,
             // Last, because it goes stale first.
@@ -182,6 +184,29 @@ impl Surveyor<'_> {
         let read = Read { scope, keys: Vec::new(), prefixes: repeated.first, after: None };
         let tickets = Ticket::read_all(&self.console.read_all(read).await?).flatten().collect();
         Ok(Examples { count: repeated.count, first: tickets })
+    }
+
+    /// The endings of one line have neighbouring keys, which differ only in their last part.
+    async fn ended_twice(&mut self) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
+        let (scope, mut sales) = (self.scope, Examples::default());
+        let (mut last_line, mut last_found) = (String::new(), None);
+        self.walk_to(Landmark::Ending, |keyed| {
+            let Some((sale, _)) = Landmark::Ending.at(scope, &keyed.0) else { return };
+            let line = keyed.0.rsplit_once('/').map_or("", |(line, _)| line);
+            if line == last_line && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
+                sales.add(sale);
+            }
+            line.clone_into(&mut last_line);
+        })
+        .await?;
+        let prefixes = sales.first.iter().map(|sale| Sample::sale(sale).ledger().prefix).collect();
+        let rows = self.console.read_all(Read { scope, keys: Vec::new(), prefixes, after: None }).await?;
+        let mut accounts: BTreeMap<_, _> = Account::read_all(&rows).collect();
+        let with_account = |sale| {
+            let account = accounts.remove(&sale).and_then(Result::ok);
+            (sale, account)
+        };
+        Ok(Examples { count: sales.count, first: sales.first.into_iter().map(with_account).collect() })
     }
 
     async fn double_spends(&mut self) -> Result<Examples<DoubleSpend>, Error> {

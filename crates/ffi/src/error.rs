@@ -83,9 +83,12 @@ impl From<TicketsError> for SeamlineError {
             E::Device(error) => return error.into(),
             E::NoSuchSale(_) => Self::NoSuchSale,
             E::NameInUse(_) => Self::NameInUse,
-            E::Broken(_) | E::NotConfirmed(_) | E::NoSuchLine(_) | E::LineEnded(_) | E::Refunded(_) => {
-                Self::OrderState
-            }
+            E::Ambiguous(..)
+            | E::Broken(_)
+            | E::NotConfirmed(_)
+            | E::NoSuchLine(_)
+            | E::LineEnded(_)
+            | E::Refunded(_) => Self::OrderState,
             _ => Self::InvalidArgument,
         };
         variant(error.to_string())

@@ -25,12 +25,15 @@ pub struct Offer {
     pub need: Need,
     /// The price of each unit, in pence, cents or the like.
     pub price: i64,
+    /// Whether they let their holder in at the gates. By default seats do, and counted items do not.
+    #[uniffi(default = None)]
+    pub admits: Option<bool>,
 }
 
 /// What was bought on one line of a sale.
 #[derive(uniffi::Record)]
 pub struct Line {
-    /// "1", "2" and so on for the basket. An upgrade names its own line.
+    /// "1", "2" and so on for the basket. An upgrade's line has a stamp.
     pub id: Name,
     /// Whether it has been refunded or upgraded away.
     pub ended: bool,
@@ -42,11 +45,14 @@ pub struct Line {
     pub price: i64,
     /// For an upgrade, the line that it ended.
     pub replaces: Option<Name>,
+    /// Whether it lets its holder in at the gates.
+    pub admits: bool,
 }
 
 /// What one group did to a sale.
 #[derive(uniffi::Record)]
 pub struct Receipt {
+    /// The sale's whole name, for its barcode.
     pub sale: SaleName,
     /// The lines that it sold.
     pub sold: Vec<Line>,
@@ -64,7 +70,7 @@ pub enum Answer {
     /// Nothing was written.
     Refused { need: i32, reason: Refusal },
     /// Saved, to be settled later. It is not a sale yet.
-    Pending,
+    Pending { sale: SaleName },
 }
 
 /// The end of a pending sale.
@@ -107,11 +113,11 @@ pub enum Verdict {
     Admitted,
     /// It has been admitted before.
     Duplicate,
-    /// None of its lines is valid.
+    /// No valid line admits: it was refunded, or is a receipt for something else.
     Void,
 }
 
-/// What one line of a ticket admits to.
+/// One line of a ticket.
 #[derive(uniffi::Record)]
 pub struct Admission {
     pub id: Name,
@@ -120,6 +126,8 @@ pub struct Admission {
     pub item: String,
     pub count: i64,
     pub seats: Vec<String>,
+    /// Whether it lets its holder in.
+    pub admits: bool,
 }
 
 /// One showing of a ticket at a gate.
@@ -128,7 +136,7 @@ pub struct Scan {
     pub id: Name,
     /// What its gate said at the time.
     pub verdict: Verdict,
-    /// Whether staff should look into it: it is not the first admission, or no line is valid any more.
+    /// Whether staff should look into it: it is not the first admission, or no line admits any more.
     pub flagged: bool,
 }
 
@@ -144,8 +152,8 @@ pub struct Ticket {
 impl TryFrom<Offer> for tickets::Offer {
     type Error = SeamlineError;
 
-    fn try_from(Offer { need, price }: Offer) -> Result<Self> {
-        Ok(Self { need: need.try_into()?, price: Money(price) })
+    fn try_from(Offer { need, price, admits }: Offer) -> Result<Self> {
+        Ok(Self { need: need.try_into()?, price: Money(price), admits })
     }
 }
 
@@ -157,26 +165,32 @@ fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
         count: signed(detail.units().len()),
         seats: detail.seats(),
         price: detail.price.0,
+        admits: detail.admits,
         replaces: detail.replaces,
     };
     lines.into_iter().map(line).collect()
 }
 
-impl Receipt {
-    pub(crate) fn of(sale: SaleName, receipt: tickets::Receipt) -> Self {
-        Self { sale, total: receipt.total().0, sold: lines(receipt.sold), ended: lines(receipt.ended) }
+impl From<tickets::Receipt> for Receipt {
+    fn from(receipt: tickets::Receipt) -> Self {
+        Self {
+            total: receipt.total().0,
+            sale: receipt.sale,
+            sold: lines(receipt.sold),
+            ended: lines(receipt.ended),
+        }
     }
 }
 
-impl Answer {
-    pub(crate) fn of(sale: SaleName, answer: tickets::Answer) -> Self {
+impl From<tickets::Answer> for Answer {
+    fn from(answer: tickets::Answer) -> Self {
         match answer {
-            tickets::Answer::Confirmed(receipt) => Self::Confirmed { receipt: Receipt::of(sale, receipt) },
+            tickets::Answer::Confirmed(receipt) => Self::Confirmed { receipt: receipt.into() },
             tickets::Answer::Refused(refused) => {
                 let Refused { need, reason } = refused.into();
                 Self::Refused { need, reason }
             }
-            tickets::Answer::Pending(_) => Self::Pending,
+            tickets::Answer::Pending(sale, _) => Self::Pending { sale },
         }
     }
 }
@@ -184,9 +198,7 @@ impl Answer {
 impl From<tickets::Settled> for Settled {
     fn from(settled: tickets::Settled) -> Self {
         match settled {
-            tickets::Settled::Confirmed(sale, receipt) => {
-                Self::Confirmed { receipt: Receipt::of(sale, receipt) }
-            }
+            tickets::Settled::Confirmed(receipt) => Self::Confirmed { receipt: receipt.into() },
             tickets::Settled::Declined(sale, reason, _) => Self::Declined { sale, reason },
         }
     }
@@ -213,10 +225,11 @@ impl From<tickets::Order> for Order {
 
 impl From<tickets::Ticket> for Ticket {
     fn from(tickets::Ticket { sale, lines, scans }: tickets::Ticket) -> Self {
-        let line = |tickets::Line { id, ended, detail: tickets::Admission { item, count, seats } }| {
-            Admission { id, ended, item, count: signed(count), seats }
-        };
-        let scan = |tickets::Scan { id, verdict, flagged }| Scan { id, verdict, flagged };
+        let line =
+            |tickets::Line { id, ended, detail: tickets::Admission { item, count, seats, admits } }| {
+                Admission { id, ended, item, count: signed(count), seats, admits }
+            };
+        let scan = |tickets::Scan { id, verdict, flagged, .. }| Scan { id, verdict, flagged };
         Self {
             sale,
             lines: lines.into_iter().map(line).collect(),

@@ -60,15 +60,15 @@ impl RawTill {
     ) -> Result<Answer> {
         let lines = offers.into_iter().map(TryInto::try_into).collect::<Result<_>>()?;
         let (gate, customer) = (gate.unwrap_or_else(|| GateList::of(&sale)), customer.into_iter().collect());
-        let answer =
-            self.till.get()?.sell(Sale { name: sale.clone(), lines, gate, customer, wait, may_pend });
-        Ok(Answer::of(sale, answer.await?))
+        let answer = self.till.get()?.sell(Sale { name: sale, lines, gate, customer, wait, may_pend });
+        Ok(answer.await?.into())
     }
 
     /// Settles the next pending transaction. One that is not a sale goes to `other`, or with none stays pending.
     async fn settle(&self, other: Option<Box<dyn RawClosure>>) -> Result<Option<Settled>> {
+        let till = self.till.get()?;
         let settle = self.device.device()?.settle(|transaction, pending, answer| {
-            match (Till::settle(transaction, pending, &answer)?, other) {
+            match (till.settle(transaction, pending, &answer)?, other) {
                 (Some(settled), _) => Ok(Some(settled.into())),
                 (None, Some(other)) => {
                     lend(transaction, &*other, RawGiven::settling(pending, answer)).map(|()| None)
@@ -88,8 +88,7 @@ impl RawTill {
 
     async fn refund(&self, sale: SaleName, lines: Vec<Name>) -> Result<Receipt> {
         let till = self.till.get()?;
-        let receipt = till.refund(&till.order(&sale).await?, &lines).await?;
-        Ok(Receipt::of(sale, receipt))
+        Ok(till.refund(&till.open(&sale).await?, &lines).await?.into())
     }
 
     async fn upgrade(
@@ -99,10 +98,8 @@ impl RawTill {
         line: Option<Name>,
         wait: Option<Duration>,
     ) -> Result<Answer> {
-        let (till, upgrade) =
-            (self.till.get()?, Upgrade { line, to: to.try_into()?, new_line: Name::random(), wait });
-        let answer = till.upgrade(&till.order(&sale).await?, upgrade).await?;
-        Ok(Answer::of(sale, answer))
+        let (till, upgrade) = (self.till.get()?, Upgrade { line, to: to.try_into()?, new_line: None, wait });
+        Ok(till.upgrade(&till.open(&sale).await?, upgrade).await?.into())
     }
 
     async fn note(&self, sale: SaleName, id: Name, text: String) -> Result<()> {

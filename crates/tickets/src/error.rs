@@ -23,6 +23,8 @@ pub enum Error {
     OtherSite(Scope),
     #[error("there is already a sale named {0}: read its order, or choose another id")]
     NameInUse(SaleName),
+    #[error("{0} could be {1} or {2}: give the whole name, with its stamp")]
+    Ambiguous(String, String, String),
     #[error("there is no sale named {0}")]
     NoSuchSale(SaleName),
     #[error("sale {0} is pending or was declined, so it has no lines")]

@@ -1,11 +1,10 @@
 //! Scanning tickets, with or without a network.
 
-use std::time::SystemTime;
-
 use seamline_device::{Device, Dot, View};
 
+use crate::books::Book;
 use crate::books::write::Writer;
-use crate::books::{Book, ScanRow};
+use crate::open::only_sale;
 use crate::{Error, GateList, Name, SaleName, Ticket, Verdict};
 
 /// A device at its home site's gates on one day. It must watch its list's [`GateList::shape`].
@@ -33,18 +32,20 @@ impl Gate {
 
     /// Judges a ticket, and saves the scan whatever the verdict. None, and no scan, if it is not on the list.
     ///
-    /// Repeating a scan's id repeats its verdict, so a caller that lost the answer can ask again.
+    /// Repeating a scan's id at this gate repeats its verdict, so a caller that lost the answer can ask again.
     pub async fn scan(&self, sale: &SaleName, id: &Name) -> Result<Option<(Verdict, Option<Dot>)>, Error> {
+        let author = self.device.identity();
+        let tag = author.device.tag();
         let commit = self.device.transact(|transaction| {
             let Some(ticket) = self.find(transaction, sale)? else { return Ok(None) };
-            if let Some(earlier) = ticket.scans.iter().find(|scan| scan.id == *id) {
+            let mut own = ticket.scans.iter().filter(|scan| scan.stamped_id.as_str().ends_with(&tag));
+            if let Some(earlier) = own.find(|scan| scan.id == id.unstamped()) {
                 return Ok(Some(earlier.verdict));
             }
-            let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            let clock_ms = clock.as_millis().try_into().unwrap_or(u64::MAX);
-            let scan = ScanRow { scans_seen: ticket.scans.len(), clock_ms, verdict: ticket.verdict() };
-            Writer { transaction, sale, gate: &self.list }.scan(id, &scan)?;
-            Ok::<_, Error>(Some(scan.verdict))
+            let verdict = ticket.verdict();
+            let mut books = Writer { transaction, author, sale: &ticket.sale, gate: &self.list };
+            books.scan(id, ticket.scans.len(), verdict)?;
+            Ok::<_, Error>(Some(verdict))
         });
         let commit = commit.await?;
         Ok(commit.value.map(|verdict| (verdict, commit.dot())))
@@ -52,6 +53,8 @@ impl Gate {
 
     fn find(&self, view: &View<'_>, sale: &SaleName) -> Result<Option<Ticket>, Error> {
         let shape = Book::Gate(&self.list).shape(sale);
-        Ok(Ticket::read_all(&view.scan(shape.scope, &shape.prefix)?).next().transpose()?)
+        let entries = view.scan(shape.scope, &shape.prefix)?;
+        only_sale(sale, &entries)?;
+        Ok(Ticket::read_all(&entries).next().transpose()?)
     }
 }

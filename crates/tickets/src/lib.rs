@@ -5,10 +5,10 @@
 //! use seamline_tickets::{Answer, Money, Offer, Sale, Till};
 //!
 //! # async fn example(device: Device) -> Result<(), Box<dyn std::error::Error>> {
-//! let seat = Offer { need: Need::seats(device.home(), "arena", ["14C"]), price: Money(4500) };
+//! let seat = Offer::new(Need::seats(device.home(), "arena", ["14C"]), Money(4500));
 //! let till = Till::new(device);
 //! match till.sell(Sale::new("leeds/friday/north/17".parse()?, [seat])).await? {
-//!     Answer::Confirmed(receipt) => println!("that will be {} pence", receipt.total().0),
+//!     Answer::Confirmed(receipt) => println!("{} pence for {}", receipt.total().0, receipt.sale),
 //!     other => println!("no sale: {other:?}"),
 //! }
 //! # Ok(()) }
@@ -24,12 +24,13 @@ mod error;
 mod gate;
 mod money;
 mod name;
+mod open;
 mod sale;
 mod till;
 
 pub use books::{
-    Account, Admission, Books, Broken, Customer, GateList, Landmark, Line, News, Order, Parts, Purchase,
-    Sample, Scan, State, Taken, Ticket, Verdict,
+    Account, Admission, Books, Broken, Customer, GateList, Landmark, Line, News, Order, Parts, Payment,
+    Purchase, Sample, Scan, State, Taken, Ticket, Verdict,
 };
 pub use catalog::{Catalog, Checked};
 pub use customers::OrdersByCustomer;
@@ -37,5 +38,6 @@ pub use error::Error;
 pub use gate::Gate;
 pub use money::Money;
 pub use name::{InvalidName, Name, SaleName};
+pub use open::OpenOrder;
 pub use sale::{Answer, Offer, Receipt, Sale, Settled, Upgrade};
 pub use till::{ORDERS_INTERVAL, Till};

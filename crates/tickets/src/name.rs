@@ -1,22 +1,36 @@
 //! What sales and their parts are called. Names become keys, so none may contain a `/`.
+//!
+//! An app chooses the id of a sale, a line, a scan or a note, and two devices may choose the same. So the device adds a
+//! *stamp*, as in `17~k3Xb9Q2fTm04a`: its run, a count within that run, and the device itself. A restored or cloned
+//! device starts a new run, so no stamp is made twice, whatever apps choose and whatever a disk remembers.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::distr::{Alphanumeric, SampleString};
-use seamline_core::Scope;
+use seamline_core::{DeviceId, Scope, WriterId};
 use serde::{Deserialize, Serialize};
 
 const NAME_BYTES_MAX: usize = 64;
 /// Seventy bits, so that devices can name things without asking each other.
 const RANDOM_NAME_BYTES: usize = 12;
+pub(crate) const STAMP_SIGN: char = '~';
+/// Two tags, around a count in hexadecimal.
+const STAMP_BYTES: RangeInclusive<usize> = 13..=28;
 
-/// The name of a day or a stall, or the id of a sale, line, scan or note.
+/// A run never outlasts its process, so a count for the process is unique in each run.
+static STAMPS_MADE: AtomicU64 = AtomicU64::new(0);
+
+/// The name of a day or a stall, or the id of a sale, line, scan or note, with or without a stamp.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(String);
 
 /// What a sale's barcode holds: enough to find its order from any site.
+///
+/// Without its stamp it is the name that the seller's app asked for. That finds the sale too, if only one has it.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct SaleName {
@@ -26,7 +40,7 @@ pub struct SaleName {
     pub day: Name,
     /// The tills that share their orders.
     pub stall: Name,
-    /// Chosen by the seller, and unique in that stall on that day.
+    /// Chosen by the seller's app, and stamped by its device.
     pub id: Name,
 }
 
@@ -51,6 +65,26 @@ impl Name {
         Self((index + 1).to_string())
     }
 
+    /// A name that has never been made before. It ends with the device's tag, so that servers can tell whose it is.
+    pub(crate) fn stamp(device: DeviceId, run: WriterId) -> Self {
+        let count = STAMPS_MADE.fetch_add(1, Ordering::Relaxed);
+        Self(format!("{}{count:x}{}", run.tag(), device.tag()))
+    }
+
+    /// With this stamp, in place of any that it had.
+    pub(crate) fn stamped(&self, stamp: &Self) -> Self {
+        Self(format!("{}{STAMP_SIGN}{stamp}", self.unstamped()))
+    }
+
+    /// What the app chose.
+    pub fn unstamped(&self) -> Self {
+        Self(self.0.split(STAMP_SIGN).next().unwrap_or_default().to_owned())
+    }
+
+    pub(crate) fn is_stamped(&self) -> bool {
+        self.0.contains(STAMP_SIGN)
+    }
+
     /// The name as text.
     pub fn as_str(&self) -> &str {
         &self.0
@@ -62,11 +96,14 @@ impl TryFrom<String> for Name {
 
     fn try_from(text: String) -> Result<Self, InvalidName> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        if (1..=NAME_BYTES_MAX).contains(&text.len()) && text.bytes().all(allowed) {
-            Ok(Self(text))
-        } else {
-            Err(InvalidName::Part(excerpt(&text)))
-        }
+        let fits = |part: &str, bytes: RangeInclusive<usize>| {
+            bytes.contains(&part.len()) && part.bytes().all(allowed)
+        };
+        let is_name = match text.split_once(STAMP_SIGN) {
+            Some((chosen, stamp)) => fits(chosen, 1..=NAME_BYTES_MAX) && fits(stamp, STAMP_BYTES),
+            None => fits(&text, 1..=NAME_BYTES_MAX),
+        };
+        if is_name { Ok(Self(text)) } else { Err(InvalidName::Part(excerpt(&text))) }
     }
 }
 
@@ -81,6 +118,17 @@ impl FromStr for Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&self.0)
+    }
+}
+
+impl SaleName {
+    /// The name that the seller's app asked for.
+    pub fn unstamped(&self) -> Self {
+        Self { id: self.id.unstamped(), ..self.clone() }
+    }
+
+    pub(crate) fn stamped(&self, stamp: &Name) -> Self {
+        Self { id: self.id.stamped(stamp), ..self.clone() }
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use seamline_core::rights::Refusal;
 use seamline_device::{Basket, Dot, Need, Refused};
 
+use crate::books::Terms;
 use crate::{Customer, Error, GateList, Line, Money, Name, Purchase, SaleName};
 
 /// Units of one item, at a price.
@@ -14,12 +15,14 @@ pub struct Offer {
     pub need: Need,
     /// The price of each.
     pub price: Money,
+    /// Whether they let their holder in at the gates. By default seats do, and counted items do not.
+    pub admits: Option<bool>,
 }
 
 /// A basket to sell. It has one outcome, even if its items belong to several seams.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Sale {
-    /// Its name, which must be new.
+    /// Its name, to which the till adds a stamp. A till sells under each name once, so a retry sells nothing more.
     pub name: SaleName,
     /// Its lines.
     pub lines: Vec<Offer>,
@@ -40,8 +43,8 @@ pub struct Upgrade {
     pub line: Option<Name>,
     /// What to have instead.
     pub to: Offer,
-    /// The new line's id, which no other device may choose: see [`Name::random`].
-    pub new_line: Name,
+    /// The new line's id, to which the till adds a stamp. With one, a retry upgrades nothing more.
+    pub new_line: Option<Name>,
     /// As in [`Sale::wait`].
     pub wait: Option<Duration>,
 }
@@ -54,13 +57,15 @@ pub enum Answer {
     Confirmed(Receipt),
     /// Nothing was written.
     Refused(Refused),
-    /// Saved in this group, and to be settled by [`crate::Till::settle`].
-    Pending(Dot),
+    /// Saved under this name and in this group, and to be settled by [`crate::Till::settle`].
+    Pending(SaleName, Dot),
 }
 
 /// What one group did to a sale.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Receipt {
+    /// The sale's whole name, for its barcode.
+    pub sale: SaleName,
     /// The group.
     pub group: Dot,
     /// The lines that it sold.
@@ -73,9 +78,25 @@ pub struct Receipt {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Settled {
     /// It went through.
-    Confirmed(SaleName, Receipt),
+    Confirmed(Receipt),
     /// It did not, for this reason, as this group records.
     Declined(SaleName, Refusal, Dot),
+}
+
+impl Offer {
+    /// Seats, which admit, or a counted item such as a T-shirt, which does not.
+    pub fn new(need: Need, price: Money) -> Self {
+        Self { need, price, admits: None }
+    }
+
+    /// A counted item that admits, such as a day pass.
+    pub fn pass(need: Need, price: Money) -> Self {
+        Self { need, price, admits: Some(true) }
+    }
+
+    pub(crate) fn terms(&self) -> Terms {
+        Terms { price: self.price, admits: self.admits }
+    }
 }
 
 impl Sale {

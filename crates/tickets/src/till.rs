@@ -9,22 +9,19 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use seamline_core::{InvalidGroup, Shape, codec};
-use seamline_device::{Device, Dot, Outcome, Pending, Refused, Spends, Transaction, View};
-use tokio::time::timeout;
+use seamline_device::{Device, Dot, Identity, Outcome, Pending, Refused, Spends, Transaction, View};
 
 use crate::books::write::Writer;
-use crate::books::{Book, CUSTOMER_BYTES_MAX, Intent, Slot};
+use crate::books::{Book, CUSTOMER_BYTES_MAX, Intent, Slot, parse};
+use crate::open::valid_lines;
 use crate::sale::basket;
 use crate::{
-    Answer, Error, GateList, Line, Name, Order, Purchase, Receipt, Sale, SaleName, Sample, Settled, State,
+    Answer, Error, GateList, Line, Name, Offer, OpenOrder, Order, Receipt, Sale, SaleName, Sample, Settled,
     Upgrade,
 };
 
 /// How fresh a till needs its neighbours' orders to be. No customer is back for a refund sooner than this.
 pub const ORDERS_INTERVAL: Duration = Duration::from_millis(500);
-
-/// How long a detached read of an order waits for this device's own groups to reach a server.
-const OWN_GROUPS_WAIT: Duration = Duration::from_secs(10);
 
 /// A device that sells. Make one for each device; clones are the same till.
 ///
@@ -61,17 +58,24 @@ impl Till {
         if codec::encoded_len(&sale.customer) > CUSTOMER_BYTES_MAX {
             return Err(Error::CustomerTooLarge);
         }
-        let _under_way = self.begin(&sale.name, &sale.gate)?;
-        let intent = sale.into_intent();
+        let _under_way = self.begin(&sale.name.unstamped(), &sale.gate)?;
+        let author = self.device.identity();
+        let intent = sale.into_intent(&Name::stamp(author.device, self.device.writer()));
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| {
-            remember(transaction, &intent.sale);
+            // The view cannot tell a retry from a new sale, unless the stall is watched and stays so.
+            transaction.memo(&Book::Orders.shape(&intent.sale).prefix);
             match spends {
                 Some(spends) => {
-                    let receipt = confirm(transaction, &intent, spends)?;
+                    let receipt = confirm(transaction, author, &intent, spends)?;
                     also(transaction, &receipt)?;
                     Ok::<_, Error>(receipt)
                 }
-                None => Ok(Receipt { group: transaction.dot(), sold: Vec::new(), ended: Vec::new() }),
+                None => Ok(Receipt {
+                    sale: intent.sale.clone(),
+                    group: transaction.dot(),
+                    sold: Vec::new(),
+                    ended: Vec::new(),
+                }),
             }
         };
         let outcome = if may_pend {
@@ -86,56 +90,50 @@ impl Till {
     /// Records the answer to a pending transaction, if it is a sale. A till that leaves sales pending must, in
     /// every run, call [`Device::settle`] with this in a loop.
     pub fn settle(
+        &self,
         transaction: &mut Transaction<'_>,
         pending: &Pending,
         answer: &Result<Spends, Refused>,
     ) -> Result<Option<Settled>, Error> {
-        let intent = codec::decode::<Intent>(&pending.intent).ok();
+        let intent = codec::decode_front::<Intent>(&pending.intent).ok().map(|(intent, _)| intent);
         let is_ours = |intent: &Intent| Book::Orders.place(&intent.sale, &Slot::Pending).1 == pending.key;
         let Some(intent) = intent.filter(is_ours) else { return Ok(None) };
         Ok(Some(match answer {
             Ok(spends) => {
-                Settled::Confirmed(intent.sale.clone(), confirm(transaction, &intent, spends.clone())?)
+                Settled::Confirmed(confirm(transaction, self.device.identity(), &intent, spends.clone())?)
             }
             Err(refused) => Settled::Declined(intent.sale, refused.reason, transaction.dot()),
         }))
     }
 
-    /// An order of any site: from the view if the device watches it, or else from a server.
+    /// Finds an order of any site: in the view if the device watches it, or else at a server.
+    pub async fn open(&self, sale: &SaleName) -> Result<OpenOrder, Error> {
+        OpenOrder::find(&self.device, sale).await
+    }
+
+    /// Finds an order as [`Self::open`] does, and reads it.
     pub async fn order(&self, sale: &SaleName) -> Result<Order, Error> {
-        if let Some(order) = self.device.read(|view| held_order(view, sale))? {
-            return Ok(order);
-        }
-        // A server's answer would lack what this till has just done to the order.
-        let status = self.device.status()?;
-        if status.outbox_groups > 0 && status.server.is_some() {
-            timeout(OWN_GROUPS_WAIT, self.device.sync())
-                .await
-                .unwrap_or(Err(seamline_device::Error::TimedOut))?;
-        }
-        let shape = Book::Orders.shape(sale);
-        let fetched = self.device.fetch(shape.scope, &[], &[&shape.prefix]).await?;
-        Ok(Order::read_all(&fetched.entries).next().ok_or_else(|| Error::NoSuchSale(sale.clone()))??)
+        let order = self.open(sale).await?;
+        self.device.read(|view| order.read(view))
     }
 
     /// Refunds some lines of an order, or with none named all that are valid. It needs no network.
-    pub async fn refund(&self, order: &Order, lines: &[Name]) -> Result<Receipt, Error> {
+    pub async fn refund(&self, order: &OpenOrder, lines: &[Name]) -> Result<Receipt, Error> {
         self.refund_with(order, lines, |_, _| Ok(())).await
     }
 
     /// Like [`Self::refund`], with the app's own edits in the refund's group.
     pub async fn refund_with(
         &self,
-        order: &Order,
+        order: &OpenOrder,
         lines: &[Name],
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
     ) -> Result<Receipt, Error> {
+        let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let order = latest(transaction, order)?;
-            let (group, ended) = (transaction.dot(), valid_lines(&order, lines)?);
-            let mut books = Writer { transaction, sale: &order.sale, gate: &order.gate };
-            ended.iter().try_for_each(|line| books.end_line(line))?;
-            let receipt = Receipt { group, sold: Vec::new(), ended };
+            let order = order.read(transaction)?;
+            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate };
+            let receipt = books.exchange(valid_lines(&order, lines)?, Vec::new())?;
             also(transaction, &receipt)?;
             Ok::<_, Error>(receipt)
         });
@@ -143,32 +141,42 @@ impl Till {
     }
 
     /// Ends one line and sells another in its place. If the new one cannot be had, the old one stays.
-    pub async fn upgrade(&self, order: &Order, upgrade: Upgrade) -> Result<Answer, Error> {
+    pub async fn upgrade(&self, order: &OpenOrder, upgrade: Upgrade) -> Result<Answer, Error> {
         let Upgrade { line, to, new_line, wait } = upgrade;
         let basket = basket(slice::from_ref(&to), wait)?;
-        let old = valid_lines(order, line.as_slice())?.swap_remove(0).id;
+        let read = |view: &View<'_>| {
+            let order = order.read(view)?;
+            match new_line.as_ref().map(Name::unstamped) {
+                Some(id) if order.lines.iter().any(|line| line.id.unstamped() == id) => {
+                    Err(Error::LineInUse(id))
+                }
+                _ => Ok(order),
+            }
+        };
+        let old = valid_lines(&self.device.read(read)?, line.as_slice())?.swap_remove(0).id;
+        let author = self.device.identity();
         let outcome = self.device.spend(basket, |transaction, spends| {
             // The order may have changed while the till waited for the rights.
-            let order = latest(transaction, order)?;
+            let order = read(transaction)?;
             let ended = valid_lines(&order, slice::from_ref(&old))?;
-            if order.lines.iter().any(|line| line.id == new_line) {
-                return Err(Error::LineInUse(new_line));
-            }
-            let detail = Purchase { price: to.price, spends: spends.concat(), replaces: Some(old) };
-            let group = transaction.dot();
-            let mut books = Writer { transaction, sale: &order.sale, gate: &order.gate };
-            books.end_line(&ended[0])?;
-            books.add_line(&new_line, &detail)?;
-            Ok(Receipt { group, sold: vec![Line { id: new_line, ended: false, detail }], ended })
+            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate };
+            let stamp = books.stamp();
+            let id = new_line.as_ref().map(|id| id.stamped(&stamp)).unwrap_or(stamp);
+            let sold = Line { id, ended: false, detail: to.terms().purchase(spends.concat(), Some(old)) };
+            Ok::<_, Error>(books.exchange(ended, vec![sold])?)
         });
         Ok(answer(outcome.await?))
     }
 
-    /// Adds a note to an order of any site, and returns the group. It needs neither a network nor the order.
+    /// Adds a note to an order of any site, and returns the group. Given the sale's whole name, it needs neither a
+    /// network nor the order.
     pub async fn note(&self, sale: &SaleName, id: &Name, text: &str) -> Result<Dot, Error> {
+        let sale = if sale.id.is_stamped() { sale.clone() } else { self.open(sale).await?.sale().clone() };
+        let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
             let group = transaction.dot();
-            Writer { transaction, sale, gate: &GateList::of(sale) }.note(id, text).map(|()| group)
+            let mut books = Writer { transaction, author, sale: &sale, gate: &GateList::of(&sale) };
+            books.note(id, text).map(|()| group)
         });
         Ok(commit.await?.value)
     }
@@ -190,10 +198,15 @@ impl Till {
         if gate.site != name.site && !self.device.topology()?.scopes.contains_key(&gate.site) {
             return Err(seamline_device::Error::from(InvalidGroup::UnknownScope(gate.site)).into());
         }
-        if self.device.read(|view| is_known(view, name))? || !self.under_way().insert(name.clone()) {
+        if !self.under_way().insert(name.clone()) {
             return Err(Error::NameInUse(name.clone()));
         }
-        Ok(UnderWay(self, name.clone()))
+        // In this order, since a sale leaves `under_way` only after it is written.
+        let under_way = UnderWay(self, name.clone());
+        match self.device.read(|view| sold_as(view, name))? {
+            Some(sale) => Err(Error::NameInUse(sale)),
+            None => Ok(under_way),
+        }
     }
 
     fn under_way(&self) -> MutexGuard<'_, BTreeSet<SaleName>> {
@@ -209,75 +222,50 @@ impl Drop for UnderWay<'_> {
 
 impl Sale {
     /// Writes just what [`Till::sell`] would, for a runtime that drives a [`seamline_device::Replica`] itself.
-    /// `spends` are the units for its lines, in order. Nothing is checked, not even that its name is new.
-    pub fn write(self, transaction: &mut Transaction<'_>, spends: Spends) -> Result<Receipt, Error> {
-        confirm(transaction, &self.into_intent(), spends)
+    /// `spends` are the units for its lines, in order. Nothing is checked, not even whether this is a retry.
+    pub fn write(
+        self,
+        transaction: &mut Transaction<'_>,
+        till: &Identity,
+        spends: Spends,
+    ) -> Result<Receipt, Error> {
+        let intent = self.into_intent(&Name::stamp(till.device, transaction.dot().writer));
+        confirm(transaction, till, &intent, spends)
     }
 
-    fn into_intent(self) -> Intent {
-        let prices = self.lines.iter().map(|line| line.price).collect();
-        Intent { sale: self.name, gate: self.gate, customer: self.customer, prices }
+    fn into_intent(self, stamp: &Name) -> Intent {
+        let lines = self.lines.iter().map(Offer::terms).collect();
+        Intent { sale: self.name.stamped(stamp), gate: self.gate, customer: self.customer, lines }
     }
 }
 
-fn confirm(transaction: &mut Transaction<'_>, intent: &Intent, spends: Spends) -> Result<Receipt, Error> {
-    let purchase = |(&price, spends)| Purchase { price, spends, replaces: None };
-    let basket: Vec<_> = intent.prices.iter().zip(spends).map(purchase).collect();
-    let line = |(index, detail)| Line { id: Name::of_line(index), ended: false, detail };
-    let (group, sold) = (transaction.dot(), basket.iter().cloned().enumerate().map(line).collect());
-    Writer { transaction, sale: &intent.sale, gate: &intent.gate }.sale(basket, intent.customer.clone())?;
-    Ok(Receipt { group, sold, ended: Vec::new() })
+fn confirm(
+    transaction: &mut Transaction<'_>,
+    author: &Identity,
+    intent: &Intent,
+    spends: Spends,
+) -> Result<Receipt, Error> {
+    let basket = intent.lines.iter().zip(spends).map(|(terms, spends)| terms.purchase(spends, None));
+    let mut books = Writer { transaction, author, sale: &intent.sale, gate: &intent.gate };
+    Ok(books.sale(basket.collect(), intent.customer.clone())?)
 }
 
 fn answer(outcome: Outcome<Receipt>) -> Answer {
     match outcome {
         Outcome::Confirmed(commit) => Answer::Confirmed(commit.value),
         Outcome::Refused(refused) => Answer::Refused(refused),
-        Outcome::Pending(commit) => Answer::Pending(commit.value.group),
+        Outcome::Pending(commit) => Answer::Pending(commit.value.sale, commit.value.group),
     }
 }
 
-/// A second sale under one name would overwrite the first, and strand its units. A till that watches its stall
-/// sees the name in use; any other needs a memo.
-fn remember(transaction: &mut Transaction<'_>, sale: &SaleName) {
-    let Shape { scope, prefix } = Book::Orders.shape(sale);
-    if !transaction.holds(scope, &prefix) {
-        transaction.memo(&prefix);
-    }
-}
-
-fn is_known(view: &View<'_>, sale: &SaleName) -> Result<bool, Error> {
-    let Shape { scope, prefix } = Book::Orders.shape(sale);
-    Ok(view.has_memo(&prefix)?
-        || view.holds(scope, &prefix) && !view.scan_after(scope, &prefix, None, 1)?.is_empty())
-}
-
-/// None if the device does not hold the order's rows.
-fn held_order(view: &View<'_>, sale: &SaleName) -> Result<Option<Order>, Error> {
-    let shape = Book::Orders.shape(sale);
-    if !view.holds(shape.scope, &shape.prefix) {
-        return Ok(None);
-    }
-    let order = Order::read_all(&view.scan(shape.scope, &shape.prefix)?).next();
-    Ok(Some(order.ok_or_else(|| Error::NoSuchSale(sale.clone()))??))
-}
-
-fn latest(view: &View<'_>, order: &Order) -> Result<Order, Error> {
-    Ok(held_order(view, &order.sale)?.unwrap_or_else(|| order.clone()))
-}
-
-/// The lines with these ids, or with no ids all that are valid. Never none.
-fn valid_lines(order: &Order, ids: &[Name]) -> Result<Vec<Line<Purchase>>, Error> {
-    if order.state != State::Confirmed {
-        return Err(Error::NotConfirmed(order.sale.clone()));
-    }
-    for id in ids {
-        let line = order.lines.iter().find(|line| line.id == *id);
-        if line.ok_or_else(|| Error::NoSuchLine(id.clone()))?.ended {
-            return Err(Error::LineEnded(id.clone()));
+/// A sale that was asked for under this name, if the device made one or can see one.
+fn sold_as(view: &View<'_>, name: &SaleName) -> Result<Option<SaleName>, Error> {
+    let Shape { scope, prefix } = Book::Orders.shape(name);
+    let key = match view.first_memo(&prefix)? {
+        None if view.holds(scope, &prefix) => {
+            view.scan_after(scope, &prefix, None, 1)?.pop().map(|entry| entry.key)
         }
-    }
-    let lines: Vec<_> =
-        order.valid_lines().filter(|line| ids.is_empty() || ids.contains(&line.id)).cloned().collect();
-    if lines.is_empty() { Err(Error::Refunded(order.sale.clone())) } else { Ok(lines) }
+        memo => memo,
+    };
+    Ok(key.and_then(|key| parse(scope, &key)).map(|(sale, _)| sale))
 }

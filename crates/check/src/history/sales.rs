@@ -20,11 +20,11 @@ pub struct Names(DefaultStringInterner);
 
 impl Names {
     pub fn intern(&mut self, text: &str) -> Name {
-        Name(self.0.get_or_intern(text))
+        Name(self.0.get_or_intern(unstamped(text)))
     }
 
     pub fn find(&self, text: &str) -> Option<Name> {
-        self.0.get(text).map(Name)
+        self.0.get(unstamped(text)).map(Name)
     }
 
     pub fn text(&self, name: Name) -> &str {
@@ -34,6 +34,13 @@ impl Names {
     pub fn item(&mut self, scope: &str, item: &str) -> Item {
         Item { scope: self.intern(scope), name: self.intern(item) }
     }
+}
+
+/// A name without the stamp that a device adds. A recorder asks for each name once, so that is enough to tell them apart,
+/// and it is all that is known of a request that was never answered.
+fn unstamped(name: &str) -> &str {
+    const STAMP_BYTES_MIN: usize = 13;
+    name.rsplit_once('~').filter(|(_, stamp)| stamp.len() >= STAMP_BYTES_MIN).map_or(name, |(asked, _)| asked)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -145,7 +152,7 @@ pub struct Sales {
 
 impl Sales {
     pub fn intern(&mut self, name: &str, names: &mut Names) -> SaleId {
-        let id = SaleId(self.names.get_or_intern(name));
+        let id = SaleId(self.names.get_or_intern(unstamped(name)));
         if id.index() == self.sales.len() {
             let mut parts = name.split('/');
             let [site, day, stall] = [(); 3].map(|()| names.intern(parts.next().unwrap_or_default()));

@@ -1,11 +1,13 @@
 //! What must hold among the four parts of one sale, in any one read.
 
+use std::collections::BTreeSet;
+
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
 use crate::history::SaleId;
 use crate::record::DeviceNumber;
 use crate::record::reader::Moment;
-use crate::record::traffic::{BookLine, Gate, Ledger, Order, Parts};
+use crate::record::traffic::{BookLine, Gate, Ledger, Order, Parts, Payment};
 
 /// Judges the sales of one read.
 pub struct Judge<'a> {
@@ -138,15 +140,33 @@ fn imbalance(order: &Order, ledger: &Ledger) -> Option<String> {
         ledger.added.get(&line.line).is_none_or(|&charge| i128::from(charge) == amount(line))
             && ledger.ended.get(&line.line).is_none_or(|&credit| i128::from(credit) == -amount(line))
     });
-    let rows = ledger.added.values().chain(ledger.ended.values()).chain([&ledger.sale]);
     let balances = rows_are_right
         && i128::from(ledger.sale) == sum(|line| line.replaces.is_none())
-        && i128::from(ledger.balance) == rows.map(|&row| i128::from(row)).sum();
+        && payments_add_up(ledger);
     (!balances).then(|| format!("valid lines worth {}, but {ledger:?}", sum(|line| !line.ended)))
 }
 
+/// Each line is charged by one payment. It is credited by one for each group that ended it, which may be several.
+fn payments_add_up(ledger: &Ledger) -> bool {
+    let Some((first, later)) = ledger.payments.split_first() else { return false };
+    let is_its_lines = |payment: &Payment| {
+        let entries = payment.added.values().chain(payment.ended.values());
+        i128::from(payment.amount) == entries.map(|&entry| i128::from(entry)).sum()
+    };
+    let mut charges: Vec<_> = later.iter().flat_map(|payment| &payment.added).collect();
+    charges.sort();
+    let credits: BTreeSet<_> = later.iter().flat_map(|payment| &payment.ended).collect();
+    first.amount == ledger.sale
+        && later.iter().all(is_its_lines)
+        && charges.into_iter().eq(&ledger.added)
+        && credits.into_iter().eq(&ledger.ended)
+        && repeated(&ledger.payments, |payment| &payment.group).is_none()
+        && i128::from(ledger.balance)
+            == ledger.payments.iter().map(|payment| i128::from(payment.amount)).sum()
+}
+
 fn wrong_flags(gate: &Gate) -> Option<String> {
-    let is_valid = gate.lines.iter().any(|line| !line.ended);
+    let is_valid = gate.lines.iter().any(|line| !line.ended && line.admits != Some(false));
     // The documents leave open whether a scan that was turned away as void counts as the first.
     let any_void = gate.scans.iter().any(|scan| scan.verdict == "void");
     let unflagged: Vec<_> =

@@ -237,6 +237,17 @@ pub struct Ledger {
     pub sale: i64,
     pub added: BTreeMap<String, i64>,
     pub ended: BTreeMap<String, i64>,
+    /// The sale's own comes first.
+    pub payments: Vec<Payment>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Payment {
+    pub group: String,
+    pub amount: i64,
+    pub added: BTreeMap<String, i64>,
+    pub ended: BTreeMap<String, i64>,
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -260,6 +271,7 @@ pub struct BookLine {
     pub units: Ranges,
     pub seats: Vec<String>,
     pub price: i64,
+    pub admits: Option<bool>,
     pub ended: bool,
 }
 

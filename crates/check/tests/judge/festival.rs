@@ -72,11 +72,12 @@ pub fn parts(sale: &str, lines: &[Value]) -> Value {
     let balance: i64 = lines.iter().filter(|line| line["ended"] != true).map(amount).sum();
     let (added, ended) =
         (rows(|line| line["replaces"].is_string(), 1), rows(|line| line["ended"] == true, -1));
+    let payments = payments(amount(&lines[0]), &json!(added), &json!(ended));
     let mut parts = json!({
         "sale": sale,
         "order": {"sale": sale, "state": "confirmed", "gate_site": "leeds", "gate_day": "d1", "notes": {}, "lines": lines},
         "stock": {"lines": lines},
-        "ledger": {"balance": balance, "sale": amount(&lines[0]), "added": added, "ended": ended},
+        "ledger": {"balance": balance, "sale": amount(&lines[0]), "added": added, "ended": ended, "payments": payments},
         "gate": {"sale": sale, "lines": lines, "scans": []},
     });
     if sale == RESALE {
@@ -255,4 +256,15 @@ fn close(story: &mut Story) {
     story.ask("final stock", TILL, json!({"op": "stock", "touched": true}), json!({"items": items}));
     let rights = json!([{"scope": "leeds", "item": "shirt", "units": [[6, 2]]}]);
     story.ask("final holdings", TILL, json!({"op": "holdings"}), json!({"holder": "h1", "rights": rights}));
+}
+
+/// The sale's own payment, and one for each later entry.
+fn payments(sale: i64, added: &Value, ended: &Value) -> Vec<Value> {
+    let mut payments = vec![json!({"group": "sale", "amount": sale})];
+    for (kind, entries) in [("added", added), ("ended", ended)] {
+        for (line, amount) in entries.as_object().into_iter().flatten() {
+            payments.push(json!({"group": format!("{kind} {line}"), "amount": amount, kind: {line: amount}}));
+        }
+    }
+    payments
 }

@@ -97,7 +97,8 @@ async fn reconnect(cast: &mut Cast, server: ServerId, group: &Value) -> Result<(
     let moved = format!("finds server {} by itself; the sale is now safe on two servers", status["server"]);
     show("Ada's till", &moved, status["server"] != server.0, &status)?;
 
-    let parts = cast.gate.event(|event| event["sales"][0]["sale"] == CLEO).await?["sales"][0].take();
+    let parts =
+        cast.gate.event(|event| asked_as(&event["sales"][0]["sale"]) == Some(CLEO)).await?["sales"][0].take();
     show("gate", "shows the sale whole, all in one step:", is_valid(&parts) == Some(true), &parts)?;
     println!("{:19}order   {}", "", CLEO);
     println!("{:19}stock   seat 14C is taken", "");
@@ -108,20 +109,20 @@ async fn reconnect(cast: &mut Cast, server: ServerId, group: &Value) -> Result<(
 
 async fn refund_and_resell(cast: &mut Cast) -> Result<()> {
     cast.scene("5. Cleo can't come after all, and Dev is still waiting").await;
-    cast.ben.event(|event| event["sold"][0] == CLEO).await?;
+    cast.ben.event(|event| asked_as(&event["sold"][0]) == Some(CLEO)).await?;
     let refund = cast.ben.ask(json!({ "op": "refund", "sale": CLEO })).await?;
     show("Ben's till", "refunds the ticket that Ada sold", refund["total"] == PRICE, &refund)?;
     // The seat is free only once the refund has reached its seam.
     let sold = until(&mut cast.ben, sell_14c(DEV), |answer| answer["outcome"] == "confirmed").await?;
     show("Ben's till", "sells 14C to Dev: CONFIRMED", sold["lines"][0]["seats"][0] == "14C", &sold)?;
 
-    let has_resale = |event: &Value| sales(event).any(|parts| parts["sale"] == DEV);
+    let has_resale = |event: &Value| sales(event).any(|parts| asked_as(&parts["sale"]) == Some(DEV));
     cast.gate.event(has_resale).await?;
     let mut shown = BTreeMap::new();
     for event in &cast.gate.events {
         for parts in sales(event) {
             shown.insert(
-                parts["sale"].as_str(),
+                asked_as(&parts["sale"]),
                 is_valid(parts).with_context(|| format!("half a sale: {parts}"))?,
             );
         }
@@ -161,6 +162,11 @@ fn sell_14c(sale: &str) -> Value {
 async fn stock(office: &mut Handheld) -> Result<Value> {
     office.ask(json!({ "op": "sync" })).await?;
     Ok(office.ask(json!({ "op": "stock", "item": "arena" })).await?["items"][0].take())
+}
+
+/// A sale's name, without the stamp that its till added.
+fn asked_as(sale: &Value) -> Option<&str> {
+    sale.as_str()?.split('~').next()
 }
 
 fn sales(event: &Value) -> impl Iterator<Item = &Value> {

@@ -61,9 +61,11 @@ async fn sell(stall: &str, till: &mut Handheld, tickets: &mpsc::Sender<String>) 
         sleep(Duration::from_millis(rand::random_range(SALE_INTERVAL_MS))).await;
         let sale = format!("{SITE}/saturday/{stall}/{:08x}", rand::random::<u32>());
         let answer = till.answer(json!({ "op": "sell", "sale": sale, "lines": [line()] })).await?;
-        if answer["ok"]["outcome"] == "confirmed" {
-            tickets.try_send(sale.clone()).ok();
-            sales.push_back(sale);
+        if let Some(sale) = answer["ok"]["sale"].as_str() {
+            if answer["ok"]["lines"][0]["admits"] == true {
+                tickets.try_send(sale.to_owned()).ok();
+            }
+            sales.push_back(sale.to_owned());
         }
         if sales.len() > SALES_KEPT {
             till.answer(json!({ "op": "refund", "sale": sales.pop_front() })).await?;
@@ -82,7 +84,9 @@ fn line() -> Value {
             json!({ "item": SEATED, "seats": [format!("{row}{first}"), format!("{row}{}", first + 1)], "price": 4500 })
         }
         1 => json!({ "item": SEATED, "count": 1, "price": 4500 }),
-        _ => json!({ "item": item, "count": rand::random_range(1..=4), "price": 1500 }),
+        _ => {
+            json!({ "item": item, "count": rand::random_range(1..=4), "price": 1500, "admits": *item == "day-pass" })
+        }
     }
 }
 

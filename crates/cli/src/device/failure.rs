@@ -69,6 +69,7 @@ fn ticket_code(error: &TicketError) -> Code {
         E::NoLines | E::Price | E::CustomerTooLarge | E::OtherSite(_) | E::Catalog { .. } => Code::BadRequest,
         E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
+        | E::Ambiguous(..)
         | E::NotConfirmed(_)
         | E::LineInUse(_)
         | E::LineEnded(_)

@@ -243,6 +243,7 @@ pub struct Line {
     #[serde(flatten)]
     units: Units,
     price: Money,
+    admits: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -304,7 +305,7 @@ impl Item {
 
 impl Line {
     pub fn offer(self, home: Scope) -> Result<Offer, Failure> {
-        Ok(Offer { need: self.units.need(home)?, price: self.price })
+        Ok(Offer { need: self.units.need(home)?, price: self.price, admits: self.admits })
     }
 }
 

@@ -3,7 +3,8 @@
 use seamline_core::{HolderId, codec};
 use seamline_device::{Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Spend, Spends, Status};
 use seamline_tickets::{
-    Account, Admission, Answer, Broken, Line, Order, Parts, Purchase, Receipt, Scan, State, Taken, Ticket,
+    Account, Admission, Answer, Broken, Line, Order, Parts, Payment, Purchase, Receipt, Scan, State, Taken,
+    Ticket,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -114,13 +115,13 @@ pub fn answer(answer: Answer) -> Value {
     match answer {
         Answer::Confirmed(receipt) => confirmed(&receipt),
         Answer::Refused(why) => refused(why),
-        Answer::Pending(dot) => json!({ "outcome": "pending", "group": group(dot) }),
+        Answer::Pending(sale, dot) => json!({ "outcome": "pending", "sale": sale, "group": group(dot) }),
     }
 }
 
 pub fn confirmed(receipt: &Receipt) -> Value {
     let lines = list(&receipt.sold, purchase);
-    let mut answer = json!({ "outcome": "confirmed", "group": group(receipt.group), "total": receipt.total(), "lines": lines });
+    let mut answer = json!({ "outcome": "confirmed", "sale": receipt.sale, "group": group(receipt.group), "total": receipt.total(), "lines": lines });
     if !receipt.ended.is_empty() {
         answer["ended"] = list(&receipt.ended, purchase);
     }
@@ -128,7 +129,7 @@ pub fn confirmed(receipt: &Receipt) -> Value {
 }
 
 pub fn refunded(receipt: &Receipt) -> Value {
-    json!({ "group": group(receipt.group), "total": -receipt.total(), "lines": list(&receipt.ended, purchase) })
+    json!({ "sale": receipt.sale, "group": group(receipt.group), "total": -receipt.total(), "lines": list(&receipt.ended, purchase) })
 }
 
 fn purchase(Line { id, detail, .. }: &Line<Purchase>) -> Value {
@@ -136,6 +137,7 @@ fn purchase(Line { id, detail, .. }: &Line<Purchase>) -> Value {
     let mut line = json!({
         "line": id, "scope": scope, "item": item, "count": units.len(), "units": units, "seats": detail.seats(),
         "grants": list(&detail.spends, |spend| spend.grant.number.into()), "price": detail.price,
+        "admits": detail.admits,
     });
     if let Some(old) = &detail.replaces {
         line["replaces"] = json!(old);
@@ -155,8 +157,9 @@ pub fn order(Order { sale, state, gate, customer, lines, notes }: Order) -> Valu
 }
 
 pub fn ticket(Ticket { sale, lines, scans }: Ticket) -> Value {
-    let line = |Line { id, ended, detail: Admission { item, count, seats } }| json!({ "line": id, "item": item, "count": count, "seats": seats, "ended": ended });
-    let scan = |Scan { id, verdict, flagged }| json!({ "scan": id, "verdict": verdict, "flagged": flagged });
+    let line = |Line { id, ended, detail: Admission { item, count, seats, admits } }| json!({ "line": id, "item": item, "count": count, "seats": seats, "admits": admits, "ended": ended });
+    let scan =
+        |Scan { id, verdict, flagged, .. }| json!({ "scan": id, "verdict": verdict, "flagged": flagged });
     json!({ "sale": sale, "lines": list(lines, line), "scans": list(scans, scan) })
 }
 
@@ -172,7 +175,16 @@ pub fn parts(parts: Parts) -> Value {
 }
 
 pub fn account(account: Account) -> Value {
-    json!({ "balance": account.balance(), "sale": account.sale, "added": account.added, "ended": account.ended })
+    let payment = |Payment { group: dot, amount, till, site, clock_ms, added, ended }: &Payment| {
+        json!({
+            "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,
+            "added": added, "ended": ended,
+        })
+    };
+    json!({
+        "balance": account.balance(), "overpaid": account.overpaid(), "payments": list(account.payments(), payment),
+        "sale": account.sale.amount, "added": account.added(), "ended": account.ended(),
+    })
 }
 
 pub fn or_broken<T>(part: Result<T, Broken>, show: impl FnOnce(T) -> Value) -> Value {

@@ -36,12 +36,15 @@ impl Table {
                 "count",
                 "seats",
                 "price",
+                "admits",
                 "ended",
                 "customer",
                 "notes",
                 "broken",
             ],
-            Self::Ledger => &["sale", "entry", "line", "amount", "broken"],
+            Self::Ledger => {
+                &["sale", "amount", "till", "site", "clock_ms", "group", "added", "ended", "broken"]
+            }
         }
     }
 
@@ -98,17 +101,12 @@ fn flat_order(mut order: Value) -> Vec<Value> {
     }
 }
 
-/// A record for each entry, so that the amounts add up to the balance.
+/// A record for each payment, so that the amounts add up to the balance.
 fn flat_account(account: Value) -> Vec<Value> {
     let (sale, ledger) = (&account["sale"], &account["ledger"]);
     if ledger["broken"].is_string() {
         return vec![ledger.clone()];
     }
-    let later = ["added", "ended"].into_iter().flat_map(|entry| {
-        let lines = ledger[entry].as_object().into_iter().flatten();
-        lines.map(
-            move |(line, amount)| json!({ "sale": sale, "entry": entry, "line": line, "amount": amount }),
-        )
-    });
-    [json!({ "sale": sale, "entry": "sale", "amount": ledger["sale"] })].into_iter().chain(later).collect()
+    let payments = ledger["payments"].as_array().into_iter().flatten();
+    payments.map(|payment| show::merged(json!({ "sale": sale }), payment.clone())).collect()
 }

@@ -258,7 +258,7 @@ mod tests {
         };
         feed.record(&Changes {
             reset: true,
-            entries: vec![head("north/fri/bar/1"), head("north/sat/bar/2")],
+            entries: vec![head("north/fri/bar/1~aaaaaa0bbbbbb"), head("north/sat/bar/2~aaaaaa1bbbbbb")],
         })
         .unwrap();
         let before = feed.position();
@@ -270,7 +270,7 @@ mod tests {
         assert_eq!(
             sales,
             [
-                json!({ "sale": "north/sat/bar/2", "order": null, "stock": null, "ledger": null, "gate": null })
+                json!({ "sale": "north/sat/bar/2~aaaaaa1bbbbbb", "order": null, "stock": null, "ledger": null, "gate": null })
             ]
         );
     }

@@ -13,7 +13,6 @@ use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use seamline_device::{Device, Error, Scope, Shape, Transaction};
-use seamline_tickets::SaleName;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -32,7 +31,7 @@ const TURN_TIME: Duration = Duration::from_secs(30);
 pub struct Once {
     device: Device,
     shape: Shape,
-    under_way: Mutex<BTreeSet<Subject>>,
+    under_way: Mutex<BTreeSet<String>>,
     turn_ended: Notify,
 }
 
@@ -49,15 +48,8 @@ struct Record {
     answer: Value,
 }
 
-/// What two requests may not work on at once.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
-    Key(String),
-    /// Or two refunds could each read the order before the other wrote, and both be told to pay out.
-    Sale(SaleName),
-}
-
-struct Turn<'a>(&'a Once, [Subject; 2]);
+/// Keeps a key in [`Once::under_way`].
+struct Turn<'a>(&'a Once, &'a str);
 
 impl Once {
     /// Keys belong to the gateway's name, so one that is enrolled to replace it inherits them.
@@ -89,11 +81,9 @@ impl Once {
     pub async fn answer(
         &self,
         attempt: &Attempt,
-        sale: SaleName,
         work: impl Future<Output = Reply>,
     ) -> Result<Response, Problem> {
-        let turn =
-            within(TURN_TIME, self.turn([Subject::Key(attempt.key.clone()), Subject::Sale(sale)])).await?;
+        let turn = within(TURN_TIME, self.turn(&attempt.key)).await?;
         let (answer, is_replay) = match self.recorded(attempt)? {
             Some(answer) => (answer, true),
             None => (work.await?, false),
@@ -121,21 +111,17 @@ impl Once {
         if request_digest == attempt.request_digest { Ok(Some(answer)) } else { Err(Problem::KeyReused) }
     }
 
-    async fn turn(&self, subjects: [Subject; 2]) -> Result<Turn<'_>, Error> {
+    async fn turn<'a>(&'a self, key: &'a str) -> Result<Turn<'a>, Error> {
         loop {
             let turn_ended = self.turn_ended.notified();
-            {
-                let mut under_way = self.under_way();
-                if !subjects.iter().any(|subject| under_way.contains(subject)) {
-                    under_way.extend(subjects.clone());
-                    return Ok(Turn(self, subjects));
-                }
+            if self.under_way().insert(key.to_owned()) {
+                return Ok(Turn(self, key));
             }
             turn_ended.await;
         }
     }
 
-    fn under_way(&self) -> MutexGuard<'_, BTreeSet<Subject>> {
+    fn under_way(&self) -> MutexGuard<'_, BTreeSet<String>> {
         self.under_way.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -153,8 +139,8 @@ impl Attempt {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let Self(once, subjects) = self;
-        once.under_way().retain(|subject| !subjects.contains(subject));
+        let Self(once, key) = self;
+        once.under_way().remove(*key);
         once.turn_ended.notify_waiters();
     }
 }

@@ -104,7 +104,6 @@ async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<R
     if sell.wait_ms > Some(WAIT_MS_MAX) {
         return Err(Problem::bad_request(format!("wait_ms is at most {WAIT_MS_MAX}")));
     }
-    let sale = sell.sale.clone();
     let selling = async {
         let answer = gateway
             .commands
@@ -116,7 +115,7 @@ async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<R
         }
         Ok(answer)
     };
-    gateway.once.answer(&attempt, sale, selling).await
+    gateway.once.answer(&attempt, selling).await
 }
 
 async fn refund(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
@@ -125,11 +124,10 @@ async fn refund(State(gateway): State<Arc<Gateway>>, request: Request) -> Result
     if refund.lines.as_ref().is_some_and(Vec::is_empty) {
         return Err(Problem::bad_request("name some lines, or leave `lines` out to refund all"));
     }
-    let sale = refund.sale.clone();
     let refunding = gateway.commands.refund(refund, READ_TIME, |transaction, receipt| {
         attempt.record(transaction, show::refunded(receipt))
     });
-    gateway.once.answer(&attempt, sale, refunding).await
+    gateway.once.answer(&attempt, refunding).await
 }
 
 async fn order(

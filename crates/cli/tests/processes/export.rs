@@ -58,16 +58,15 @@ async fn orders_and_the_ledger_are_decoded() {
     let cluster = Cluster::start(3).await;
     let mut staff = Staff::open_shop(&cluster, "manager", north()).await;
     let sell = json!({ "op": "sell", "sale": sale("s1"), "lines": [line("1A", 4500), line("1B", 3000)], "customer": { "name": "Ada, Countess" } });
-    staff.until(sell, json!({ "outcome": "confirmed" })).await;
+    let sold = staff.until(sell, json!({ "outcome": "confirmed" })).await;
+    let name = sold["sale"].as_str().unwrap();
     staff.ask(json!({ "op": "refund", "sale": sale("s1"), "lines": ["2"] })).await;
     let saturday = json!({ "op": "sell", "sale": "north/sat/main/s2", "lines": [line("1C", 100)] });
-    staff.until(saturday, json!({ "outcome": "confirmed" })).await;
+    let saturday = staff.until(saturday, json!({ "outcome": "confirmed" })).await;
     // More rows than a page, so that one order spans two.
     for number in 0..1100 {
         staff
-            .send(
-                json!({ "op": "note", "sale": "north/sat/main/s2", "note": number.to_string(), "text": "" }),
-            )
+            .send(json!({ "op": "note", "sale": saturday["sale"], "note": number.to_string(), "text": "" }))
             .await;
         if number % 50 == 0 {
             staff.ask(json!({ "op": "status" })).await;
@@ -83,15 +82,18 @@ async fn orders_and_the_ledger_are_decoded() {
     )
     .await;
     let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
-    assert_eq!(
-        read("ledger.csv"),
-        "sale,entry,line,amount,broken\nnorth/fri/main/s1,sale,,7500,\nnorth/fri/main/s1,ended,2,-3000,\n"
-    );
+    let ledger = read("ledger.csv");
+    let [header, taken, paid] = ledger.lines().collect::<Vec<_>>()[..] else { panic!("{ledger}") };
+    assert_eq!(header, "sale,amount,till,site,clock_ms,group,added,ended,broken");
+    assert!(taken.starts_with(&format!("{name},7500,manager,north,")), "{taken}");
+    assert!(paid.starts_with(&format!("{name},-3000,manager,north,")), "{paid}");
+    assert!(paid.ends_with(r#",{},"{""2"":-3000}","#), "{paid}");
     let orders = read("orders.csv");
     let [_header, _first, second] = orders.lines().collect::<Vec<_>>()[..] else { panic!("{orders}") };
     assert_eq!(
         second,
-        r#"north/fri/main/s1,confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,"{""name"":""Ada, Countess""}",{},"#
+        name.to_owned()
+            + r#",confirmed,,north,fri,2,,north,arena,1,"[""1B""]",3000,true,true,"{""name"":""Ada, Countess""}",{},"#
     );
 
     let token = cluster.token("office", north()).await;

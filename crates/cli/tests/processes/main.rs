@@ -15,6 +15,7 @@ mod harness;
 mod identity;
 mod placement;
 mod races;
+mod repeats;
 mod replication;
 mod restoring;
 mod revocation;

@@ -41,6 +41,18 @@ impl Race {
         shown["sales"][0].take()
     }
 
+    /// Checks that the line which was ended twice is the only alarm.
+    async fn assert_alarm(&self, payments: &str) {
+        let mut shown = String::new();
+        eventually("the alarm", async || {
+            shown = output_of(&mut self.cluster.command("status", "alarms --cluster .")).await;
+            shown.contains("Alarms: 1")
+        })
+        .await;
+        assert!(shown.contains(&format!("Ended Twice: {}~", sale("s"))), "{shown}");
+        assert!(shown.contains(&format!("credited 100 too much: {payments}.")), "{shown}");
+    }
+
     /// Ends the shift, and checks that just these of the eight seats are not free.
     async fn assert_sold(&mut self, sold: u64, free_units: Value) {
         for staff in [&mut self.ada, &mut self.ben] {
@@ -61,7 +73,7 @@ fn refund() -> Value {
 }
 
 fn upgrade(seat: &str, price: i64) -> Value {
-    json!({ "op": "upgrade", "sale": sale("s"), "to": line(seat, price), "new_line": seat })
+    json!({ "op": "upgrade", "sale": sale("s"), "to": line(seat, price), "new_line": "u" })
 }
 
 fn scan(id: &str) -> Value {
@@ -79,15 +91,19 @@ fn assert_books(parts: &Value, seats: &[(&str, bool)], balance: i64) {
 }
 
 #[tokio::test]
-async fn two_refunds_pay_once_and_free_the_seat_once() {
+async fn two_refunds_are_both_in_the_ledger_and_free_the_seat_once() {
     let mut race = Race::start().await;
-    race.ada.ask(refund()).await;
-    race.ben.ask(refund()).await;
+    let told = [race.ada.ask(refund()).await, race.ben.ask(refund()).await];
 
     // The seat is sold again before the second refund arrives, which must not take it from its new owner.
     race.ada.go_online(&race.cluster, ALL).await;
     race.ada.sell("t", &[line("1A", 100)]).await;
-    assert_books(&race.outcome().await, &[("1A", true)], 0);
+    let parts = race.outcome().await;
+    assert_books(&parts, &[("1A", true)], -100);
+    let paid = |till, told: &Value| json!({ "till": till, "amount": -100, "group": told["group"] });
+    let payments = json!([{ "till": "ada", "amount": 100 }, paid("ada", &told[0]), paid("ben", &told[1])]);
+    assert_has(&parts["ledger"], json!({ "payments": payments, "overpaid": 100 }));
+    race.assert_alarm("ada at north paid out 100, ben at north paid out 100").await;
     race.assert_sold(1, json!([[1, 7]])).await;
 }
 
@@ -96,20 +112,26 @@ async fn an_upgrade_outlives_a_refund_that_did_not_see_it() {
     let mut race = Race::start().await;
     assert_has(&race.ada.ask(upgrade("2A", 250)).await, json!({ "outcome": "confirmed", "total": 150 }));
     assert_has(&race.ben.ask(refund()).await, json!({ "total": 100 }));
-    assert_books(&race.outcome().await, &[("1A", true), ("2A", false)], 250);
+    assert_books(&race.outcome().await, &[("1A", true), ("2A", false)], 150);
+    race.assert_alarm("ada at north took 150, ben at north paid out 100").await;
 
     assert_has(&race.ben.ask(refund()).await, json!({ "total": 250 }));
-    assert_books(&race.outcome().await, &[("1A", true), ("2A", true)], 0);
+    assert_books(&race.outcome().await, &[("1A", true), ("2A", true)], -100);
     race.assert_sold(0, json!([[0, 8]])).await;
 }
 
 #[tokio::test]
-async fn two_upgrades_both_stand_and_the_old_seat_is_credited_once() {
+async fn two_upgrades_both_stand_though_they_chose_one_line_id() {
     let mut race = Race::start().await;
     race.ada.ask(upgrade("2A", 250)).await;
     race.ben.ask(upgrade("2B", 300)).await;
     let parts = race.outcome().await;
-    assert_books(&parts, &[("1A", true), ("2A", false), ("2B", false)], 550);
+    // Their stamps decide the order of the new lines.
+    let [one, other] =
+        if parts["order"]["lines"][1]["seats"][0] == "2A" { ["2A", "2B"] } else { ["2B", "2A"] };
+    assert_books(&parts, &[("1A", true), (one, false), (other, false)], 450);
+    race.assert_alarm("ada at north took 150, ben at north took 200").await;
+    assert_eq!(race.ada.error(upgrade("2C", 400)).await, "conflict");
     assert_has(
         &parts["order"]["lines"],
         json!([{ "replaces": null }, { "replaces": "1" }, { "replaces": "1" }]),
@@ -150,4 +172,18 @@ async fn every_scan_and_note_is_kept_and_the_second_admission_is_flagged() {
         &race.outcome().await,
         json!({ "gate": { "scans": scans }, "order": { "notes": { "a": "hello", "b": "hello" } } }),
     );
+}
+
+#[tokio::test]
+async fn two_devices_that_choose_one_id_hide_neither_scan_nor_note() {
+    let mut race = Race::start().await;
+    for (staff, text) in [(&mut race.ada, "aisle"), (&mut race.ben, "step-free")] {
+        staff.ask(scan("1")).await;
+        for _retry in 0..2 {
+            staff.ask(json!({ "op": "note", "sale": sale("s"), "note": "1", "text": text })).await;
+        }
+    }
+    let parts = race.outcome().await;
+    assert_has(&parts["gate"]["scans"], json!([{ "flagged": false }, { "flagged": true }]));
+    assert_eq!(parts["order"]["notes"].as_object().unwrap().len(), 2);
 }

@@ -63,6 +63,29 @@ async fn a_basket_across_two_seams_has_one_outcome() {
 }
 
 #[tokio::test]
+async fn only_a_valid_line_that_admits_gets_its_holder_in() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.until(json!({ "op": "create_items", "items": [{ "item": "pass", "count": 10 }] }), json!({})).await;
+    let pass = json!({ "item": "pass", "price": 100, "admits": true });
+    till.sell("shirt", &[shirts(1)]).await;
+    till.sell("seat", &[line("1A", 100), shirts(1)]).await;
+    for id in ["pass", "refunded", "exchanged"] {
+        till.sell(id, &[pass.clone(), shirts(1)]).await;
+    }
+    till.ask(json!({ "op": "refund", "sale": sale("refunded"), "lines": ["1"] })).await;
+    let exchange = json!({ "op": "upgrade", "sale": sale("exchanged"), "line": "1", "to": shirts(1) });
+    till.until(exchange, json!({ "outcome": "confirmed" })).await;
+
+    for (ids, verdict) in [(&["seat", "pass"][..], "admitted"), (&["shirt", "refunded", "exchanged"], "void")]
+    {
+        for id in ids {
+            assert_eq!(till.ask(json!({ "op": "scan", "sale": sale(id) })).await["verdict"], verdict, "{id}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn each_refusal_says_why() {
     let cluster = Cluster::start(3).await;
     let (mut ada, mut ben) =

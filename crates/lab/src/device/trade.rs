@@ -51,8 +51,7 @@ pub(super) struct Trader {
 /// One line of a request, or one want.
 pub fn line_request(world: &World, line: Line) -> Value {
     let listing = world.catalog.listing(line);
-    let mut request =
-        json!({"scope": world.scope_of(listing.owner), "item": listing.item, "price": listing.price});
+    let mut request = json!({"scope": world.scope_of(listing.owner), "item": listing.item, "price": listing.price, "admits": true});
     if let Some(seat) = listing.seat {
         request["seats"] = json!([seat]);
     }

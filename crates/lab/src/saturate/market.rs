@@ -122,6 +122,6 @@ impl Counter {
         let rank =
             if is_on_shelf { ranks[draw.sample(random)] } else { self.catalog.popularity.sample(random) };
         let (scope, item) = self.catalog.item(self.site, rank);
-        Offer { need: Need::count(scope, item, 1), price: Money(500 + 250 * (rank % 37) as i64) }
+        Offer::pass(Need::count(scope, item, 1), Money(500 + 250 * (rank % 37) as i64))
     }
 }

@@ -27,10 +27,10 @@ pub struct ActionId {
 }
 
 impl ActionId {
-    /// Finds the id in the name of a sale or a scan.
+    /// Finds the id in the name of a sale or a scan, with or without the stamp that a device adds.
     pub fn in_name(name: &str) -> Option<Self> {
         let id = name.rsplit('/').next()?.trim_start_matches(|letter: char| letter.is_ascii_lowercase());
-        let (device, number) = id.split_once('-')?;
+        let (device, number) = id.split('~').next()?.split_once('-')?;
         Some(Self { device: DeviceIndex(device.parse().ok()?), number: number.parse().ok()? })
     }
 }

@@ -21,7 +21,7 @@ pub struct Ticket {
     pub scans: Vec<Scan>,
 }
 
-/// What one line admits to.
+/// One line, as a gate sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     /// The item.
@@ -30,16 +30,20 @@ pub struct Admission {
     pub count: u64,
     /// For seats, their labels.
     pub seats: Vec<String>,
+    /// Whether it lets its holder in. A T-shirt is on the list, but does not.
+    pub admits: bool,
 }
 
 /// One showing of a ticket at a gate.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Scan {
-    /// Its id.
+    /// The id that its gate's app chose.
     pub id: Name,
+    /// The same with its stamp, which no other scan has.
+    pub stamped_id: Name,
     /// What its gate said at the time.
     pub verdict: Verdict,
-    /// Whether staff should look into it: it is not the first admission, or no line is valid any more.
+    /// Whether staff should look into it: it is not the first admission, or no line admits any more.
     pub flagged: bool,
 }
 
@@ -51,7 +55,7 @@ pub enum Verdict {
     Admitted,
     /// It has been admitted before.
     Duplicate,
-    /// None of its lines is valid.
+    /// No valid line admits: it was refunded, or is a receipt for something else.
     Void,
 }
 
@@ -77,11 +81,12 @@ impl Ticket {
         let mut rows: Vec<(ScanRow, Name)> =
             page.all(Slot::Scan)?.into_iter().map(|(id, row)| (row, id)).collect();
         rows.sort();
-        let is_valid = lines.iter().any(|line| !line.ended);
+        let is_valid = admits(&lines);
         let admission =
             rows.iter().position(|(row, _)| row.verdict == Verdict::Admitted).filter(|_| is_valid);
         let scan = |(index, (row, id)): (usize, (ScanRow, Name))| Scan {
-            id,
+            id: id.unstamped(),
+            stamped_id: id,
             verdict: row.verdict,
             flagged: admission != Some(index),
         };
@@ -90,7 +95,7 @@ impl Ticket {
 
     /// What a gate that saw this would say to one more scan.
     pub fn verdict(&self) -> Verdict {
-        if self.lines.iter().all(|line| line.ended) {
+        if !admits(&self.lines) {
             Verdict::Void
         } else if self.scans.iter().any(|scan| scan.verdict == Verdict::Admitted) {
             Verdict::Duplicate
@@ -98,4 +103,8 @@ impl Ticket {
             Verdict::Admitted
         }
     }
+}
+
+fn admits(lines: &[Line<Admission>]) -> bool {
+    lines.iter().any(|line| line.detail.admits && !line.ended)
 }

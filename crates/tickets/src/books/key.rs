@@ -7,7 +7,12 @@
 //! gate/<gate day>/<site>/<day>/<stall>/<id>/<slot>   in the site that it admits to
 //! ```
 //!
-//! The parts are ordered so that all that a device wants to watch is a prefix.
+//! The parts are ordered so that all that a device wants to watch is a prefix. A sale's id has a stamp, and so does every
+//! slot but the sale's own and `pending`:
+//!
+//! ```text
+//! add/<line>~<stamp>   end/<line>/<stamp>   pay/<stamp>   note/<id>~<stamp>   scan/<id>~<stamp>
+//! ```
 
 use std::fmt;
 
@@ -15,6 +20,7 @@ use seamline_core::{Scope, Shape};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
+use crate::name::STAMP_SIGN;
 use crate::{Name, SaleName};
 
 /// Who may come in at one site on one day.
@@ -59,7 +65,8 @@ pub(crate) enum Slot {
     Sale,
     Pending,
     Added(Name),
-    Ended(Name),
+    Ended { line: Name, stamp: Name },
+    Payment(Name),
     Note(Name),
     Scan(Name),
 }
@@ -69,6 +76,8 @@ pub(crate) enum Slot {
 pub enum Landmark {
     /// The row of a sale that is pending, or once was.
     Pending,
+    /// The ending of a line. Those of one line have neighbouring keys.
+    Ending,
     /// A scan.
     Scan,
 }
@@ -77,7 +86,7 @@ impl Landmark {
     /// The prefix of the book that they are in.
     pub fn book_prefix(self) -> &'static str {
         match self {
-            Self::Pending => "order/",
+            Self::Pending | Self::Ending => "order/",
             Self::Scan => "gate/",
         }
     }
@@ -86,6 +95,7 @@ impl Landmark {
     pub fn key_part(self) -> &'static str {
         match self {
             Self::Pending => "/pending",
+            Self::Ending => "/end/",
             Self::Scan => "/scan/",
         }
     }
@@ -94,8 +104,11 @@ impl Landmark {
     pub fn at(self, scope: Scope, key: &str) -> Option<(SaleName, Shape)> {
         let (sale, slot) = parse(scope, key)?;
         let rows = Shape::new(scope, key.strip_suffix(&slot.to_string())?);
-        matches!((self, slot), (Self::Pending, Slot::Pending) | (Self::Scan, Slot::Scan(_)))
-            .then_some((sale, rows))
+        matches!(
+            (self, slot),
+            (Self::Pending, Slot::Pending) | (Self::Ending, Slot::Ended { .. }) | (Self::Scan, Slot::Scan(_))
+        )
+        .then_some((sale, rows))
     }
 }
 
@@ -122,14 +135,20 @@ impl Sample {
         Self { site, day, rest: format!("{stall}/{}", id_prefix.map_or("", Name::as_str)) }
     }
 
-    /// Just one sale.
+    /// Just one sale, or if the name has no stamp all that were asked for under that name.
     pub fn sale(sale: &SaleName) -> Self {
-        Self { site: sale.site, day: sale.day.clone(), rest: format!("{}/{}/", sale.stall, sale.id) }
+        let end = if sale.id.is_stamped() { '/' } else { STAMP_SIGN };
+        Self { site: sale.site, day: sale.day.clone(), rest: format!("{}/{}{end}", sale.stall, sale.id) }
     }
 
     /// Their orders.
     pub fn orders(&self) -> Shape {
         self.shape(Book::Orders)
+    }
+
+    /// Their entries in the ledger.
+    pub fn ledger(&self) -> Shape {
+        self.shape(Book::Ledger)
     }
 
     /// Their rows in all four books. The gate list is that of their own site and day.
@@ -209,19 +228,25 @@ pub(crate) fn parse(scope: Scope, key: &str) -> Option<(SaleName, Slot)> {
         [""] => Slot::Sale,
         ["pending"] => Slot::Pending,
         ["add", line] => Slot::Added(line.parse().ok()?),
-        ["end", line] => Slot::Ended(line.parse().ok()?),
+        ["end", line, stamp] => Slot::Ended { line: line.parse().ok()?, stamp: stamp.parse().ok()? },
+        ["pay", stamp] => Slot::Payment(stamp.parse().ok()?),
         ["note", id] => Slot::Note(id.parse().ok()?),
         ["scan", id] => Slot::Scan(id.parse().ok()?),
         _ => return None,
     };
-    Some((SaleName { site, day: day.parse().ok()?, stall: stall.parse().ok()?, id: id.parse().ok()? }, slot))
+    let id = id.parse().ok().filter(Name::is_stamped)?;
+    Some((SaleName { site, day: day.parse().ok()?, stall: stall.parse().ok()?, id }, slot))
 }
 
 impl Slot {
+    pub fn ended_line(&self) -> Option<&Name> {
+        if let Self::Ended { line, .. } = self { Some(line) } else { None }
+    }
+
     pub fn id(&self) -> Option<&Name> {
         match self {
-            Self::Sale | Self::Pending => None,
-            Self::Added(id) | Self::Ended(id) | Self::Note(id) | Self::Scan(id) => Some(id),
+            Self::Sale | Self::Pending | Self::Ended { .. } => None,
+            Self::Added(id) | Self::Payment(id) | Self::Note(id) | Self::Scan(id) => Some(id),
         }
     }
 }
@@ -232,7 +257,8 @@ impl fmt::Display for Slot {
             Self::Sale => Ok(()),
             Self::Pending => f.write_str("pending"),
             Self::Added(line) => write!(f, "add/{line}"),
-            Self::Ended(line) => write!(f, "end/{line}"),
+            Self::Ended { line, stamp } => write!(f, "end/{line}/{stamp}"),
+            Self::Payment(stamp) => write!(f, "pay/{stamp}"),
             Self::Note(id) => write!(f, "note/{id}"),
             Self::Scan(id) => write!(f, "scan/{id}"),
         }
@@ -245,9 +271,11 @@ mod tests {
 
     #[test]
     fn every_key_names_its_sale_and_slot() {
-        let sale: SaleName = "leeds/fri/north/s1".parse().unwrap();
+        let sale: SaleName = "leeds/fri/north/s1~aaaaaa0bbbbbb".parse().unwrap();
         let list = GateList { site: "york".parse().unwrap(), day: "sat".parse().unwrap() };
-        let slots = [Slot::Added, Slot::Ended, Slot::Note, Slot::Scan].map(|slot| slot(Name::random()));
+        let ended = |line| Slot::Ended { line, stamp: Name::random() };
+        let slots =
+            [Slot::Added, ended, Slot::Payment, Slot::Note, Slot::Scan].map(|slot| slot(Name::random()));
         for book in Book::all(&list) {
             for slot in slots.iter().chain([&Slot::Sale, &Slot::Pending]) {
                 let (scope, key) = book.place(&sale, slot);
@@ -258,7 +286,8 @@ mod tests {
 
     #[test]
     fn a_sale_does_not_cover_one_with_a_longer_id() {
-        let [short, long] = ["leeds/fri/north/s1", "leeds/fri/north/s10"].map(|name| name.parse().unwrap());
+        let [short, long] =
+            ["leeds/fri/north/s1", "leeds/fri/north/s10~aaaaaa0bbbbbb"].map(|name| name.parse().unwrap());
         let (scope, key) = Book::Orders.place(&long, &Slot::Sale);
         assert!(!Book::Orders.shape(&short).covers(scope, &key));
         let sample = Sample::stall(short.site, short.day, &short.stall, Some(&short.id));

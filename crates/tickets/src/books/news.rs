@@ -39,9 +39,11 @@ impl News {
                 PendingState::Confirmed => return None,
             },
             Slot::Added(line) => Self::Added(line),
-            Slot::Ended(line) => Self::Ended(line),
-            Slot::Note(id) => Self::Noted(id),
-            Slot::Scan(id) => Self::Scanned(id),
+            Slot::Ended { line, .. } => Self::Ended(line),
+            // The other books say what it was for.
+            Slot::Payment(_) => return None,
+            Slot::Note(id) => Self::Noted(id.unstamped()),
+            Slot::Scan(id) => Self::Scanned(id.unstamped()),
         };
         Some((sale, news))
     }

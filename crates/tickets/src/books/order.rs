@@ -1,6 +1,6 @@
 //! The order book: who bought what. It alone has what a refund needs, so a till watches nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::rights::{Refusal, Spend};
 use seamline_core::{Scope, Units};
@@ -54,6 +54,8 @@ pub struct Purchase {
     pub spends: Vec<Spend>,
     /// For an upgrade, the line that it ended.
     pub replaces: Option<Name>,
+    /// Whether it lets its holder in at the gates.
+    pub admits: bool,
 }
 
 /// A confirmed sale's own row.
@@ -71,7 +73,14 @@ pub(crate) struct Intent {
     pub sale: SaleName,
     pub gate: GateList,
     pub customer: Customer,
-    pub prices: Vec<Money>,
+    pub lines: Vec<Terms>,
+}
+
+/// All of an offer but its units.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub price: Money,
+    pub admits: Option<bool>,
 }
 
 impl Order {
@@ -81,7 +90,9 @@ impl Order {
     }
 
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
-        let (state, gate, customer, lines) = match page.get(&Slot::Pending)? {
+        // The pending row is the only one that can be rewritten, so it must not be able to undo a sale.
+        let pending = if page.has(&Slot::Sale) { None } else { page.get(&Slot::Pending)? };
+        let (state, gate, customer, lines) = match pending {
             Some(PendingRow { state: PendingState::Pending, intent, .. }) => {
                 let Intent { gate, customer, .. } = page.decode(&intent)?;
                 (State::Pending, Some(gate), customer, Vec::new())
@@ -94,13 +105,34 @@ impl Order {
                 (State::Confirmed, gate, customer, page.lines(basket)?)
             }
         };
-        let (gate, notes) = (gate.unwrap_or_else(|| GateList::of(&page.sale)), page.all(Slot::Note)?);
+        let gate = gate.unwrap_or_else(|| GateList::of(&page.sale));
+        let notes = notes(&page)?;
         Ok(Self { sale: page.sale, state, gate, customer, lines, notes })
     }
 
     /// The lines that have not ended.
     pub fn valid_lines(&self) -> impl Iterator<Item = &Line<Purchase>> {
         self.lines.iter().filter(|line| !line.ended)
+    }
+}
+
+/// A note that was sent again is shown once. Of different notes with one id, all but the first keep their stamps.
+fn notes(page: &Page) -> Result<BTreeMap<Name, String>, Broken> {
+    let mut seen = BTreeSet::new();
+    let mut notes = BTreeMap::new();
+    for (stamped, text) in page.all::<String>(Slot::Note)? {
+        let id = stamped.unstamped();
+        if seen.insert((id.clone(), text.clone())) {
+            notes.insert(if notes.contains_key(&id) { stamped } else { id }, text);
+        }
+    }
+    Ok(notes)
+}
+
+impl Terms {
+    pub fn purchase(self, spends: Vec<Spend>, replaces: Option<Name>) -> Purchase {
+        let admits = self.admits.unwrap_or_else(|| spends.iter().any(|spend| !spend.seats.is_empty()));
+        Purchase { price: self.price, spends, replaces, admits }
     }
 }
 

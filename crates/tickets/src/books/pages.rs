@@ -1,8 +1,8 @@
 //! One sale's rows in one book, decoded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::{Bytes, codec};
+use seamline_core::{Dot, Version, codec};
 use seamline_device::Entry;
 use serde::de::DeserializeOwned;
 
@@ -12,7 +12,7 @@ use crate::{Name, SaleName};
 /// One line of a sale, with what one book says of it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Line<Detail> {
-    /// "1", "2" and so on for the basket. An upgrade names its own line.
+    /// "1", "2" and so on for the basket. An upgrade's line has a stamp.
     pub id: Name,
     /// Whether it has been refunded or upgraded away.
     pub ended: bool,
@@ -33,7 +33,7 @@ pub struct Broken {
 /// One sale's rows in one book.
 pub(super) struct Page {
     pub sale: SaleName,
-    slots: BTreeMap<Slot, Bytes>,
+    slots: BTreeMap<Slot, Version>,
 }
 
 impl Page {
@@ -41,9 +41,11 @@ impl Page {
     pub fn collect<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> BTreeMap<SaleName, Self> {
         let mut pages = BTreeMap::new();
         for entry in entries {
-            if let Some(((sale, slot), value)) = key::parse(entry.scope, &entry.key).zip(entry.value()) {
+            if let Some(((sale, slot), version)) =
+                key::parse(entry.scope, &entry.key).zip(entry.row.versions.first())
+            {
                 let page = pages.entry(sale.clone()).or_insert(Self { sale, slots: BTreeMap::new() });
-                page.slots.insert(slot, value.clone());
+                page.slots.insert(slot, version.clone());
             }
         }
         pages
@@ -61,14 +63,23 @@ impl Page {
     }
 
     pub fn get<T: DeserializeOwned>(&self, slot: &Slot) -> Result<Option<T>, Broken> {
-        self.slots.get(slot).map(|value| self.decode(value)).transpose()
+        self.slots.get(slot).map(|version| self.decode(&version.value)).transpose()
+    }
+
+    pub fn has(&self, slot: &Slot) -> bool {
+        self.slots.contains_key(slot)
+    }
+
+    /// The group that wrote a row which is there.
+    pub fn group(&self, slot: &Slot) -> Dot {
+        self.slots[slot].dot
     }
 
     /// The rows of one kind, such as [`Slot::Note`], by id.
     pub fn all<T: DeserializeOwned>(&self, kind: fn(Name) -> Slot) -> Result<BTreeMap<Name, T>, Broken> {
-        let rows = self.slots.iter().filter_map(|(slot, value)| {
+        let rows = self.slots.iter().filter_map(|(slot, version)| {
             let id = slot.id().filter(|&id| kind(id.clone()) == *slot)?;
-            Some(self.decode(value).map(|row| (id.clone(), row)))
+            Some(self.decode(&version.value).map(|row| (id.clone(), row)))
         });
         rows.collect()
     }
@@ -76,16 +87,14 @@ impl Page {
     /// The basket's lines, then those that upgrades added.
     pub fn lines<T: DeserializeOwned>(&self, basket: Vec<T>) -> Result<Vec<Line<T>>, Broken> {
         let basket = basket.into_iter().enumerate().map(|(index, detail)| (Name::of_line(index), detail));
-        let line = |(id, detail): (Name, T)| Line {
-            ended: self.slots.contains_key(&Slot::Ended(id.clone())),
-            id,
-            detail,
-        };
+        let ended: BTreeSet<_> = self.slots.keys().filter_map(Slot::ended_line).collect();
+        let line = |(id, detail): (Name, T)| Line { ended: ended.contains(&id), id, detail };
         Ok(basket.chain(self.all(Slot::Added)?).map(line).collect())
     }
 
+    /// Leaves out any fields that a later release has added.
     pub fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> Result<T, Broken> {
-        codec::decode(value).map_err(|error| self.broken(&error.to_string()))
+        codec::decode_front(value).map(|(row, _)| row).map_err(|error| self.broken(&error.to_string()))
     }
 
     fn broken(&self, reason: &str) -> Broken {

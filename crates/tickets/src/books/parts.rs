@@ -1,4 +1,4 @@
-//! The stock book and the ledger, and a sale read from all four books at once.
+//! The stock book, and a sale read from all four books at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,8 +7,8 @@ use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::pages::Page;
-use super::{Book, Broken, Line, Order, Sample, Slot, Ticket};
-use crate::{Money, Name, SaleName};
+use super::{Account, Book, Broken, Line, Order, Sample, Ticket};
+use crate::SaleName;
 
 /// What one line took out of stock, or off the seat map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,17 +21,6 @@ pub struct Taken {
     pub units: Units,
     /// For seats, their labels.
     pub seats: Vec<String>,
-}
-
-/// A sale's entries in the ledger.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Account {
-    /// The charge for the basket.
-    pub sale: Money,
-    /// The full charge for each line that an upgrade added.
-    pub added: BTreeMap<Name, Money>,
-    /// The credit, a negative amount, for each line that ended.
-    pub ended: BTreeMap<Name, Money>,
 }
 
 /// What each book says of one sale. Each is read from its own rows alone, so half a sale would show.
@@ -47,22 +36,6 @@ pub struct Parts {
     pub ledger: Option<Result<Account, Broken>>,
     /// Its entry in the gate list of its own site and day.
     pub gate: Option<Result<Ticket, Broken>>,
-}
-
-impl Account {
-    /// The accounts in some rows of the ledger.
-    pub fn read_all(entries: &[Entry]) -> impl Iterator<Item = (SaleName, Result<Self, Broken>)> + use<> {
-        Page::collect(entries).into_iter().map(|(sale, page)| (sale, Self::read(page)))
-    }
-
-    fn read(page: Page) -> Result<Self, Broken> {
-        Ok(Self { sale: page.head()?, added: page.all(Slot::Added)?, ended: page.all(Slot::Ended)? })
-    }
-
-    /// What the customer is charged in all.
-    pub fn balance(&self) -> Money {
-        self.added.values().chain(self.ended.values()).copied().chain([self.sale]).sum()
-    }
 }
 
 impl Parts {

@@ -4,7 +4,7 @@ use seamline_core::codec;
 use seamline_device::{
     Basket, Error, Expect, Forecast, Need, Outcome, Pending, Refused, Scope, Spends, Transaction,
 };
-use seamline_tickets::{Name, Settled, Till};
+use seamline_tickets::{Name, Settled};
 use serde_json::{Value, json};
 
 use super::{Commands, Reply};
@@ -76,9 +76,10 @@ impl Commands {
     ) -> Reply {
         let declined =
             |reason, dot| json!({ "outcome": "declined", "reason": reason, "group": show::group(dot) });
-        let (name, outcome): (Value, Value) = match (Till::settle(transaction, pending, &answer)?, answer) {
-            (Some(Settled::Confirmed(sale, receipt)), _) => {
-                (json!({ "sale": sale }), show::confirmed(&receipt))
+        let (name, outcome): (Value, Value) = match (self.till.settle(transaction, pending, &answer)?, answer)
+        {
+            (Some(Settled::Confirmed(receipt)), _) => {
+                (json!({ "sale": receipt.sale }), show::confirmed(&receipt))
             }
             (Some(Settled::Declined(sale, reason, dot)), _) => {
                 (json!({ "sale": sale }), declined(reason, dot))

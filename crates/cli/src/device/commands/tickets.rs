@@ -60,7 +60,7 @@ impl Commands {
         timeout: Duration,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
-        let order = within(timeout, self.till.order(&sale)).await?;
+        let order = within(timeout, self.till.open(&sale)).await?;
         Ok(show::refunded(&self.till.refund_with(&order, &lines.unwrap_or_default(), also).await?))
     }
 
@@ -77,9 +77,9 @@ impl Commands {
         Upgrade { sale, line, to, new_line, wait_ms }: Upgrade,
         timeout: Duration,
     ) -> Reply {
-        let (to, new_line) = (to.offer(self.device.home())?, new_line.unwrap_or_else(Name::random));
+        let to = to.offer(self.device.home())?;
         let upgrade = seamline_tickets::Upgrade { line, to, new_line, wait: wait_ms.map(milliseconds) };
-        let order = within(timeout, self.till.order(&sale)).await?;
+        let order = within(timeout, self.till.open(&sale)).await?;
         Ok(show::answer(self.till.upgrade(&order, upgrade).await?))
     }
 

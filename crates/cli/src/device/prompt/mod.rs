@@ -57,14 +57,6 @@ pub async fn serve(dialogue: Rc<Dialogue>, mut input: Input, post: Post) -> io::
             Err(failure) => Err(failure),
         };
         let id = Name::random().to_string().into();
-        let name = request
-            .as_ref()
-            .ok()
-            .filter(|request| request["op"] == "sell")
-            .map(|request| request["sale"].clone());
-        if let Some(Value::String(name)) = name {
-            output.print(format!("sale {name}\n")).await;
-        }
         let answering = spawn_local(Rc::clone(&dialogue).answer(id, request.and_then(parse)));
         if timeout(PATIENCE, answering).await.is_err() {
             output.print("Still working on that. The answer will follow.\n").await;

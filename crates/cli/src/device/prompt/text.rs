@@ -50,11 +50,13 @@ fn answer(answer: &Value) -> Vec<String> {
     let headed =
         |heading| [fill(heading, answer)].into_iter().chain(each(answer, "lines").map(line)).collect();
     match answer["outcome"].as_str().or(answer["verdict"].as_str()) {
-        Some("confirmed") => headed("confirmed: {total} to pay"),
+        Some("confirmed") => headed("sale {sale}\nconfirmed: {total} to pay"),
         Some(outcome @ ("refused" | "declined")) => vec![format!("{outcome}: {}", reason(answer))],
-        Some("pending") => vec!["pending: not valid at a gate until it is confirmed".into()],
+        Some("pending") => {
+            vec![fill("sale {sale}\npending: not valid at a gate until it is confirmed", answer)]
+        }
         Some("duplicate") => vec!["stop: this ticket has already been used".into()],
-        Some("void") => vec!["stop: this ticket was refunded".into()],
+        Some("void") => vec!["stop: this was refunded, or is not a ticket".into()],
         Some("unknown") => vec!["stop: this ticket is not on the list".into()],
         Some(other) => vec![other.into()],
         None if has("total") => headed("refunded: {total} to pay back"),

@@ -15,6 +15,7 @@ const NOTATION: &str = "\
 A KEY or an ITEM is in this device's home, unless it is written SCOPE:NAME.
 UNITS are an ITEM (one unit), ITEM*3 (any three), ITEM=14C,14D (those seats) or ITEM*4together.
 A LINE is UNITS@PRICE, the price being for one unit, in pence or cents.
+Seats admit at a gate. A counted item does only if its LINE ends in +gate.
 A SALE is its whole name, or only its id if it is this stall's.
 
   create arena '1A 1B|2A 2B'      sell arena=1A@4500 tour:shirt*2@1500      help sell";
@@ -191,7 +192,8 @@ fn units(text: &str) -> Result<Value, Failure> {
 fn line(text: &str) -> Result<Value, Failure> {
     let no_price = || Failure::bad_request(format!("give a price in pence or cents, as in {text}@1500"));
     let (what, price) = text.rsplit_once('@').ok_or_else(no_price)?;
-    Ok(merged(units(what)?, json!({ "price": number(price)? })))
+    let (price, admits) = price.strip_suffix("+gate").map_or((price, None), |price| (price, Some(true)));
+    Ok(merged(units(what)?, json!({ "price": number(price)?, "admits": admits })))
 }
 
 fn supply(item: &str, count_or_seats: &str) -> Value {

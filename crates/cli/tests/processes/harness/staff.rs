@@ -25,7 +25,8 @@ pub fn line(seat: &str, price: i64) -> Value {
     json!({ "item": "arena", "seats": [seat], "price": price })
 }
 
-/// Checks the fields that `expected` names, at any depth, and ignores the rest. Lists must be as long.
+/// Checks the fields that `expected` names, at any depth, and ignores the rest. Lists must be as long. A name
+/// matches with any stamp.
 #[track_caller]
 pub fn assert_has(actual: &Value, expected: Value) {
     assert!(has(actual, &expected), "expected {expected}\n     got {actual}");
@@ -39,8 +40,14 @@ pub fn has(actual: &Value, expected: &Value) -> bool {
         (Value::Array(these), Value::Array(those)) => {
             these.len() == those.len() && these.iter().zip(those).all(|(this, that)| has(this, that))
         }
+        (Value::String(this), Value::String(that)) => this == that || unstamped(this) == that,
         _ => actual == expected,
     }
+}
+
+/// The name of a sale or a line, as the test asked for it.
+pub fn unstamped(name: &str) -> &str {
+    name.split('~').next().unwrap()
 }
 
 impl Staff {

@@ -100,7 +100,9 @@ impl Till<'_> {
             self.missed += 1;
             return Ok(());
         }
-        let group = replica.confirm(now, basket, |transaction, spends| sale.write(transaction, spends))?;
+        let till = replica.identity().clone();
+        let group =
+            replica.confirm(now, basket, |transaction, spends| sale.write(transaction, &till, spends))?;
         // It is uploaded only when the client next acts, so the gate cannot see it before this.
         self.shift.unseen.lock().insert(group.dot.context("a sale made no group")?, due);
         Ok(())

@@ -1,0 +1,87 @@
+//! Finding an order, so as to refund or upgrade it.
+//!
+//! A till decides by the order as it stands *inside* the transaction, whether its rows are in the view or came from a
+//! server. Both show all that this device has committed, and transactions take turns. So one till never ends a line twice.
+
+use seamline_device::{DetachedRows, Device, Entry, View};
+
+use crate::books::Book;
+use crate::{Books, Error, Line, Name, Order, Purchase, SaleName, State};
+
+/// An order that [`crate::Till::open`] has found.
+#[derive(Debug)]
+pub struct OpenOrder {
+    sale: SaleName,
+    /// None if the device watches the order.
+    detached: Option<DetachedRows>,
+}
+
+impl OpenOrder {
+    pub(crate) async fn find(device: &Device, name: &SaleName) -> Result<Self, Error> {
+        let shape = Book::Orders.shape(name);
+        let held = device.read(|view| {
+            view.holds(shape.scope, &shape.prefix).then(|| view.scan(shape.scope, &shape.prefix)).transpose()
+        })?;
+        let (entries, detached) = match held {
+            Some(entries) => (entries, None),
+            None => {
+                let rows = device.fetch_for_update(shape.scope, &shape.prefix).await?;
+                (rows.entries(), Some(rows))
+            }
+        };
+        let sale = only_sale(name, &entries)?.ok_or_else(|| Error::NoSuchSale(name.clone()))?;
+        Ok(Self { sale, detached })
+    }
+
+    /// The sale's whole name.
+    pub fn sale(&self) -> &SaleName {
+        &self.sale
+    }
+
+    /// The order as it stands now.
+    pub fn read(&self, view: &View<'_>) -> Result<Order, Error> {
+        let shape = Book::Orders.shape(&self.sale);
+        let mut entries = match &self.detached {
+            Some(rows) if !view.holds(shape.scope, &shape.prefix) => rows.entries(),
+            _ => view.scan(shape.scope, &shape.prefix)?,
+        };
+        entries.retain(|entry| shape.covers(entry.scope, &entry.key));
+        Ok(Order::read_all(&entries).next().ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
+    }
+}
+
+/// The sale whose rows were found under a name. A name without its stamp may have found several.
+pub(crate) fn only_sale(name: &SaleName, entries: &[Entry]) -> Result<Option<SaleName>, Error> {
+    only(name, entries.iter().filter_map(Books::sale_of))
+}
+
+/// The lines with these ids, or with no ids all that are valid. Never none.
+pub(crate) fn valid_lines(order: &Order, ids: &[Name]) -> Result<Vec<Line<Purchase>>, Error> {
+    if order.state != State::Confirmed {
+        return Err(Error::NotConfirmed(order.sale.clone()));
+    }
+    let mut named = Vec::new();
+    for id in ids {
+        let all = order.lines.iter().map(|line| &line.id);
+        let found = only(id, all.filter(|other| *other == id || other.unstamped() == *id))?;
+        let found = found.ok_or_else(|| Error::NoSuchLine(id.clone()))?;
+        if !order.valid_lines().any(|line| line.id == *found) {
+            return Err(Error::LineEnded(id.clone()));
+        }
+        named.push(found);
+    }
+    let lines: Vec<_> =
+        order.valid_lines().filter(|line| ids.is_empty() || named.contains(&&line.id)).cloned().collect();
+    if lines.is_empty() { Err(Error::Refunded(order.sale.clone())) } else { Ok(lines) }
+}
+
+fn only<T: PartialEq + ToString>(
+    name: &impl ToString,
+    mut found: impl Iterator<Item = T>,
+) -> Result<Option<T>, Error> {
+    let Some(first) = found.next() else { return Ok(None) };
+    match found.find(|other| *other != first) {
+        Some(other) => Err(Error::Ambiguous(name.to_string(), first.to_string(), other.to_string())),
+        None => Ok(Some(first)),
+    }
+}
