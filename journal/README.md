@@ -27,6 +27,8 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Telling a restart from a restore](device-witness.md)
 - [The rows of a sale](ticket-rows.md)
 - [Races between refunds, upgrades and scans](ticket-races.md)
+- [Names with stamps, and a ledger that is the cash](ticket-stamps.md)
+- [A detached read that has the device's own edits](own-edits-in-detached-reads.md)
 
 **Real machines**
 

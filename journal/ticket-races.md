@@ -25,3 +25,5 @@ make its "duplicate" the first scan.
 **A wrong guess.** We took blind writes to be safe against a repeated sale name. They are not: a writer's later write replaces its own earlier one, so a till that
 did not watch its stall and retried a sale would overwrite the first, whose units nobody could then refund. A test showed the second sale going
 through. Transactions gained a local memo for this. The same name used on two *devices* at once is still the app's to avoid: both versions are kept, but readers show one.
+
+**Since then** endings have keys of their own, the ledger records what was paid, and names are no longer the app's to keep apart: see [stamps](ticket-stamps.md).

@@ -33,3 +33,5 @@ Events for gates and tills are worked out from the changed rows alone, without a
 - `seamline import` of 2 million items in three scopes (a tenth of them seats) took 26 s, check included. The importer peaked at 338 MB, and each server at about 110 MB.
 - A second import gave up when the machine stalled for longer than a request waits, so an import now repeats unanswered requests. With all three servers
   paused for 40 s part of the way through, it took 67 s.
+
+**Since then** keys have gained [stamps](ticket-stamps.md), and the ledger's row a till and a time. That page has the new sizes.

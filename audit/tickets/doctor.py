@@ -134,10 +134,17 @@ def say_that_a_free_seat_is_taken(record):
             entry["line"]["ok"] = {"outcome": "refused", "reason": "seat_taken", "index": 0}
 
 
-@breaks("the books agree, and a line is credited once")
+@breaks("the books agree, and the ledger has each payment")
 def credit_twice(record):
     ledger = next(parts["ledger"] for parts in streamed(record) if parts["ledger"]["ended"])
     ledger["balance"] += sum(ledger["ended"].values())
+
+
+@breaks("the ledger has what a till was told to take or pay")
+def leave_the_refunds_out_of_the_ledger(record):
+    for entry in entries(record, "final export"):
+        for line in entry["ledger"]:
+            del line["ledger"]["payments"][1:]
 
 
 @breaks("a second scan is flagged")

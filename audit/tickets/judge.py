@@ -3,20 +3,23 @@
 import collections
 import gzip
 import json
+import re
 import sys
 
 from . import limits
 from .history import BULK_ROWS, History
 from .views import FOUR, View, books_agree, one_admission
 
+STAMP = re.compile(r"~[0-9A-Za-z]{13,28}")
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
 ONLY_NOTES = "only notes on it have arrived"
 UNBROKEN = "no part is broken, but by a note on a sale that its writer had not seen"
 
 
 def read(path):
+    """The workload asks for each name once, so the stamps that devices add to names are left out."""
     with gzip.open(path, "rt") as file:
-        return list(map(json.loads, file))
+        return [json.loads(STAMP.sub("", line)) for line in file]
 
 
 class Judge:
@@ -28,6 +31,7 @@ class Judge:
         self.views, self.causes, self.last_seen, self.last_saved = {}, {}, {}, {}
         self.orders, self.digests, self.reports, self.verdicts, self.scans = {}, {}, [], {}, {}
         self.bulk_heads, self.room_at, self.started_at, self.ready_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}, {}
+        self.payments = {}
         # For each sale, the notes on it whose writers had not seen it.
         self.blind_notes = collections.defaultdict(set)
         self.own = collections.defaultdict(list)
@@ -83,7 +87,7 @@ class Judge:
             is_excused = parts["sale"] in self.blind_notes and flaws == {"order": ONLY_NOTES} and not any(parts[book] for book in FOUR - {"order"})
             self.expect(UNBROKEN, not flaws or is_excused, parts)
             if any(parts[book] for book in FOUR - {"order"}):
-                self.expect("the books agree, and a line is credited once", books_agree(parts), parts)
+                self.expect("the books agree, and the ledger has each payment", books_agree(parts), parts)
             if parts["gate"]:
                 self.expect("a second scan is flagged", one_admission(parts["gate"]), parts["gate"])
                 self.verdicts |= {scan["scan"]: scan["verdict"] for scan in parts["gate"]["scans"]}
@@ -161,7 +165,7 @@ class Judge:
         for sale, order in orders.items():
             ended = {f"end/{line['line']}" for line in order.get("lines", []) if line["ended"]}
             is_right = books_agree({"order": order, "ledger": ledger.get(sale)}) and ended == {fact for fact in view.facts(sale) if fact.startswith("end/")}
-            self.expect("the books agree, and a line is credited once", is_right, entry["at"], order, ledger.get(sale))
+            self.expect("the books agree, and the ledger has each payment", is_right, entry["at"], order, ledger.get(sale))
             is_excused = view.facts(sale) and view.facts(sale) <= self.blind_notes.get(sale, set())
             self.expect(UNBROKEN, order.get("broken") == (ONLY_NOTES if is_excused else None), entry["at"], order)
         return view, orders
@@ -174,6 +178,7 @@ class Judge:
     def on_final_export(self, entry):
         site, (final, orders) = entry["who"], self.on_export(entry)
         self.views[site], self.orders = final, self.orders | orders
+        self.payments |= {line["sale"]: line["ledger"].get("payments", []) for line in entry["ledger"]}
         for who, digest in self.digests.items():
             if self.home(who) == site:
                 self.expect("replicas end up the same, byte for byte", digest == entry["digest"], who, entry["at"])
@@ -222,6 +227,9 @@ class Judge:
             is_same = all((offer | line).items() <= final.get(line["line"], {}).items() and offer.items() <= (offer | line).items()
                           for offer, line in zip(act.offers, act.answer.get("lines", [])))
             self.expect("an order is what its customer was told", is_same and act.answer["total"] == (-total if act.op == "refund" else total), act, order)
+            if self.history.clients[act.who]["kind"] not in ("python", "kotlin"):
+                paid = [payment["amount"] for payment in self.payments.get(act.sale, []) if payment["group"] == act.answer["group"]]
+                self.expect("the ledger has what a till was told to take or pay", paid == [total], act, self.payments.get(act.sale))
         if act.op == "scan":
             self.expect("a scan is kept with its verdict", self.verdicts.get(act.request["scan"]) == act.answer["verdict"], act)
 

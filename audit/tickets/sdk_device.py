@@ -37,14 +37,14 @@ def row(entry):
         return {"key": entry.key, "value": {"hex": entry.value.hex()}}
 
 
-def offer(price, **need):
-    return Offer(need=Need(**need), price=price)
+def offer(price, admits, **need):
+    return Offer(need=Need(**need), price=price, admits=admits)
 
 
 def shown(answer):
     match answer:
         case Confirmed(receipt):
-            lines = [dict(line=line.id, item=line.item, count=line.count, seats=line.seats, price=line.price) for line in receipt.sold]
+            lines = [dict(line=line.id, item=line.item, count=line.count, seats=line.seats, price=line.price, admits=line.admits) for line in receipt.sold]
             return saved(outcome="confirmed", sale=receipt.sale, total=receipt.total, lines=lines)
         case Refused():
             return {"outcome": "refused", "reason": answer.reason.name.lower(), "index": answer.need}

@@ -3,7 +3,7 @@
 import collections
 
 FOUR = {"order", "stock", "ledger", "gate"}
-BOOKS_WITH = {"": FOUR, "end": FOUR, "add": FOUR, "pending": {"order"}, "note": {"order"}, "scan": {"gate"}}
+BOOKS_WITH = {"": FOUR, "end": FOUR - {"ledger"}, "add": FOUR - {"ledger"}, "pending": {"order"}, "note": {"order"}, "scan": {"gate"}}
 
 
 def parse(site, key):
@@ -11,6 +11,14 @@ def parse(site, key):
     book, rest = key.split("/", 1)
     day, stall, name, fact = (rest.split("/", 2)[2] if book == "gate" else rest).split("/", 3)
     return f"{site}/{day}/{stall}/{name}", (book, fact)
+
+
+def merged(rows):
+    """Leaves out payments and who ended a line. Returns that, and whether each ending is in all its books, with its payment."""
+    endings = {(book, fact) for book, fact in rows if fact.startswith(("end/", "pay/"))}
+    ends = {fact for _, fact in endings if fact.startswith("end/")}
+    whole = {(book, fact) for fact in ends for book in BOOKS_WITH["end"]} | {("ledger", "pay/" + fact.rpartition("/")[2]) for fact in ends}
+    return rows - endings | {(book, "/".join(fact.split("/")[:2])) for book, fact in endings if fact in ends}, endings == whole
 
 
 def subject(fact):
@@ -29,7 +37,7 @@ def rows_of(parts):
     if order.get("state") in ("pending", "declined"):
         rows.add(("order", "pending"))
     if ledger:
-        rows |= {("ledger", ""), *(("ledger", f"add/{line}") for line in ledger["added"]), *(("ledger", f"end/{line}") for line in ledger["ended"])}
+        rows.add(("ledger", ""))
     for book in ("order", "stock", "gate"):
         for line in (parts[book] or {}).get("lines", []):
             rows.add((book, "" if line["line"] in ("1", "2") else f"add/{line['line']}"))
@@ -38,7 +46,7 @@ def rows_of(parts):
 
 
 def books_agree(parts):
-    """Whichever of the four are given: the same lines in each, every line charged once, and credited once if it ended."""
+    """Whichever of the four are given: the same lines in each, every line charged once, and credited by each payment that ended it."""
     lines = (parts["order"] or {}).get("lines", [])
     if not lines:
         return not any(parts.get(book) for book in ("stock", "ledger", "gate"))
@@ -47,8 +55,15 @@ def books_agree(parts):
         "sale": sum(cost[line["line"]] for line in lines if "replaces" not in line),
         "added": {line["line"]: cost[line["line"]] for line in lines if "replaces" in line},
         "ended": {line["line"]: -cost[line["line"]] for line in lines if line["ended"]},
-        "balance": sum(cost[line["line"]] for line in lines if not line["ended"]),
     }
+    first, *later = (parts["ledger"] or {}).get("payments") or [{"amount": None}]
+    charges, credits = ([entry for payment in later for entry in payment[kind].items()] for kind in ("added", "ended"))
+    if first["amount"] != ledger["sale"] or sorted(charges) != sorted(ledger["added"].items()) or set(credits) != set(ledger["ended"].items()):
+        return False
+    if any(payment["amount"] != sum([*payment["added"].values(), *payment["ended"].values()]) for payment in later):
+        return False
+    balance = sum(payment["amount"] for payment in (first, *later))
+    ledger |= {"payments": [first, *later], "balance": balance, "overpaid": sum(cost[line["line"]] for line in lines if not line["ended"]) - balance}
     for book in {"stock", "gate"} & parts.keys():
         copies = {copy["line"]: copy for copy in (parts[book] or {}).get("lines", [])}
         if copies.keys() != cost.keys() or not all(copies[line["line"]].items() <= line.items() for line in lines):
@@ -69,6 +84,7 @@ class View:
     def __init__(self, who, site, history, causes, expect):
         self.who, self.site, self.history, self.causes, self.expect = who, site, history, causes, expect
         self.rows, self.seats, self.is_decoded = {}, collections.defaultdict(set), False
+        self.raw_rows = {}
 
     def facts(self, sale):
         return {fact for _, fact in self.rows.get(sale, ())}
@@ -91,10 +107,11 @@ class View:
             for key in keys:
                 sale, row = parse(self.site, key)
                 if sale not in new and not entry["reset"]:
-                    new[sale] = set(self.rows.get(sale, ()))
+                    new[sale] = set(self.raw_rows.get(sale, ()))
                 change(new[sale], row)
-        before = {sale: self.facts(sale) for sale, rows in new.items() if rows != self.rows.get(sale, set())}
-        self.rows.update(new)
+        before = {sale: self.facts(sale) for sale, rows in new.items() if rows != self.raw_rows.get(sale, set())}
+        self.raw_rows.update(new)
+        self.rows.update({sale: merged(rows)[0] for sale, rows in new.items()})
         came = [(sale, fact) for sale, facts in before.items() for fact in self.facts(sale) - facts]
         return came, [(sale, fact) for sale, facts in before.items() for fact in facts - self.facts(sale)], before.keys()
 
@@ -108,7 +125,8 @@ class View:
         for sale in changed:
             facts, acts = self.facts(sale), [act for act in self.history.by_sale[sale] if self.may_show(act)]
             whole = {(book, fact) for fact in facts for book in BOOKS_WITH[fact.partition("/")[0]]}
-            self.expect("a sale is in all four books or none", whole == self.rows[sale], where, sale, self.rows[sale])
+            is_whole = whole == self.rows[sale] and (self.is_decoded or merged(self.raw_rows[sale])[1])
+            self.expect("a sale is in all four books or none", is_whole, where, sale, self.raw_rows[sale])
             named = {act.own_fact for act in acts}
             told = {"add/?" if fact.startswith("add/") and fact not in named else fact for fact in facts}
             shown = [act for act in acts if act.facts <= told]

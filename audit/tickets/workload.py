@@ -29,7 +29,7 @@ class Workload:
         kind = self.draw.choice(["count", "last", "seats", "plenty"])
         season = 0 if kind == "plenty" else min(int((time.time() - self.began) / SEASON_S), self.seasons - 1)
         want = {"seats": [self.draw.choice(SEATS)]} if kind == "seats" else {"count": self.draw.choice([1, 1, 2, 3])}
-        return {"scope": self.draw.choice([home, home, "tour"]), "item": f"{kind}-{season}", "price": next(self.numbers), **want}
+        return {"scope": self.draw.choice([home, home, "tour"]), "item": f"{kind}-{season}", "price": next(self.numbers), "admits": True, **want}
 
     def sale(self, client, offers=None):
         offers = offers or list({offer["item"]: offer for offer in (self.offer(client.home) for _ in range(self.draw.choice([1, 1, 2])))}.values())
@@ -106,7 +106,7 @@ class Workload:
     def buy_out(self, client, scope, item):
         """Buys all that is left of an item."""
         def buy(**want):
-            offer = {"scope": scope, "item": item["item"], "price": next(self.numbers), **want}
+            offer = {"scope": scope, "item": item["item"], "price": next(self.numbers), "admits": True, **want}
             return (client.call("sell", **self.sale(client, [offer]) | {"wait_ms": 1000}) or {}).get("outcome") == "confirmed"
 
         for seat in SEATS if "seats" in item else []:

@@ -32,7 +32,7 @@ fun sold(receipt: Receipt) = saved() + mapOf("outcome" to "confirmed", "total" t
 fun shown(answer: Answer): Fields = when (answer) {
     is Answer.Confirmed -> sold(answer.receipt)
     is Answer.Refused -> mapOf("outcome" to "refused", "reason" to answer.reason.name.lowercase(), "index" to answer.need)
-    Answer.Pending -> saved() + ("outcome" to "pending")
+    is Answer.Pending -> saved() + ("outcome" to "pending")
 }
 
 fun JSONObject.strings(name: String) = optJSONArray(name)?.map { it as String }.orEmpty()
@@ -40,7 +40,7 @@ fun JSONObject.strings(name: String) = optJSONArray(name)?.map { it as String }.
 fun JSONObject.objects(name: String) = getJSONArray(name).map { it as JSONObject }
 
 fun JSONObject.offer() =
-    Offer(Need(getString("scope"), getString("item"), optLongObject("count", null), strings("seats")), getLong("price"))
+    Offer(Need(getString("scope"), getString("item"), optLongObject("count", null), strings("seats")), getLong("price"), admits = true)
 
 class Driver(val device: Device, val tasks: CoroutineScope) {
     val till = Till(device)

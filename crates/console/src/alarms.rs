@@ -32,7 +32,7 @@ pub struct Attention {
     pub pending_count: usize,
     /// In order of name.
     pub pending: Vec<PendingSale>,
-    /// What has been searched for second scans, double spends and pending sales.
+    /// What has been searched for second scans, lines ended twice, double spends and pending sales.
     pub coverage: Coverage,
 }
 

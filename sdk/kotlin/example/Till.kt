@@ -15,9 +15,9 @@ suspend fun main(arguments: Array<String>) {
         val sale = "${device.home}/friday/merch/${randomName()}"
         val shirts = Offer(Need(device.root, "t-shirt", count = 2), price = 1500)
         when (val answer = till.sell(sale, listOf(shirts), customer = mapOf("name" to "Grace"))) {
-            is Answer.Confirmed -> println("Sold $sale for ${answer.receipt.total} pence.")
+            is Answer.Confirmed -> println("Sold ${answer.receipt.sale} for ${answer.receipt.total} pence.")
             is Answer.Refused -> error("No sale: ${answer.reason}")
-            Answer.Pending -> error("Only a sale with mayPend is left pending.")
+            is Answer.Pending -> error("Only a sale with mayPend is left pending.")
         }
 
         till.ordersByCustomer("name", "friday", "merch").use { byName ->

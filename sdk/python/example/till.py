@@ -15,7 +15,7 @@ with Device(sys.argv[1], token=sys.argv[2] if len(sys.argv) > 2 else None) as de
     shirts = Offer(need=Need(scope=device.root, item="t-shirt", count=2), price=1500)
     match till.sell(sale, [shirts], customer={"name": "Ada"}):
         case Confirmed(receipt):
-            print(f"Sold {sale} for {receipt.total} pence.")
+            print(f"Sold {receipt.sale} for {receipt.total} pence.")
         case Refused(reason=reason):
             sys.exit(f"No sale: {reason.name}")
 

@@ -77,13 +77,21 @@ def test_a_ticket_from_till_to_gate(device: Device, operator: Device, name: str)
         till.refund(sale)
 
 
+def test_a_counted_item_admits_only_if_its_offer_says_so(device: Device, name: str) -> None:
+    till, gate, need = Till(device), Gate(device, name, DEADLINE), Need(scope="tour", item="t-shirt")
+    for offer, verdict in (Offer(need=need, price=1), Verdict.VOID), (Offer(need=need, price=2, admits=True), Verdict.ADMITTED):
+        sold = till.sell(f"north/{name}/box/{offer.price}", [offer], wait=DEADLINE)
+        assert isinstance(sold, tickets.Confirmed) and gate.scan(sold.receipt.sale) == verdict
+
+
 def test_a_customer_finds_a_pending_sale_before_and_after_it_settles(tmp_path: Path, name: str) -> None:
     sale, shirt = f"north/{name}/box/1", Offer(need=Need(scope="tour", item="t-shirt"), price=1500)
     with Device(tmp_path, token=token()) as device:
         Till(device).watch_orders(name, timeout=DEADLINE)
     with Device(tmp_path, proxy=NO_NETWORK) as device:
         till = Till(device)
-        assert till.sell(sale, [shirt], customer={"email": "ada@example.com"}, may_pend=True) == tickets.Pending()
+        pending = till.sell(sale, [shirt], customer={"email": "ada@example.com"}, may_pend=True)
+        assert isinstance(pending, tickets.Pending)
         [order] = till.orders_by_customer("email", name).find("ada@example.com")
         assert order.state == OrderState.PENDING
 
@@ -94,7 +102,7 @@ def test_a_customer_finds_a_pending_sale_before_and_after_it_settles(tmp_path: P
             assert isinstance(till.settle(), tickets.Confirmed)
             till.note(sale, "a gift")
             [order] = by_email.find("ada@example.com")
-            assert (order.sale, order.state, len(order.notes)) == (sale, OrderState.CONFIRMED, 1)
+            assert (order.sale, order.state, len(order.notes)) == (pending.sale, OrderState.CONFIRMED, 1)
             assert by_email.find("bob@example.com") == []
 
 

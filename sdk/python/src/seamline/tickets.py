@@ -1,6 +1,7 @@
 """Ticketing: a `Till` sells, refunds and upgrades, and a `Gate` scans.
 
-A sale is named `<site>/<day>/<stall>/<id>`, which is what its barcode holds. Money is in pence, cents or the like.
+A sale is named `<site>/<day>/<stall>/<id>`. The till adds a stamp to the id, so that no two sales have one name: put
+the receipt's `sale` in the barcode. Money is in pence, cents or the like.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -29,6 +30,8 @@ class Confirmed:
 @dataclass(frozen=True)
 class Pending:
     """Saved, for `Till.settle` to finish. It is not valid at a gate."""
+
+    sale: str
 
 
 @dataclass(frozen=True)
@@ -102,7 +105,7 @@ class Till:
         return _answer(wait_for(self._raw.upgrade(sale, to, line, duration(wait))))
 
     def note(self, sale: str, text: str, *, id: str | None = None) -> None:
-        """Adds a note to an order of any site. It needs neither a network nor the order."""
+        """Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order."""
         wait_for(self._raw.note(sale, id or random_name(), text))
 
     def orders_by_customer(self, field: str, day: str, stall: str | None = None) -> OrdersByCustomer:
@@ -141,4 +144,4 @@ def _hold(device: Device, shape: Shape, timeout: float | None) -> Shape:
 def _answer(raw: Any) -> Answer:
     if raw.is_refused():
         return Refused(need=raw.need, reason=raw.reason)
-    return Confirmed(raw.receipt) if raw.is_confirmed() else Pending()
+    return Confirmed(raw.receipt) if raw.is_confirmed() else Pending(raw.sale)

@@ -1,4 +1,5 @@
-// A sale is named `<site>/<day>/<stall>/<id>`, which is what its barcode holds. Money is in pence, cents or the like.
+// A sale is named `<site>/<day>/<stall>/<id>`. The till adds a stamp to the id, so that no two sales have one name: put
+// the receipt's `sale` in the barcode. Money is in pence, cents or the like.
 package seamline
 
 import kotlin.time.Duration
@@ -43,7 +44,7 @@ class Till(private val device: Device) {
     suspend fun upgrade(sale: SaleName, to: Offer, line: Name? = null, wait: Duration? = null): Answer =
         offload { raw.upgrade(sale, to, line, wait?.toJavaDuration()) }
 
-    /** Adds a note to an order of any site. It needs neither a network nor the order. */
+    /** Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order. */
     suspend fun note(sale: SaleName, text: String, id: Name = randomName()) = offload { raw.note(sale, id, text) }
 
     /** Indexes watched orders by a field of their customer, such as `email`. */

@@ -50,7 +50,7 @@ class SellingTest : ClusterTest() {
         suspend fun Till.states() = ordersByCustomer("name", name).use { it.find("Ada") }.map { it.state }
         Device.open(directory, proxy = NO_NETWORK).use { device ->
             val (till, shirt) = Till(device) to Offer(Need("tour", "t-shirt"), 1500)
-            assertEquals(Answer.Pending, till.sell("north/$name/box/1", listOf(shirt), mapOf("name" to "Ada"), mayPend = true))
+            assertIs<Answer.Pending>(till.sell("north/$name/box/1", listOf(shirt), mapOf("name" to "Ada"), mayPend = true))
             assertEquals(listOf(OrderState.PENDING), till.states())
         }
         Device.open(directory).use { device ->
