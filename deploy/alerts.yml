@@ -31,6 +31,9 @@ groups:
       - alert: DoubleSpend
         expr: increase(seamline_double_spends_total[1h]) > 0
         labels: { severity: ticket }
+      - alert: GroupForged
+        expr: increase(seamline_forged_groups_total[1h]) > 0
+        labels: { severity: ticket }
       - alert: DecisionsOverruled
         expr: increase(seamline_overruled_decisions_total[1h]) > 0
         labels: { severity: ticket }

@@ -13,6 +13,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [When a device leaves its server](device-failover.md)
 - [Secondary indexes](local-indexes.md)
 - [One name for two groups](forged-dots.md)
+- [A tampered till, and the rights that it can lie about](a-tampered-till.md)
 - [Identity: who may connect, and as whom](identity.md)
 
 **The seam and the sale**

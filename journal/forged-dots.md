@@ -41,7 +41,7 @@ The row that makes devices reload had to move from before the copy to after it, 
 ## What is left
 
 - Hosts can be compared only in a lull, when their marks are equal. They mend only while three are in touch, if the scope has so many.
-- One version of the forged group is dropped, with any sale in it, and different scopes may keep different versions. The alarm does not name the device.
+- One version of the forged group is dropped, with any sale in it, and different scopes may keep different versions. The alarm did not name the device; [it does now](a-tampered-till.md).
 - The table of recent groups is in memory. If every host forgets the first version before it meets the second, and the odd host also loses its copy before any lull, nobody knows of the forgery, and a device
   may keep the forged rows until they next change. That breaks the promise that replicas converge. The simulator does not excuse it.
 

@@ -5,6 +5,7 @@ import { ago, card, controls, count, heading, link, live, make, note, state, tab
 const PAGE_DEVICES = 50;
 const ALARMS = {
   diverged_digest: ["bad", "Diverged digest"],
+  forged_group: ["bad", "Forged group"],
   overruled_decision: ["bad", "Overruled decision"],
   double_spend: ["bad", "Double spend"],
   quarantined_upload: ["warn", "Quarantined upload"],

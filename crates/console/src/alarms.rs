@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use seamline_core::Scope;
 use seamline_core::rights::Right;
+use seamline_core::{Identity, Scope};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
 use seamline_tickets::{Account, Payment, SaleName, Ticket, Verdict};
@@ -54,6 +54,8 @@ pub struct Alarm {
 pub enum AlarmKind {
     /// Two hosts merged the same groups, and differ.
     DivergedDigest,
+    /// A device gave one name to two groups.
+    ForgedGroup,
     /// A forced seam's old voters had made decisions that it did not know of.
     OverruledDecision,
     /// A device used a unit of a right twice, or a unit is out on two rights.
@@ -73,6 +75,9 @@ impl Console {
         let scopes: Vec<_> = roll_call.scopes().collect();
         let (found, coverage) = self.survey(&scopes);
         let mut alarms: Vec<_> = roll_call.statuses().flat_map(counted_alarms).collect();
+        let forgers = roll_call.statuses().flat_map(|status| &status.forgers);
+        let forgers: BTreeMap<_, _> = forgers.map(|identity| (identity.device, identity)).collect();
+        alarms.extend(forgers.into_values().map(forged_group));
         alarms.extend_from_slice(
             &self
                 .quarantines
@@ -147,6 +152,16 @@ fn counted_alarms(status: &Status) -> impl Iterator<Item = Alarm> + use<> {
         (overruled > 0).then(|| alarm(AlarmKind::OverruledDecision, overruling)),
     ];
     alarms.into_iter().flatten()
+}
+
+fn forged_group(Identity { device, name, .. }: &Identity) -> Alarm {
+    Alarm {
+        kind: AlarmKind::ForgedGroup,
+        subject: name.clone(),
+        detail: format!(
+            "It gave one name to two groups, so it has been tampered with: `seamline cluster revoke {device}`."
+        ),
+    }
 }
 
 fn double_spend(DoubleSpend { key, right, units }: &DoubleSpend, fleet: &Fleet) -> Alarm {

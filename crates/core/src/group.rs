@@ -56,6 +56,8 @@ pub enum Op {
     Revise(Bytes),
     /// A seam forgets a right of which every unit has come back. Only an alarm outlasts that.
     Retire,
+    /// A seam has freed these units on their holder's word. It is an alarm if the right does not show them handed back.
+    ConfirmHandBack(Units),
 }
 
 /// Why no server would take a group.
@@ -138,7 +140,7 @@ fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
             })
         }
         Op::Write { .. } | Op::Remove { .. } | Op::Add(_) => !key::is_system(&edit.key),
-        Op::Revise(_) | Op::Retire => false,
+        Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => false,
     }
 }
 

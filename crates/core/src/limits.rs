@@ -40,6 +40,10 @@ pub const STOCK_CHANGES_MAX: usize = 2000;
 /// The most seats in one item. A larger venue is one item per section.
 pub const SEATS_MAX: usize = 10_000;
 
+/// How many more runs of consecutive units a right's sales may be split into than the right itself is. A device
+/// sells a right's lowest units first, and leaves a gap only for a basket that is still open, or between seats.
+pub const SCATTER_MAX: usize = 16_384;
+
 /// A server with nothing to tell a device says so this often, so that silence means failure.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A device with nothing to tell its server says so this often.

@@ -75,11 +75,27 @@ impl Row {
             }
             Op::Revise(_) if self.versions.is_empty() => {}
             Op::Revise(value) => self.write(dot, &[], value),
+            Op::ConfirmHandBack(units) => {
+                let forged = self.not_handed_back(units);
+                if !forged.is_empty() {
+                    let usage = self.usage.get_or_insert_default();
+                    usage.twice = &usage.twice | &forged;
+                }
+            }
             Op::Retire => {
                 self.versions.clear();
                 let twice = self.usage.take().map(|usage| usage.twice).filter(|twice| !twice.is_empty());
                 self.usage = twice.map(|twice| Box::new(Usage { twice, ..Usage::default() }));
             }
+        }
+    }
+
+    /// Those of these units that a right does not show as handed back. None once the right is retired.
+    pub fn not_handed_back(&self, units: &Units) -> Units {
+        match &self.usage {
+            _ if self.versions.is_empty() => Units::default(),
+            Some(usage) => units - &usage.handed_back,
+            None => units.clone(),
         }
     }
 

@@ -264,8 +264,8 @@ impl Server {
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
-        if let Some(scope) = applied.forged.first() {
-            tracing::error!(%scope, "alarm: a device has given one name to two groups");
+        if let Some((scope, dot)) = applied.forged.first() {
+            tracing::error!(%scope, %dot, "alarm: a device has given one name to two groups");
             self.output.counters.digests_differed += 1;
         }
         self.keeping.on_cut(&applied, self.atlas.topology().root)?;
@@ -361,6 +361,7 @@ impl Server {
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),
             seams: self.seams.status(),
+            forgers: self.sessions.forgers(),
             counters: self.output.counters.clone(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use seamline_core::{Scope, ServerId};
+use seamline_core::{Identity, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::SeamStatus;
@@ -35,6 +35,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The seams that it votes in.
     pub seams: Vec<SeamStatus>,
+    /// The devices that it has caught giving one dot to two groups, since it started.
+    pub forgers: Vec<Identity>,
     /// Totals since it started.
     pub counters: Counters,
 }
@@ -55,6 +57,7 @@ impl Status {
             log_bytes: 0,
             peers: Vec::new(),
             seams: Vec::new(),
+            forgers: Vec::new(),
             counters: Counters::default(),
         }
     }
@@ -140,6 +143,8 @@ pub struct Counters {
     pub outdated_groups: u64,
     /// Groups of revoked devices that were put into quarantine.
     pub quarantined_groups: u64,
+    /// Times that it caught a device giving one dot to two groups. Each is an alarm.
+    pub forged_groups: u64,
     /// Requests forwarded to seams, each time that they were sent.
     pub seam_requests: u64,
     /// Decisions proposed as a seam's leader. Each is one Raft entry.

@@ -86,7 +86,7 @@ fn require_agreement(world: &mut World, prefix: &str) -> Verdict {
 }
 
 /// With no help, the hosts of each scope must come to have the same rows. Returns those.
-fn await_agreement(world: &mut World) -> Verdict<BTreeMap<Scope, Rows>> {
+pub(crate) fn await_agreement(world: &mut World) -> Verdict<BTreeMap<Scope, Rows>> {
     let deadline = world.now + RECOVERY_TIME_MAX;
     loop {
         heal(world)?;

@@ -33,6 +33,7 @@ mod revival;
 mod scenes;
 mod steps;
 mod story;
+mod swindle;
 mod theme;
 mod twins;
 mod violation;

@@ -30,7 +30,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{churn, forgery, ousting, revival};
+use crate::{churn, forgery, ousting, revival, swindle};
 
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
@@ -106,6 +106,9 @@ fn tell(world: &mut World) -> Verdict {
         disaster(world)?;
     } else if world.dice.percent(25) {
         relapse(world)?;
+    }
+    if world.plan.theme == Theme::Forgery && !world.plan.has_disaster {
+        swindle::swindle(world)?;
     }
     world.coverage.add("sale: twice, by a forced seam", world.oracle.sales.disputes() as u64);
     world.servers().into_iter().for_each(|server| world.note_counters(server));

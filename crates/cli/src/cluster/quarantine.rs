@@ -99,7 +99,7 @@ fn describe(Edit { scope, key, op }: &Edit) -> String {
         Op::Add(amount) => format!("add {amount}"),
         Op::Spend(units) => format!("sell {} units", units.len()),
         Op::HandBack(units) => format!("hand back {} units", units.len()),
-        Op::Revise(_) | Op::Retire => "act as a seam".to_owned(),
+        Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => "act as a seam".to_owned(),
     };
     format!("{scope} {key:?}: {action}")
 }

@@ -22,4 +22,5 @@ mod revocation;
 mod roles;
 mod selling;
 mod strangers;
+mod tampering;
 mod up;

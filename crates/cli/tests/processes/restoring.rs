@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use seamline_core::Scope;
+use seamline_core::rights::{ClaimId, Grant, Return};
+use seamline_core::{DeviceId, Edit, HolderId, LifeId, Scope};
 use seamline_device::Error;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -338,4 +339,33 @@ async fn a_restore_lets_no_revoked_device_back_in() {
     assert_eq!(count(&honest, north(), "sold"), 1);
     cluster.order("reinstate stolen").await;
     until_count(&honest, north(), "sold", 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_before_the_restore() {
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\nsell = [\"@home:\"]\n").await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let create = |item| json!({ "op": "create_items", "items": [{ "item": item, "count": 5 }] });
+    office.until(create("old"), json!({})).await;
+    let raw = RawDevice::join_as(&cluster, north(), "clerk").await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    office.until(create("new"), json!({})).await;
+
+    let sell_out = |device, scope, item: &str, number| {
+        let holder = HolderId::of_life(device, LifeId(1));
+        let grant = Grant { scope, item: item.into(), lender: scope, number, holder, claim: ClaimId(1) };
+        Return::late_sale(grant, (0..1 << 62).into()).edit()
+    };
+    for edit in [sell_out(raw.id, tour(), "shirt", 1), sell_out(DeviceId(7), north(), "old", 1)] {
+        let reason = raw.upload(&cluster, 1, vec![edit]).await.unwrap_err();
+        assert!(reason.contains("cannot have sold"), "{reason}");
+    }
+    let misdirected = Edit { scope: tour(), ..sell_out(raw.id, north(), "shirt", 1) };
+    let edits = vec![misdirected, sell_out(raw.id, north(), "new", 2), sell_out(raw.id, north(), "old", 3)];
+    raw.upload(&cluster, 1, edits).await.unwrap();
+    office.until_stock("north", "old", json!({ "sold": 5 })).await;
+    office.until_stock("north", "new", json!({ "free": 5 })).await;
+    office.until_stock("tour", "shirt", json!({ "frozen": 10 })).await;
 }

@@ -12,6 +12,7 @@
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
+//! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
@@ -33,6 +34,8 @@ pub use last_units::LastUnits;
 pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
 };
-pub use right::{Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend};
+pub use right::{
+    CHECKED_REFUND_PREFIX, Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend,
+};
 pub use slice::{Call, Deal, NOTICE_PREFIX, Notice, Reply, Slice, Totals};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

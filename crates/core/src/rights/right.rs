@@ -12,6 +12,8 @@ pub const RIGHT_PREFIX: &str = "$right/";
 pub const RETURN_PREFIX: &str = "$return/";
 /// What it starts with if the return is a refund, which no seam has checked yet.
 pub const REFUND_PREFIX: &str = "$return/refund/";
+/// What it starts with if the return is a refund of units that the holder's home has seen sold.
+pub const CHECKED_REFUND_PREFIX: &str = "$return/sold/";
 
 /// Names one handing-out of units by a seam.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -160,6 +162,11 @@ impl Return {
     /// Its key as a refund.
     pub fn refund_key(&self) -> String {
         self.key().replacen(RETURN_PREFIX, REFUND_PREFIX, 1)
+    }
+
+    /// Its key as a refund that the seam of the holder's home has checked.
+    pub fn checked_refund_key(&self) -> String {
+        self.key().replacen(RETURN_PREFIX, CHECKED_REFUND_PREFIX, 1)
     }
 
     /// The edit that delivers it as a refund.

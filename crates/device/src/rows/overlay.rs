@@ -41,7 +41,7 @@ impl Overlay {
             Op::Add(amount) => delta.count = delta.count.wrapping_add(*amount),
             Op::Spend(units) => delta.spent = &delta.spent | units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back | units,
-            Op::Revise(_) | Op::Retire => {}
+            Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => {}
         }
     }
 
@@ -59,7 +59,7 @@ impl Overlay {
             Op::Add(amount) => delta.count = delta.count.wrapping_sub(*amount),
             Op::Spend(units) => delta.spent = &delta.spent - units,
             Op::HandBack(units) => delta.handed_back = &delta.handed_back - units,
-            Op::Revise(_) | Op::Retire => {}
+            Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => {}
         }
         delta.edits -= 1;
         if delta.edits == 0 {

@@ -180,7 +180,7 @@ impl<'a> Seams<'a> {
                     let till = DeviceIndex(right.device.0 as u32);
                     agenda.after(to_till_ms, Event::Till(till, input(Box::new(right))));
                 }
-                Op::Retire | Op::Add(_) => {}
+                Op::Retire | Op::ConfirmHandBack(_) | Op::Add(_) => {}
                 _ if edit.scope != home => agenda.after(to_seam_ms, Event::Row(dot, Box::new(edit))),
                 Op::Write { value, .. } if home == self.root && edit.key.starts_with(ITEM_PREFIX) => {
                     let item: Item = codec::decode(value).expect("the seam wrote it");

@@ -224,7 +224,7 @@ impl Keeping {
     }
 
     pub fn on_cut(&mut self, applied: &Applied, root: Scope) -> Result<()> {
-        self.doubts.unwritten.extend(&applied.forged);
+        self.doubts.unwritten.extend(applied.forged.iter().map(|(scope, _)| scope));
         self.mender.on_cut(applied);
         self.floor.on_cut(applied, root)
     }

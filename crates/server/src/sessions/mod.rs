@@ -7,7 +7,9 @@
 mod admission;
 mod backlogs;
 mod contacts;
+mod forgers;
 mod uploads;
+mod uses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -113,6 +115,10 @@ impl Sessions {
 
     pub fn contains(&self, id: SessionId) -> bool {
         self.sessions.contains_key(&id)
+    }
+
+    pub fn forgers(&self) -> Vec<Identity> {
+        self.uploads.forgers.caught()
     }
 
     pub fn clerk(&mut self) -> &mut Clerk {
@@ -350,6 +356,7 @@ impl Sessions {
 
     pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {
         self.uploads.on_cut(context);
+        self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);
         self.cuts.on_cut(applied, context);
         self.open_waiting(context)

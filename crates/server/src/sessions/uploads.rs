@@ -2,16 +2,20 @@
 //!
 //! Each device has its own short queue, and batches are filled from the queues in turn. A device that has just
 //! made one sale goes first, so a site that drains hours of backlog delays it by one batch at most.
+//!
+//! A group that its home has already merged gets a receipt, and stays out of the lane. Marks are kept for each scope,
+//! so a different group under that dot would be merged wherever the first made no edit.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
-use seamline_core::rights::Right;
-use seamline_core::{Dot, Edit, Group, Identity, Moment, Op, Position, WriterId, check_edits, codec};
+use seamline_core::{Dot, Edit, Group, Identity, Moment, Position, WriterId, check_edits, codec};
 
 use super::Trouble;
 use super::backlogs::{Backlogs, GROUPS_PER_TURN};
+use super::forgers::Forgers;
+use super::uses::Uses;
 use crate::access::{Clerk, Custody, Entitlement};
 use crate::event::Context;
 use crate::state::late_marker;
@@ -19,6 +23,7 @@ use crate::{SessionId, Tuning, Wait};
 
 pub(super) struct Uploads {
     pub clerk: Clerk,
+    pub forgers: Forgers,
     queues: BTreeMap<SessionId, Queue>,
     /// Sessions with groups to seal: those that had none until just now, and the rest.
     fresh: VecDeque<SessionId>,
@@ -30,7 +35,7 @@ pub(super) struct Uploads {
 
 #[derive(Default)]
 struct Queue {
-    groups: VecDeque<(Group, usize)>,
+    groups: VecDeque<Queued>,
     /// For each of the device's runs, the last group known to be in this lane or its past.
     admitted: BTreeMap<WriterId, u64>,
     /// The runs that began before the cluster was restored.
@@ -42,6 +47,14 @@ struct Queue {
     arrivals: VecDeque<(Wait, Moment)>,
     /// Set if the device is revoked. Its groups then wait here already wrapped for quarantine.
     custody: Option<Custody>,
+    uses: Uses,
+}
+
+struct Queued {
+    group: Group,
+    bytes: usize,
+    /// If so, it waits only for its turn at a receipt.
+    is_merged: bool,
 }
 
 /// A receipt that is owed, and how much of the window it frees.
@@ -54,8 +67,8 @@ struct Owed {
 
 impl Uploads {
     pub fn new(clerk: Clerk, tuning: &Tuning) -> Self {
-        let (queues, fresh, taken, sealed) = Default::default();
-        Self { clerk, queues, fresh, backlogs: Backlogs::new(tuning), taken, sealed }
+        let (forgers, queues, fresh, taken, sealed) = Default::default();
+        Self { clerk, forgers, queues, fresh, backlogs: Backlogs::new(tuning), taken, sealed }
     }
 
     pub fn open(
@@ -95,6 +108,10 @@ impl Uploads {
                 format!("group {} of run {writer} came before the one it follows", upload.first).into()
             );
         }
+        if upload.first <= *admitted {
+            return Err(format!("group {} of run {writer} came twice on one connection", upload.first).into());
+        }
+        self.forgers.note_run(writer, identity);
         let counters = &mut context.output.counters;
         counters.uploaded_groups += upload.groups.len() as u64;
         counters.uploaded_metadata_bytes += codec::encoded_len(&(upload.run, upload.first)) as u64;
@@ -103,21 +120,29 @@ impl Uploads {
         for (mut edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
             let bytes = check_edits(&edits, home, context.topology).map_err(|error| error.to_string())?;
             entitlement.check_group(identity, &edits, context)?;
-            edits.iter().try_for_each(|edit| check_use(edit, identity, context))?;
+            let dot = Dot { writer, sequence };
+            let is_merged = context.state.is_merged(home, dot)?;
+            if !is_merged {
+                queue.uses.check(&edits, identity, context)?;
+            }
             context.output.counters.uploaded_metadata_bytes +=
                 edits.iter().map(Edit::metadata_bytes).sum::<u64>();
             (queue.window_groups, queue.window_bytes) = (queue.window_groups + 1, queue.window_bytes + bytes);
             if queue.window_groups > UPLOAD_WINDOW_GROUPS || queue.window_bytes > UPLOAD_WINDOW_BYTES {
                 return Err("too much was uploaded without waiting for receipts".into());
             }
-            *admitted = sequence.max(*admitted);
-            let dot = Dot { writer, sequence };
+            *admitted = sequence;
             edits.extend(is_late.then(|| late_marker(home)));
-            if let Some(custody) = &queue.custody {
-                edits = custody.wrap(identity, dot, &edits, context.state)?;
-                context.output.counters.quarantined_groups += u64::from(!edits.is_empty());
+            let mut group = Group { dot, home, edits };
+            if is_merged && context.state.has_namesake(&group) {
+                self.forgers.catch(dot, context);
+                return Err(format!("a different group has already been merged as {dot}").into());
             }
-            groups.push((Group { dot, home, edits }, bytes));
+            if let Some(custody) = &queue.custody {
+                group.edits = custody.wrap(identity, dot, &group.edits, context.state)?;
+                context.output.counters.quarantined_groups += u64::from(!group.edits.is_empty());
+            }
+            groups.push(Queued { group, bytes, is_merged });
         }
         let is_live = queue.window_groups <= GROUPS_PER_TURN;
         let wait = if is_live { Wait::UploadToReceipt } else { Wait::BacklogToReceipt };
@@ -158,16 +183,16 @@ impl Uploads {
         {
             let Some(queue) = self.queues.get_mut(&session) else { continue };
             let turn: Vec<_> = queue.groups.drain(..queue.groups.len().min(groups_max)).collect();
-            let (last, _) = turn.last().expect("a session waits for its turn only with groups");
-            let turn_bytes = turn.iter().map(|(_, bytes)| bytes).sum();
+            let last = &turn.last().expect("a session waits for its turn only with groups").group;
+            let turn_bytes = turn.iter().map(|queued| queued.bytes).sum();
             self.taken.push(Owed { session, dot: last.dot, groups: turn.len(), bytes: turn_bytes });
             bytes += turn_bytes;
-            for (group, _) in turn {
+            for Queued { group, .. } in turn.into_iter().filter(|queued| !queued.is_merged) {
                 let dot = if queue.custody.is_some() { self.clerk.next_dot() } else { group.dot };
                 groups.push(Group { dot, ..group });
             }
-            if let Some((next, _)) = queue.groups.front() {
-                self.backlogs.push(next.home, session, now);
+            if let Some(next) = queue.groups.front() {
+                self.backlogs.push(next.group.home, session, now);
             }
         }
         while bytes < bytes_max
@@ -204,28 +229,13 @@ impl Uploads {
                     for (wait, arrived_at) in queue.arrivals.drain(..owed.groups) {
                         context.output.probe.waited(wait, context.now - arrived_at);
                     }
+                    if queue.window_groups == 0 {
+                        queue.uses = Uses::default();
+                    }
                     receipts.insert(owed.session, owed.dot);
                 }
             }
         }
         receipts.into_iter().for_each(|(session, dot)| context.tell_device(session, ToDevice::Receipt(dot)));
-    }
-}
-
-/// A device may use only units that were granted to it. Its rights came in a cut that this server's includes.
-///
-/// Using them *twice* is not refused. Both sales have been made, so both are kept, and an alarm is raised.
-fn check_use(edit: &Edit, identity: &Identity, context: &Context) -> Result<(), Trouble> {
-    let (Op::Spend(units) | Op::HandBack(units)) = &edit.op else { return Ok(()) };
-    let is_under_own_prefix = || edit.key.starts_with(&Right::prefix_of_device(identity.device));
-    let may_be_gone = || {
-        let retired = context.state.row(identity.home, &Right::retired_key(identity.device));
-        retired.map(|row| row.count > 0 || context.topology.incarnation.is_restored())
-    };
-    match context.state.system_value::<Right>(edit.scope, &edit.key)? {
-        Some(right) if right.device == identity.device && units.is_subset(&right.units) => Ok(()),
-        // It was retired, and this is an old outbox or a second use. Or a restore lost it, and the sale is kept.
-        None if is_under_own_prefix() && may_be_gone()? => Ok(()),
-        _ => Err(format!("these units of {} were never granted to this device", edit.key).into()),
     }
 }

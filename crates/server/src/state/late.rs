@@ -49,6 +49,12 @@ impl State {
         Ok(self.mark(home, writer)?.max(late))
     }
 
+    /// Whether a device's home has merged a group under this dot, late or not.
+    pub fn is_merged(&self, home: Scope, dot: Dot) -> Result<bool> {
+        Ok(dot.sequence <= self.mark(home, dot.writer)?
+            || (self.incarnation.is_restored() && self.mark(home, of_group(dot))? > 0))
+    }
+
     /// Whether a scope would skip this group, once `marks` are written.
     pub(super) fn has_merged(&self, scope: Scope, dot: Dot, marks: &Marks) -> Result<bool> {
         Ok(dot.sequence <= self.coming_mark(scope, dot.writer, marks)?

@@ -27,8 +27,8 @@ pub(crate) struct Applied {
     pub marks: Vec<Dot>,
     /// The scopes whose devices must be sent their shapes afresh.
     pub mended: Vec<Scope>,
-    /// The scopes that met a second, different group under some dot.
-    pub forged: Vec<Scope>,
+    /// The scopes that met a second, different group under a dot.
+    pub forged: Vec<(Scope, Dot)>,
     pub groups: u64,
     pub double_spends: u64,
 }
@@ -84,7 +84,7 @@ impl State {
         let (mut fresh, mut is_forged) = (Vec::new(), None);
         for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
             if *is_forged.get_or_insert_with(|| self.namesakes.meet(group)) {
-                applied.forged.push(scope);
+                applied.forged.push((scope, dot));
             }
             let note = if is_late { Self::note_late } else { Self::advance_mark };
             if note(self, scope, dot, marks)? {

@@ -26,7 +26,7 @@ pub(crate) use merge::Applied;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
 use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
-use serde::de::DeserializeOwned;
+pub(crate) use uses::may_be_lost;
 
 use self::history::History;
 use self::kept::Kept;
@@ -97,7 +97,7 @@ impl State {
             frontier,
             position: None,
             cached_marks: HashMap::default(),
-            namesakes: Namesakes::new(),
+            namesakes: Namesakes::default(),
             tombstones,
             incarnation: Incarnation::FIRST,
         };
@@ -189,14 +189,6 @@ impl State {
     pub fn row(&self, scope: Scope, key: &str) -> Result<Row> {
         let stored = layout::load::<(Stamp, Row)>(&*self.store, &layout::row(scope, key))?;
         Ok(stored.map(|(_, row)| row).unwrap_or_default())
-    }
-
-    /// The decoded value of a row that only a seam writes.
-    pub fn system_value<T: DeserializeOwned>(&self, scope: Scope, key: &str) -> Result<Option<T>> {
-        self.row(scope, key)?
-            .value()
-            .map(|bytes| codec::decode(bytes).map_err(Volume::State.damaged()))
-            .transpose()
     }
 
     /// Visits the rows with a prefix that come after the key `after`, in order, tombstones included.

@@ -2,38 +2,73 @@
 //!
 //! Every host meets both in the log, and merges only the first. So one host can tell, even under load, and even if
 //! the host that merged the other is gone before their digests can be compared.
+//!
+//! Groups are forgotten oldest first, and hashed with a secret key. So a forger can neither choose what is forgotten,
+//! nor make two groups look alike.
 
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use foldhash::quality::RandomState;
 use seamline_core::{Group, codec};
-use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_64;
 
-/// About how many groups are remembered. They take 16 bytes each.
-const SLOTS: usize = 1 << 18;
+use super::State;
 
-/// The hashes of recent groups' dots and edits. A later group may take an earlier one's slot.
+/// At least so many groups are remembered, and at most twice as many, in about 9 MiB.
+const GROUPS_REMEMBERED: usize = 200_000;
+
+/// The hashes of recent groups' edits, by the hashes of their dots.
+#[derive(Default)]
 pub(super) struct Namesakes {
-    slots: Vec<[u64; 2]>,
+    newer: HashMap<u64, u64>,
+    older: HashMap<u64, u64>,
+    /// Differs between runs, which changes no answer.
+    key: RandomState,
     buffer: Vec<u8>,
 }
 
 impl Namesakes {
-    pub fn new() -> Self {
-        Self { slots: vec![[0; 2]; SLOTS], buffer: Vec::new() }
-    }
-
     /// Notes a group. Returns whether a different one is known to have come by under its dot.
     pub fn meet(&mut self, group: &Group) -> bool {
-        let (name, edits) = (self.hash(&group.dot), self.hash(&group.edits));
-        let slot = &mut self.slots[name as usize % SLOTS];
-        if slot[0] != name {
-            *slot = [name, edits];
+        if self.newer.len() >= GROUPS_REMEMBERED {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
         }
-        slot[1] != edits
-    }
-
-    fn hash<T: Serialize>(&mut self, value: &T) -> u64 {
         self.buffer.clear();
-        self.buffer = codec::encode_onto(std::mem::take(&mut self.buffer), value);
-        xxh3_64(&self.buffer)
+        self.buffer = codec::encode_onto(std::mem::take(&mut self.buffer), &group.edits);
+        let (name, edits) = (self.key.hash_one(group.dot), self.key.hash_one(&self.buffer));
+        let first = self.older.get(&name).unwrap_or_else(|| self.newer.entry(name).or_insert(edits));
+        *first != edits
+    }
+}
+
+impl State {
+    /// Whether a different group is known to have been merged under this one's dot.
+    pub fn has_namesake(&self, group: &Group) -> bool {
+        let Namesakes { newer, older, key, .. } = &self.namesakes;
+        let name = key.hash_one(group.dot);
+        let first = older.get(&name).or_else(|| newer.get(&name));
+        first.is_some_and(|&first| first != key.hash_one(codec::encode(&group.edits)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{Dot, Edit, Op, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn no_choice_of_dots_makes_a_recent_group_forgotten() {
+        let home = "north".parse().unwrap();
+        let group = |sequence, amount| Group {
+            dot: Dot { writer: WriterId([0; 10]), sequence },
+            home,
+            edits: vec![Edit { scope: home, key: "count".into(), op: Op::Add(amount) }],
+        };
+        let (mut namesakes, count) = (Namesakes::default(), GROUPS_REMEMBERED as u64);
+        assert!((0..count + count / 2).all(|sequence| !namesakes.meet(&group(sequence, 1))));
+        assert!((count / 2..count + count / 2).all(|sequence| namesakes.meet(&group(sequence, 2))));
+        assert!(!namesakes.meet(&group(count, 1)));
     }
 }

@@ -12,7 +12,7 @@ use seamline_core::rights::{Grant, Right};
 use seamline_core::{Dot, Incarnation, Op, Row, Units, codec};
 
 /// Whether a key is that of a right which was granted before the cluster's last restore.
-pub(super) fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
+pub(crate) fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
     let is_earlier = |(_, number): (_, u64)| number >> Grant::PLACE_BITS < incarnation.first_sequence();
     incarnation.is_restored() && Right::parse_key(key).is_some_and(is_earlier)
 }
@@ -36,6 +36,9 @@ pub(super) fn merge(row: &mut Row, dot: Dot, op: &Op, may_be_lost: bool) -> bool
             return !units.is_empty();
         }
         is_second = row.usage.as_ref().is_some_and(|usage| !(&usage.used() & units).is_empty());
+    }
+    if let Op::ConfirmHandBack(units) = op {
+        is_second = !row.not_handed_back(units).is_empty();
     }
     row.merge(dot, op);
     is_second

@@ -10,6 +10,8 @@ use seamline_server::{Event, SessionId};
 
 use super::World;
 
+/// The forger. Its one life is `LifeId(0)`.
+pub(crate) const FORGER: DeviceId = DeviceId(1);
 /// The forger's sessions. No wire ever has such a number.
 const SESSIONS: Range<u64> = 1 << 63..u64::MAX;
 
@@ -25,25 +27,30 @@ impl World {
             (self.dice.pick(&self.plan.homes).expect("there is a device"), RunId(self.dice.number()));
         let scope = self.dice.one_of([home, topology.root]);
         for server in self.dice.shuffled(topology.hosts(home)).into_iter().take(self.dice.within(2..=3)) {
-            let (session, edits) =
-                (SessionId(self.dice.within(SESSIONS)), forged_edits((scope, prefix), run, server));
-            let identity = Identity { device: DeviceId(1), name: "forger".into(), home, role: Role::Member };
-            let hello = Hello {
-                shown: None,
-                shapes: Vec::new(),
-                runs: vec![run],
-                late_runs: 0,
-                life: LifeId(0),
-                incarnation: topology.incarnation,
-                topology_version: 0,
-            };
-            for event in [
-                Event::Connected(session, identity, Default::default()),
-                Event::Device(session, ToServer::Hello(hello)),
-                Event::Device(session, ToServer::Upload(Upload { run, first: 1, groups: vec![edits] })),
-            ] {
-                self.tell_server(server, event);
-            }
+            let groups = vec![forged_edits((scope, prefix), run, server)];
+            self.say_as_forger((server, home), run, ToServer::Upload(Upload { run, first: 1, groups }));
+        }
+    }
+
+    /// Connects to a host of `home`, and sends it one message.
+    pub fn say_as_forger(&mut self, (server, home): (ServerId, Scope), run: RunId, message: ToServer) {
+        let session = SessionId(self.dice.within(SESSIONS));
+        let identity = Identity { device: FORGER, name: "forger".into(), home, role: Role::Member };
+        let hello = Hello {
+            shown: None,
+            shapes: Vec::new(),
+            runs: vec![run],
+            late_runs: 0,
+            life: LifeId(0),
+            incarnation: self.plan.topology.incarnation,
+            topology_version: 0,
+        };
+        for event in [
+            Event::Connected(session, identity, Default::default()),
+            Event::Device(session, ToServer::Hello(hello)),
+            Event::Device(session, message),
+        ] {
+            self.tell_server(server, event);
         }
     }
 }

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 pub(crate) use access::AccessChange;
 pub(crate) use faults::Fault;
+pub(crate) use forger::FORGER;
 pub(crate) use operator::Change;
 use seamline_core::ServerId;
 use seamline_device::Witness;

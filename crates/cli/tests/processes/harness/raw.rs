@@ -64,7 +64,7 @@ impl RawDevice {
 
     /// The same, or one in which it may only upload.
     pub async fn greeted(&self, cluster: &Cluster, server: u16) -> (RawSession<ToServer>, Option<Bar>) {
-        let hello = Hello {
+        let mut hello = Hello {
             shown: None,
             shapes: Vec::new(),
             runs: vec![RUN],
@@ -77,10 +77,12 @@ impl RawDevice {
             loop {
                 let mut session = self.connect(cluster, server).await;
                 session.sender.send(&ToServer::Hello(hello.clone())).await.unwrap();
-                match session
-                    .until(|message| matches!(message, ToDevice::Welcome | ToDevice::Barred(_)))
-                    .await
-                {
+                let is_answer = |message: &ToDevice| {
+                    matches!(message, ToDevice::Welcome | ToDevice::Barred(_))
+                        || matches!(message, ToDevice::Topology(it) if it.incarnation != hello.incarnation)
+                };
+                match session.until(is_answer).await {
+                    Ok(ToDevice::Topology(topology)) => hello.incarnation = topology.incarnation,
                     Ok(ToDevice::Barred(bar)) => return (session, Some(bar)),
                     Ok(_) => return (session, None),
                     Err(_) => {}
@@ -92,7 +94,18 @@ impl RawDevice {
 
     /// Uploads its first group until the server either takes it or rejects it.
     pub async fn upload(&self, cluster: &Cluster, server: u16, edits: Vec<Edit>) -> Result<(), String> {
-        let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups: vec![edits] });
+        self.upload_at(cluster, server, 1, edits).await
+    }
+
+    /// The same for the group with this sequence number.
+    pub async fn upload_at(
+        &self,
+        cluster: &Cluster,
+        server: u16,
+        first: u64,
+        edits: Vec<Edit>,
+    ) -> Result<(), String> {
+        let upload = ToServer::Upload(Upload { run: RUN, first, groups: vec![edits] });
         in_time("a verdict on a group", async {
             loop {
                 let (mut session, _) = self.greeted(cluster, server).await;

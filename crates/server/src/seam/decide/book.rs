@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use seamline_core::rights::{Grant, Item, Loan, Right};
-use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Version, WriterId, codec};
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
 use serde::Serialize;
 
 use super::Booked;
@@ -41,6 +41,8 @@ pub struct Draft<'a> {
     items: BTreeMap<String, Item>,
     changed_items: BTreeSet<String>,
     edits: BTreeMap<(Scope, String), Op>,
+    /// By each right's scope and key. They go before the other edits, which may retire the right.
+    confirmations: BTreeMap<(Scope, String), Units>,
     pub(super) bytes: usize,
     grants: u16,
     pub(super) recalls: BTreeMap<String, Recall>,
@@ -83,8 +85,8 @@ impl Book {
 
     /// Opens the next decision.
     pub fn draft<'a>(&'a mut self, cut: &'a dyn Rows) -> Draft<'a> {
-        let (items, changed_items, edits, recalls) = Default::default();
-        Draft { book: self, cut, items, changed_items, edits, bytes: 0, grants: 0, recalls }
+        let (items, changed_items, edits, confirmations, recalls) = Default::default();
+        Draft { book: self, cut, items, changed_items, edits, confirmations, bytes: 0, grants: 0, recalls }
     }
 }
 
@@ -111,7 +113,7 @@ impl Draft<'_> {
         if self.edits.is_empty() {
             return None;
         }
-        let Self { book, edits, .. } = self;
+        let Self { book, edits, confirmations, .. } = self;
         book.sequence += 1;
         let mut keys = Vec::new();
         for ((_, key), op) in edits.iter().filter(|((scope, _), _)| *scope == book.scope) {
@@ -119,10 +121,12 @@ impl Draft<'_> {
             keys.push(key.clone());
         }
         book.written.push_back((book.sequence, keys));
+        let confirmations =
+            confirmations.into_iter().map(|(place, units)| (place, Op::ConfirmHandBack(units)));
         Some(Group {
             dot: Dot { writer: book.writer, sequence: book.sequence },
             home: book.scope,
-            edits: edits.into_iter().map(|((scope, key), op)| Edit { scope, key, op }).collect(),
+            edits: confirmations.chain(edits).map(|((scope, key), op)| Edit { scope, key, op }).collect(),
         })
     }
 
@@ -268,6 +272,14 @@ impl Draft<'_> {
         }
         self.bytes += value.len();
         self.edit(scope, key, Op::Revise(value));
+    }
+
+    /// Tells a holder's home which units of a right were freed on the holder's word.
+    pub(super) fn confirm_hand_back(&mut self, home: Scope, grant: &Grant, units: &Units) {
+        let key = grant.right_key();
+        self.bytes += key.len() + codec::encoded_len(units);
+        let confirmed = self.confirmations.entry((home, key)).or_default();
+        *confirmed = &*confirmed | units;
     }
 
     /// Forgets the right of a loan whose units are all back. Only a device that has had one forgotten can then pass

@@ -89,7 +89,10 @@ impl Draft<'_> {
 
     /// Counts as sold what a device sold before it heard of the restore, so that it cannot be released.
     pub(super) fn take_late_sale(&mut self, Return { grant, sold, .. }: &Return) {
-        let key = Loan::closed_key(grant);
+        if grant.scope != self.scope() {
+            return;
+        }
+        let (key, first_unit) = (Loan::closed_key(grant), self.restoration().first_unit);
         let mut loan = self.read(&key).unwrap_or_else(|| Loan {
             grant: grant.clone(),
             // These serve to recall a right, and this one is gone.
@@ -100,6 +103,8 @@ impl Draft<'_> {
             terms: Terms::ForNow,
         });
         let Some(item) = self.item(&grant.item).filter(|_| loan.grant == *grant) else { return };
+        // No right from before the restore is to counted units that were added since. A seat may have been added again.
+        let sold = &if item.seated { sold.clone() } else { sold & &Units::from(0..first_unit) };
         let taken = sold & &(&item.frozen | &item.free);
         let missing = &(sold - &taken) - &loan.out;
         let twice =
@@ -124,6 +129,8 @@ impl Draft<'_> {
     fn units_out(&mut self, name: &str) -> Units {
         let own = [Loan::open_prefix(name), Loan::closed_prefix(name)].map(|it| self.read_all::<Loan>(&it));
         let loans: Vec<_> = own.into_iter().flatten().chain(self.loans_of_ended_slices(name)).collect();
+        // Reading them is work too, so a decision takes few late sales that need this.
+        self.bytes += codec::encoded_len(&loans);
         let away = self.item(name).map(|item| item.deal.away()).unwrap_or_default();
         loans.iter().flat_map(|loan| loan.out.ranges()).chain(away.ranges()).collect()
     }

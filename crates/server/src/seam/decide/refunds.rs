@@ -1,7 +1,7 @@
 //! Refunds: any device may ask that units go back on sale, but only those that were sold do.
 //!
 //! Freeing a unit that its holder can still sell would sell it twice. Only the holder's home knows what is sold, so
-//! a lender that is not that home passes the refund on, and gets back a plain return. A refund comes after the sale
+//! a lender that is not that home passes the refund on, and gets back a checked one. A refund comes after the sale
 //! that it refunds, and so does each of those decisions: whichever seam checks it has the sale in its cut.
 //!
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
@@ -39,11 +39,14 @@ impl Draft<'_> {
     }
 
     fn vouch_for(&mut self, returned: &Return) {
-        let edit = returned.edit();
-        if edit.scope == self.scope() {
+        if returned.grant.lender == self.scope() {
             self.take_return(returned);
         } else if !returned.units.is_empty() {
-            self.edit(edit.scope, edit.key, edit.op);
+            self.put(
+                returned.grant.lender,
+                returned.checked_refund_key(),
+                Some(codec::encode(returned).into()),
+            );
         }
     }
 }

@@ -3,9 +3,16 @@
 //! A return frees what it names *and* is still out on its grant. A freed unit is never out on that grant
 //! again, so acting on a return twice, or on two that overlap, frees each unit once. One that matches no
 //! loan is just removed. That rests on the loan alone, so when its last unit is back, the right is retired too.
+//!
+//! A hand-back is two edits in two scopes: the return to the lender, and the use of the right at the holder's home. A
+//! device that gives one dot to two groups can have the first merged without the second. The lender cannot tell, and
+//! asking the home would lengthen every recall. So it frees the units, and *confirms* that to the right, which raises
+//! the alarm unless it shows them handed back. The forger gains no more than by using the right twice.
 
-use seamline_core::rights::{Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return};
-use seamline_core::{Op, codec};
+use seamline_core::rights::{
+    CHECKED_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return,
+};
+use seamline_core::{Op, Scope, Units, codec};
 
 use super::claims::{count_in, count_out};
 use super::dealing::{Outlook, withhold};
@@ -29,8 +36,10 @@ impl Draft<'_> {
             {
                 if key.starts_with(REFUND_PREFIX) {
                     self.take_refund(returned);
-                } else {
+                } else if key.starts_with(CHECKED_REFUND_PREFIX) {
                     self.take_return(&returned);
+                } else if let Some((home, freed)) = self.take_return(&returned) {
+                    self.confirm_hand_back(home, &returned.grant, &freed);
                 }
             }
         }
@@ -45,12 +54,14 @@ impl Draft<'_> {
     }
 
     /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.
-    pub(super) fn take_return(&mut self, returned: &Return) {
+    /// Returns the holder's home and the units, if it put any on sale.
+    pub(super) fn take_return(&mut self, returned: &Return) -> Option<(Scope, Units)> {
         let is_from_before_a_restore = self.restoration().came_after(&returned.grant);
         let is_lender = returned.grant.lender == self.scope();
         if is_from_before_a_restore && is_lender && returned.grant.scope != self.scope() {
             // The restore moved this slice's loans to the root.
-            return self.put(returned.grant.scope, returned.key(), Some(codec::encode(returned).into()));
+            self.put(returned.grant.scope, returned.key(), Some(codec::encode(returned).into()));
+            return None;
         }
         if is_from_before_a_restore && !returned.sold.is_empty() {
             self.take_late_sale(returned);
@@ -61,15 +72,16 @@ impl Draft<'_> {
             (Loan::open_key(name, *holder, *claim), Loan::closed_key(&returned.grant));
         // Reading the item first lets an audit put its loans straight.
         self.item(name);
-        let Some((mut loan, was_open)) = self.loan(&returned.grant) else { return };
+        let (mut loan, was_open) = self.loan(&returned.grant)?;
         let freed = &returned.units & &loan.out;
         if freed.is_empty() && !(was_open && returned.closes) {
-            return;
+            return None;
         }
 
         let item = self.item_mut(name);
         if was_open && count_out(item, &loan).is_none() {
-            return self.cut.reject(&open_key);
+            self.cut.reject(&open_key);
+            return None;
         }
         loan.out = &loan.out - &freed;
         let unlent = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
@@ -90,5 +102,6 @@ impl Draft<'_> {
             self.retire(&loan);
         }
         self.audit_if_out_twice(name, &freed);
+        (!freed.is_empty() && !is_from_before_a_restore).then_some((loan.home, freed))
     }
 }

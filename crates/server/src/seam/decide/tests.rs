@@ -326,7 +326,8 @@ proptest! {
                 Step::Return { right, first, count, closes, is_forged } => {
                     let rights = seam.cut.scan(RIGHT_PREFIX);
                     let Some((_, row)) = rights.get(right % rights.len().max(1)) else { continue };
-                    let (Right { mut grant, .. }, _) = Right::from_row(row).unwrap();
+                    // These returns come with no use, so a retired right leaves an alarm.
+                    let Some((Right { mut grant, .. }, _)) = Right::from_row(row) else { continue };
                     grant.number += u64::from(is_forged);
                     seam.give_back(&grant, (first..first.saturating_add(count)).into(), closes);
                 }
@@ -393,4 +394,20 @@ fn a_recall_does_not_make_the_last_units_seem_plenty() {
     }
     seam.claim(21, &Claim { extra: 100, ..claim(1, Want::Count(1)) });
     assert_eq!(seam.right(21).units.len(), 1);
+}
+
+#[test]
+fn a_hand_back_that_only_the_lender_merged_raises_the_alarm() {
+    for (is_forged, count) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let mut seam = Seam::with(Supply::Count(count));
+        seam.claim(1, &claim(1, Want::Count(count)));
+        let Right { grant, units, .. } = seam.right(1);
+        let unit = units.lowest(1);
+        let op = if is_forged { Op::Spend(unit.clone()) } else { Op::HandBack(unit.clone()) };
+        seam.upload(Edit { scope: scope(), key: grant.right_key(), op });
+        seam.upload(Return::new(grant.clone(), unit.clone(), false).edit());
+        assert_eq!(seam.item().free, unit);
+        let twice = seam.cut.row(&grant.right_key()).usage.unwrap_or_default().twice;
+        assert_eq!(twice, if is_forged { unit } else { Units::default() });
+    }
 }

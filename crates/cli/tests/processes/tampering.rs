@@ -1,0 +1,92 @@
+//! A tampered till cannot put a sold unit back on sale unnoticed, nor grow a right's row without limit.
+
+use seamline_core::limits::SCATTER_MAX;
+use seamline_core::protocol::ToServer;
+use seamline_core::rights::{Claim, ClaimId, Return, Right, Want};
+use seamline_core::{Edit, Op, Scope, Units};
+use seamline_device::{Device, Supply};
+
+use crate::harness::*;
+
+/// Creates an item, and has a raw device claim all of it.
+async fn right_to_all(
+    cluster: &Cluster,
+    office: &Device,
+    raw: &RawDevice,
+    scope: Scope,
+    count: u64,
+) -> Right {
+    in_time("an item", office.create_item(scope, "pass", Supply::Count(count))).await.unwrap();
+    let want = Want::Count(count);
+    let claim = Claim { id: ClaimId(1), scope, item: "pass".into(), want, extra: 0, for_later: true };
+    let (mut session, mut right) = (raw.welcomed(cluster, 1).await, None);
+    eventually("a right", async || {
+        session.sender.send(&ToServer::Claims(vec![claim.clone()])).await.unwrap();
+        let rights = office.fetch(north(), &[], &[&Right::prefix_of_device(raw.id)]).await.unwrap().entries;
+        right = rights.iter().find_map(|entry| Right::from_row(&entry.row));
+        right.is_some()
+    })
+    .await;
+    right.unwrap().0
+}
+
+fn using(key: &str, op: Op) -> Edit {
+    Edit { scope: north(), key: key.to_owned(), op }
+}
+
+fn hand_back(Right { grant, units, .. }: &Right) -> Vec<Edit> {
+    let returned = Return::new(grant.clone(), units.clone(), true);
+    vec![returned.edit(), using(&grant.right_key(), Op::HandBack(units.clone()))]
+}
+
+/// A sale of every other unit.
+fn scattered_sale(key: &str, first: u64, count: usize) -> Edit {
+    using(key, Op::Spend((first..).step_by(2).take(count).collect()))
+}
+
+#[tokio::test]
+async fn a_second_group_under_one_dot_stays_out_of_the_lanes_and_its_device_is_named() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let right = right_to_all(&cluster, &office, &raw, tour(), 1).await;
+    let sale = vec![using(&right.grant.right_key(), Op::Spend(right.units.clone()))];
+    raw.upload(&cluster, 1, sale.clone()).await.unwrap();
+    raw.upload(&cluster, 1, sale).await.unwrap();
+
+    let reason = raw.upload(&cluster, 1, hand_back(&right)).await.unwrap_err();
+    assert!(reason.contains("a different group has already been merged"), "{reason}");
+    let alarms = output_of(&mut cluster.command("status", "alarms --cluster .")).await;
+    assert!(alarms.contains("Forged Group: raw.") && !alarms.contains("Diverged"), "{alarms}");
+    assert_eq!(office.item_report(tour(), "pass").await.unwrap().unwrap().free, 0);
+}
+
+#[tokio::test]
+async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made_up() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
+    let (real, made_up) = (right.grant.right_key(), format!("{}0", right.grant.right_key()));
+    let refused = async |first, edits, expected| {
+        let reason = raw.upload_at(&cluster, 1, first, edits).await.unwrap_err();
+        assert!(reason.contains(expected), "{reason}");
+    };
+    refused(1, vec![scattered_sale(&real, 0, 2 * SCATTER_MAX)], "too many runs").await;
+    refused(1, vec![scattered_sale(&real, 0, 1); 2], "twice").await;
+    refused(1, vec![scattered_sale(&made_up, 0, 1)], "never granted").await;
+
+    raw.upload(&cluster, 1, hand_back(&right)).await.unwrap();
+    let has_retired = async || {
+        let key = Right::retired_key(raw.id);
+        !office.fetch(north(), &[&key], &[]).await.unwrap().entries.is_empty()
+    };
+    eventually("the right to be retired", has_retired).await;
+    let no_right = using(&Right::prefix_of_device(raw.id), Op::Spend(Units::from(0..1)));
+    refused(2, vec![no_right], "never granted").await;
+    for (sequence, first) in [(2, 0), (3, 1 << 20)] {
+        let sale = vec![scattered_sale(&made_up, first, SCATTER_MAX)];
+        // Server 1 may be a moment behind the office's.
+        let is_taken = async || raw.upload_at(&cluster, 1, sequence, sale.clone()).await.is_ok();
+        eventually("a second use to be kept", is_taken).await;
+    }
+    refused(4, vec![scattered_sale(&made_up, 1 << 21, 1)], "too many runs").await;
+}

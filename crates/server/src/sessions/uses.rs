@@ -1,0 +1,113 @@
+//! What a device may say about rights, checked before its group enters a lane.
+//!
+//! A device may use only units that were granted to it. Its rights came in a cut that this server's includes. Using
+//! them *twice* is not refused: both sales have been made, so both are kept, and an alarm is raised.
+//!
+//! A right that is gone cannot be told from one that never existed, without a row for every right there ever was. So a
+//! device that may have had one can make one up. That only raises the alarm against itself, and the row that holds the
+//! alarm is kept as small as any right's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::limits::SCATTER_MAX;
+use seamline_core::rights::{RETURN_PREFIX, Return, Right};
+use seamline_core::{Edit, Identity, Op, Permit, Units, codec};
+
+use super::Trouble;
+use crate::disk::{Result as DiskResult, Volume};
+use crate::event::Context;
+use crate::state::may_be_lost;
+
+/// One session's uses of rights that no cut has yet.
+#[derive(Default)]
+pub(super) struct Uses {
+    /// For each right that they split up, by how many runs of units.
+    scatter: BTreeMap<String, usize>,
+}
+
+impl Uses {
+    /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
+    pub fn check(&mut self, edits: &[Edit], identity: &Identity, context: &Context) -> Result<(), Trouble> {
+        let mut used = BTreeSet::new();
+        for Edit { key, op, .. } in edits {
+            match op {
+                Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
+                    return Err(format!("one group uses {key} twice").into());
+                }
+                Op::Spend(units) | Op::HandBack(units) => self.check_use(key, units, identity, context)?,
+                Op::Write { value, .. }
+                    if context.topology.incarnation.is_restored() && key.starts_with(RETURN_PREFIX) =>
+                {
+                    let returned = codec::decode(value).map_err(|error| error.to_string())?;
+                    check_return_after_restore(&returned, identity, context)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn check_use(
+        &mut self,
+        key: &str,
+        units: &Units,
+        identity: &Identity,
+        context: &Context,
+    ) -> Result<(), Trouble> {
+        let row = context.state.row(identity.home, key)?;
+        let right = row.value().map(|value| codec::decode::<Right>(value));
+        let granted_runs = match right.transpose().map_err(Volume::State.damaged())? {
+            Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
+                right.units.ranges().len()
+            }
+            None if may_be_gone(key, identity, context)? => 1,
+            _ => return Err(format!("these units of {key} were never granted to this device").into()),
+        };
+        let stored = row.usage.iter().flat_map(|usage| [&usage.spent, &usage.handed_back, &usage.twice]);
+        let stored_runs = stored.map(|units| units.ranges().len()).max().unwrap_or(0);
+        let mut scatter = stored_runs.saturating_sub(granted_runs);
+        if let more @ 1.. = units.ranges().len().saturating_sub(granted_runs) {
+            let unmerged = self.scatter.entry(key.to_owned()).or_default();
+            *unmerged += more;
+            scatter = scatter.max(*unmerged);
+        }
+        if scatter > SCATTER_MAX {
+            return Err(format!("the uses of {key} are split into too many runs of units").into());
+        }
+        Ok(())
+    }
+}
+
+/// Whether a device can have had a right under this key, which has since been retired, or lost by a restore.
+fn may_be_gone(key: &str, identity: &Identity, context: &Context) -> DiskResult<bool> {
+    let has_lender =
+        Right::parse_key(key).is_some_and(|(lender, _)| context.topology.scopes.contains_key(&lender));
+    if !has_lender || !key.starts_with(&Right::prefix_of_device(identity.device)) {
+        return Ok(false);
+    }
+    Ok(may_be_lost(key, context.topology.incarnation)
+        || context.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
+}
+
+/// A restore loses rights, so no server can check a sale from before it. But it can hold the device to its own name,
+/// and to items that it could sell out anyway.
+fn check_return_after_restore(
+    returned: &Return,
+    identity: &Identity,
+    context: &Context,
+) -> Result<(), Trouble> {
+    let (Return { grant, sold, .. }, topology) = (returned, context.topology);
+    if !topology.scopes.contains_key(&grant.scope) {
+        return Err(format!("the cluster has no scope named {}", grant.scope).into());
+    }
+    let may_sell =
+        |permissions| Permit { permissions, ..topology.permit(identity) }.may_sell(grant.scope, &grant.item);
+    let could_have_sold = || {
+        grant.right_key().starts_with(&Right::prefix_of_device(identity.device))
+            && topology.roles.editions(identity.role).iter().any(may_sell)
+    };
+    if !sold.is_empty() && !could_have_sold() {
+        return Err("this device cannot have sold those units before the restore".into());
+    }
+    Ok(())
+}
