@@ -10,14 +10,13 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use seamline_core::rights::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ServerTimings;
 use crate::machine::Exit;
 use crate::network::Lateness;
 use crate::workload::Cause;
-use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, SiteIndex};
+use crate::world::{ActionId, DeviceIndex, ItemIndex, Kind, Line, Node, ReturnedUnit, SiteIndex};
 
 /// The extension of a file of timings, which lies in the record's folder.
 pub const EXTENSION: &str = "timings";
@@ -59,9 +58,12 @@ pub struct DeviceTimings {
     pub device: DeviceIndex,
     /// By their numbers.
     pub actions: Vec<Action>,
+    /// The customers who drew an item that was off the shelf, each as a request for it that was refused on the spot.
+    pub turned_away: Vec<Action>,
     /// How many scheduled actions had nothing to act on, such as a scan before any sale.
     pub idle_turns: u64,
-    /// At a timed gate, when each sale and scan showed. One may be here again, with a later time.
+    /// When each sale and scan showed, at a timed gate or a device that a fault may strike. One may be here again, with
+    /// a later time.
     pub sightings: Vec<(ActionId, f32)>,
     pub spells: Vec<Spell>,
     pub exits: Vec<Exit>,
@@ -89,10 +91,10 @@ pub struct Action {
     pub source: Source,
     /// Whether a confirmed sale had to wait for a grant, if its till said.
     pub has_claimed: Option<bool>,
-    /// Each unit that it was sold: its item, and its number.
+    /// Each unit that it was sold: its item, and its number. A sale whose device died before answering may have some.
     pub taken: Vec<(ItemIndex, u64)>,
     /// Each unit that it gave back: the sale that had it, its item, and its number.
-    pub returned: Vec<(ActionId, ItemIndex, u64)>,
+    pub returned: Vec<ReturnedUnit>,
     /// The site whose gates a sale is for, or whose order is refunded, if that is not the device's own.
     pub other_site: Option<SiteIndex>,
 }
@@ -105,9 +107,26 @@ pub enum Answer {
     /// That it is saved, and final.
     Confirmed,
     Pending,
-    Refused(Refusal),
+    Refused(Reason),
     /// That it made no sense for that sale, such as a second refund, or that the device's disk failed.
     Failed,
+}
+
+/// Why a request was refused. The lab has its own list, so that it can drive older and newer stores alike.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    SoldOut,
+    SeatTaken,
+    /// Nothing free can be reached in time, though there may be units left.
+    #[serde(alias = "held_by_others")]
+    NoneNow,
+    Offline,
+    Unavailable,
+    /// The till did not ask, because it had taken the item off the shelf.
+    OffShelf,
+    #[serde(other)]
+    Other,
 }
 
 /// The farthest place that the rights for an action's lines should have to come from.
@@ -171,6 +190,7 @@ impl DeviceTimings {
         Self {
             device,
             actions,
+            turned_away: Vec::new(),
             idle_turns: 0,
             sightings,
             spells,
@@ -200,6 +220,16 @@ impl Action {
             returned: Vec::new(),
             other_site: None,
         }
+    }
+
+    /// A customer who drew an item that was off the shelf.
+    pub fn turned_away(kind: Kind, at_s: f64, item: ItemIndex, source: Source) -> Self {
+        let answer = Answer::Refused(Reason::OffShelf);
+        Self { answer, answered_s: at_s, wanted: vec![Line::Item(item)], source, ..Self::new(kind, at_s) }
+    }
+
+    pub fn is_turned_away(&self) -> bool {
+        self.answer == Answer::Refused(Reason::OffShelf)
     }
 
     pub fn is_confirmed(&self) -> bool {

@@ -171,7 +171,7 @@ impl<'a> Shop<'a> {
             Kind::Refund => return self.refund(counter, usize::MAX, agenda, score),
             _ => return,
         };
-        let items = counter.shelf.basket(lines, catalog, &mut self.random);
+        let items = counter.shelf.basket(lines, catalog, &mut self.random).items;
         let (seats, items): (Vec<_>, Vec<_>) =
             items.into_iter().partition(|&item| catalog[item].seat.is_some());
         if is_online {

@@ -2,11 +2,10 @@
 //!
 //! Gates print most of the lines, so names are borrowed from the line and never copied.
 
-use seamline_core::rights::Refusal;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::timings::ItemUnits;
+use crate::timings::{ItemUnits, Reason};
 use crate::world::Catalog;
 
 /// An answer or an event.
@@ -41,7 +40,7 @@ pub(super) struct Failure {
 #[derive(Deserialize)]
 pub(super) struct Outcome<'a> {
     pub outcome: Option<&'a str>,
-    pub reason: Option<Refusal>,
+    pub reason: Option<Reason>,
     /// Which line a refusal is about.
     pub index: Option<usize>,
     pub claimed: Option<bool>,
@@ -50,6 +49,29 @@ pub(super) struct Outcome<'a> {
     pub lines: Vec<Units<'a>>,
     #[serde(default)]
     pub ended: Vec<Units<'a>>,
+}
+
+/// The event by which the library says that an item is worth offering again.
+#[derive(Deserialize)]
+pub(super) struct OfferAgain<'a> {
+    pub item: &'a str,
+    /// Which seats of a seat map, if not all.
+    pub seats: Option<Vec<&'a str>>,
+}
+
+/// The answer to `order`.
+#[derive(Deserialize)]
+pub(super) struct FoundOrder<'a> {
+    #[serde(borrow)]
+    pub order: Option<Order<'a>>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Order<'a> {
+    #[serde(default)]
+    pub state: &'a str,
+    #[serde(default, borrow)]
+    pub lines: Vec<Units<'a>>,
 }
 
 /// The answer to `holdings`.

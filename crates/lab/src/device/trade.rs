@@ -1,6 +1,6 @@
 //! The person holding a device: turns each turn of the schedule into a request, from what the device shows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Mutex;
 
 use rand::Rng;
@@ -44,6 +44,10 @@ pub(super) struct Trader {
     random: ChaCha8Rng,
     /// A till's.
     shelf: Option<Shelf>,
+    /// The assortment for which it last prepared.
+    prepared: BTreeSet<ItemIndex>,
+    /// The customers who found an item off the shelf.
+    pub turned_away: Vec<Action>,
     /// The sales that the device has shown in this run, oldest first.
     visible: VecDeque<ActionId>,
 }
@@ -66,7 +70,15 @@ impl Trader {
             _ => None,
         };
         let random = seeded(world.workload.seed, Stream::Choices, device.0 as usize);
-        Self { device, site, random, shelf, visible: VecDeque::new() }
+        Self {
+            device,
+            site,
+            random,
+            shelf,
+            prepared: BTreeSet::new(),
+            turned_away: Vec::new(),
+            visible: VecDeque::new(),
+        }
     }
 
     /// What the device's app asks for each time it starts: its own watch first, then any audits.
@@ -85,10 +97,14 @@ impl Trader {
     }
 
     /// Has a till get ready for its assortment, knowing only its popularity and the till's own mean rate.
-    pub fn preparation(&self, world: &World) -> Option<Value> {
+    /// An item that has left the assortment since the last time gets a rate of 0, which ends its forecast.
+    pub fn preparation(&mut self, world: &World) -> Option<Value> {
         let lines_per_hour = world.lines_per_s(self.device) * 3600.0;
+        let shelf = self.shelf.as_ref()?;
+        let earlier = std::mem::replace(&mut self.prepared, shelf.demand().map(|(item, _)| item).collect());
+        let dropped = earlier.difference(&self.prepared).map(|&item| (item, 0.0));
         // A seat is one of a kind, and many stalls offer it. No till should sit on it.
-        let unseated = self.shelf.as_ref()?.demand().filter(|&(item, _)| world.catalog[item].seat.is_none());
+        let unseated = shelf.demand().chain(dropped).filter(|&(item, _)| world.catalog[item].seat.is_none());
         let items = unseated.map(|(item, share)| {
             let listing = world.catalog.listing(Line::Item(item));
             json!({"scope": world.scope_of(listing.owner), "item": listing.item, "per_hour": lines_per_hour * share})
@@ -96,6 +112,14 @@ impl Trader {
         (lines_per_hour > 0.0).then(
             || json!({"op": "prepare", "items": items.collect::<Vec<_>>(), "hours": World::PREPARE_HOURS}),
         )
+    }
+
+    /// Whether a till's assortment has changed since it last prepared.
+    pub fn has_new_assortment(&self) -> bool {
+        self.shelf.as_ref().is_some_and(|shelf| {
+            shelf.demand().count() != self.prepared.len()
+                || shelf.demand().any(|(item, _)| !self.prepared.contains(&item))
+        })
     }
 
     /// Fills in an action and returns its request, with the sale that it picked. None if there is nothing
@@ -166,13 +190,22 @@ impl Trader {
 
     fn fill_basket(&mut self, world: &World, lines: usize, action: &mut Action) {
         let Some(shelf) = &self.shelf else { return };
-        for item in shelf.basket(lines, &world.catalog, &mut self.random) {
-            let source = match world.catalog[item].owner {
-                _ if shelf.displays(item) && world.catalog[item].seat.is_none() => Source::Assortment,
-                Owner::Site(_) => Source::SiteSeam,
-                Owner::Tour => Source::TourSeam,
-            };
-            action.source = action.source.max(source);
+        let source_of = |item: ItemIndex| match world.catalog[item].owner {
+            _ if shelf.displays(item) && world.catalog[item].seat.is_none() => Source::Assortment,
+            Owner::Site(_) => Source::SiteSeam,
+            Owner::Tour => Source::TourSeam,
+        };
+        let basket = shelf.basket(lines, &world.catalog, &mut self.random);
+        for item in basket.missed {
+            self.turned_away.push(Action::turned_away(
+                action.kind,
+                action.scheduled_s,
+                item,
+                source_of(item),
+            ));
+        }
+        for item in basket.items {
+            action.source = action.source.max(source_of(item));
             action.wanted.push(Line::Item(item));
         }
     }
@@ -202,11 +235,9 @@ impl Trader {
         self.visible.clear();
     }
 
-    /// Stops offering an item that has sold out.
-    pub fn withdraw(&mut self, item: ItemIndex) {
-        if let Some(shelf) = &mut self.shelf {
-            shelf.withdraw(item);
-        }
+    /// A till's shelf.
+    pub fn shelf(&mut self) -> Option<&mut Shelf> {
+        self.shelf.as_mut()
     }
 
     /// Draws others in place of those withdrawn. A till does this only while it is online.
@@ -235,5 +266,31 @@ impl Noticeable {
             .chain(sales.range(..from))
             .copied()
             .find(|sale| world.fleet[sale.device].site != site)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::world::{Device, example_world};
+
+    #[test]
+    fn a_till_prepares_for_its_new_assortment_and_ends_the_forecast_for_what_it_dropped() {
+        let world = example_world("smoke");
+        let mut trader = Trader::new(&world, world.fleet.devices_where(Device::is_till)[0]);
+        let first = trader.preparation(&world).unwrap();
+        assert!(!trader.has_new_assortment());
+
+        let name = &first["items"][0]["item"];
+        trader.shelf().unwrap().withdraw(world.catalog.identify(name.as_str().unwrap(), None).unwrap());
+        trader.refill(&world);
+        assert!(trader.has_new_assortment());
+        let second = trader.preparation(&world).unwrap();
+        let forecasts = second["items"].as_array().unwrap();
+        assert!(forecasts.iter().any(|forecast| forecast["item"] == *name));
+        assert!(
+            forecasts.iter().all(|forecast| (forecast["item"] == *name) == (forecast["per_hour"] == 0.0))
+        );
+        assert!(!trader.has_new_assortment());
     }
 }

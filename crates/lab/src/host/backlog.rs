@@ -57,7 +57,7 @@ async fn stock_up(world: &World, device: &DeviceHandle, sales: usize) -> Result<
         let mut drawn = Vec::new();
         let mut needed = BTreeMap::<ItemIndex, u64>::new();
         for _ in baskets.len()..sales {
-            let basket = shelf.basket(random.random_range(fewest..=most), &world.catalog, &mut random);
+            let basket = shelf.basket(random.random_range(fewest..=most), &world.catalog, &mut random).items;
             for &item in &basket {
                 *needed.entry(item).or_default() += 1;
                 if world.catalog[item].seat.is_some() {

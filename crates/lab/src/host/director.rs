@@ -56,8 +56,20 @@ impl Host {
         let (cut_off, absences) = mpsc::unbounded();
         let finding = absences.map(|(index, nodes)| self.find_stranded(index, nodes));
         let finding = finding.buffer_unordered(world.workload.faults.len().max(1)).concat().map(Ok);
-        let (targets, stranded, ()) = tokio::try_join!(self.follow(cues, cut_off), finding, traffic)?;
+        let (targets, stranded, (), ()) =
+            tokio::try_join!(self.follow(cues, cut_off), finding, traffic, self.keep_tally())?;
         Ok((targets, stranded))
+    }
+
+    /// Adds up all hosts' movements of stock, in each second of traffic.
+    async fn keep_tally(&self) -> Result<()> {
+        let venue = &self.venue;
+        for second in 0..venue.world.workload.duration_s as u32 {
+            venue.clock.reach(second.into()).await;
+            let round = self.board.exchange(&format!("tally-{second}"), &venue.tally.share()).await?;
+            venue.tally.add_round(&round, second.into(), &venue.world.catalog);
+        }
+        Ok(())
     }
 
     /// Each fault that cuts devices off is sent to `cut_off`, once.

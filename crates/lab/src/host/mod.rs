@@ -27,7 +27,7 @@ use crate::plan::Plan;
 use crate::recorder::{Recorder, Recording};
 use crate::timings::HostTimings;
 use crate::workload::Harm;
-use crate::world::{Device, DeviceIndex, Node, World};
+use crate::world::{Device, DeviceIndex, Node, Tally, World};
 use board::Board;
 pub(crate) use progress::Count;
 use progress::Progress;
@@ -63,6 +63,7 @@ pub(crate) struct Venue {
     pub proxy: Proxy,
     pub recorder: Recorder,
     pub noticeable: Noticeable,
+    pub tally: Tally,
     pub progress: Progress,
     network: Network,
     nursery: Arc<Nursery>,
@@ -115,6 +116,7 @@ impl Share {
             cluster: Plan::cluster(&self.prepared, &self.seamline),
             recorder: recording.recorder(),
             noticeable: Noticeable::default(),
+            tally: Tally::default(),
             progress: Progress::new(),
             nursery,
             scratch: self.scratch.clone(),
@@ -193,6 +195,12 @@ impl Host {
 }
 
 impl Venue {
+    /// Whether a device may come under a fault, or begins offline.
+    pub fn may_be_struck(&self, device: DeviceIndex) -> bool {
+        let fleet = &self.world.fleet;
+        self.exposures.contains_key(&Node::Device(device)) || fleet[fleet[device].site].has_backlog
+    }
+
     /// Makes a process's directory, ready for whichever faults may strike it.
     pub fn process(&self, node: Node) -> Result<Process> {
         let directory = self.scratch.join(self.world.fleet.name_of(node));

@@ -167,8 +167,9 @@ async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner) -> Res
 async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
     let world = &venue.world;
     let mut random = seeded(world.workload.seed, Stream::Choices, loader.index.0 as usize);
-    let items =
-        past_sales(world, loader.index).into_iter().flat_map(|(item, count)| (0..count).map(move |_| item));
+    let counts = past_sales(world, loader.index);
+    counts.iter().for_each(|&(item, count)| venue.tally.take(item, count));
+    let items = counts.into_iter().flat_map(|(item, count)| (0..count).map(move |_| item));
     let requests = (0..)
         .zip(items)
         .map(|(number, item)| past_sale(world, ActionId { device: loader.index, number }, item, &mut random));

@@ -8,9 +8,10 @@ use std::ops::Range;
 use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 
+use super::due::Request;
 use super::figures::Figure;
 use super::legs::Leg;
-use super::run::overlap;
+use super::run::{touches, waiting};
 use super::{Report, Run, percentile_ms, worst};
 use crate::timings::{Action, Source};
 use crate::world::{ActionId, DeviceIndex, Job, Kind, SiteIndex};
@@ -19,6 +20,8 @@ use crate::world::{ActionId, DeviceIndex, Job, Kind, SiteIndex};
 const IN_FLIGHT_S_MAX: f64 = 5.0;
 const WORST_SPAN_S: f64 = 5.0;
 const WORST_SPAN_STEP_S: f64 = 0.5;
+/// How much of the time before a flash sale its bystanders are also compared with.
+const BEFORE_FLASH_S: f64 = 20.0;
 
 /// One sale or scan at one gate, neither of which was excused.
 #[derive(Clone, Copy)]
@@ -26,7 +29,7 @@ pub(super) struct Arrival {
     pub tapped_s: f32,
     pub wait_s: f32,
     pub what: What,
-    /// Whether it was on its way during a server fault's window.
+    /// Whether it was on its way during the part of a server fault's window that tap to gate leaves out.
     pub is_in_window: bool,
     pub has_claimed: Option<bool>,
     pub longest_leg: Leg,
@@ -44,6 +47,8 @@ pub(super) struct Arrivals {
     pub by_site: Vec<Vec<Arrival>>,
     /// When the last of the backlog showed at the last gate.
     backlog_visible_s: Option<f64>,
+    /// For each device, when it was under a fault or draining.
+    excuses: Vec<Vec<Range<f64>>>,
 }
 
 impl Arrival {
@@ -63,9 +68,7 @@ impl Arrivals {
         }
         let excuses: Vec<_> = run.devices.iter().map(|timings| run.excuses(timings.device)).collect();
         let at_site = |(site, actions): (usize, &Vec<_>)| {
-            let gates = fleet.devices_where(|gate| {
-                gate.site == SiteIndex(site) && gate.job == Job::Gate { is_timed: true }
-            });
+            let gates = timed_gates(run, site);
             let mut arrivals = Vec::new();
             let backlog_s =
                 worst(gates.into_iter().map(|gate| at_gate(run, &excuses, gate, actions, &mut arrivals)));
@@ -73,7 +76,7 @@ impl Arrivals {
             (arrivals, backlog_s)
         };
         let (by_site, backlog_s): (_, Vec<_>) = bound_for.par_iter().enumerate().map(at_site).unzip();
-        Self { by_site, backlog_visible_s: worst(backlog_s) }
+        Self { by_site, backlog_visible_s: worst(backlog_s), excuses }
     }
 
     pub fn add_figures(&self, run: &Run, report: &mut Report) {
@@ -108,14 +111,44 @@ impl Arrivals {
 
         let flashes = run.flash_spans();
         let is_during = |span: &Range<f64>, arrival: &Arrival| span.contains(&arrival.tapped_s.into());
-        let usual =
-            calm(0.99, &|arrival| arrival.is_sale() && !flashes.iter().any(|span| is_during(span, arrival)));
-        let during =
-            flashes.iter().map(|span| calm(0.99, &|arrival| arrival.is_sale() && is_during(span, arrival)));
-        report.bystander_p99_rise_ms = Figure(worst(during).zip(usual).map(|(during, usual)| during - usual));
+        let is_quiet =
+            |arrival: &Arrival| arrival.is_sale() && !flashes.iter().any(|span| is_during(span, arrival));
+        let usual = calm(0.99, &is_quiet);
+        let rises = flashes.iter().flat_map(|span| {
+            let during = calm(0.99, &|arrival| arrival.is_sale() && is_during(span, arrival));
+            let lead_up = span.start - BEFORE_FLASH_S..span.start;
+            let before = calm(0.99, &|arrival| is_during(&lead_up, arrival) && is_quiet(arrival));
+            [usual, before].map(|baseline| Some(during? - baseline?))
+        });
+        report.bystander_p99_rise_ms = Figure(worst(rises));
 
         report.backlog_visible_s =
             Figure(self.backlog_visible_s.and_then(|at_s| run.since_backlog_returned(at_s)));
+    }
+
+    /// Tap to gate, if each of some requests that were denied had been a sale that never arrived.
+    pub fn served_p99_ms<'a>(&self, run: &Run, denied: impl Iterator<Item = &'a Request<'a>>) -> Option<f64> {
+        let gates: Vec<_> = (0..self.by_site.len()).map(|site| timed_gates(run, site)).collect();
+        let windows = run.excused_windows();
+        let mut never_arrived = vec![0; self.by_site.len()];
+        for &Request { till, action, .. } in denied {
+            let is_excused = |device| self.is_excused(device, &waiting(action));
+            let is_for_own_gates = action.kind == Kind::Sale && action.other_site.is_none();
+            if is_for_own_gates && !is_excused(till) && !touches(&windows, &waiting(action)) {
+                let site = run.world.fleet[till].site.0;
+                never_arrived[site] += gates[site].iter().filter(|&&gate| !is_excused(gate)).count();
+            }
+        }
+        let at_site = |(arrivals, never_arrived): (&Vec<Arrival>, usize)| {
+            let sales = arrivals.iter().filter(|arrival| !arrival.is_in_window && arrival.is_sale());
+            percentile_ms(waits_s(sales).chain(std::iter::repeat_n(f64::INFINITY, never_arrived)), 0.99)
+        };
+        worst(self.by_site.par_iter().zip(never_arrived).map(at_site).collect::<Vec<_>>())
+    }
+
+    /// Whether tap to gate leaves out what a device was doing in a span of time, because of a fault of its own.
+    pub fn is_excused(&self, device: DeviceIndex, span: &Range<f64>) -> bool {
+        touches(&self.excuses[device.0 as usize], span)
     }
 
     fn at_worst_site(&self, share: f64, test: impl Fn(&Arrival) -> bool + Sync) -> Option<f64> {
@@ -145,6 +178,12 @@ impl Arrivals {
     }
 }
 
+fn timed_gates(run: &Run, site: usize) -> Vec<DeviceIndex> {
+    run.world
+        .fleet
+        .devices_where(|gate| gate.site == SiteIndex(site) && gate.job == Job::Gate { is_timed: true })
+}
+
 /// Adds one gate's arrivals. Returns when it had shown the whole backlog, if its site had one.
 fn at_gate(
     run: &Run,
@@ -156,7 +195,7 @@ fn at_gate(
     let sightings = &run.device(gate).sightings;
     let mut first_seen = HashMap::with_capacity(sightings.len());
     first_seen.extend(sightings.iter().rev().copied());
-    let windows = run.fault_windows();
+    let windows = run.excused_windows();
     let mut backlog_s = None;
     for &(id, action) in actions.iter().filter(|(id, _)| id.device != gate) {
         let seen_s = first_seen.get(&id).map_or(f64::INFINITY, |&seen_s| seen_s.into());
@@ -170,7 +209,7 @@ fn at_gate(
             _ => What::Sale(action.source),
         };
         let on_its_way = action.scheduled_s..seen_s.min(action.scheduled_s + IN_FLIGHT_S_MAX);
-        let touches = |spans: &[Range<f64>]| spans.iter().any(|span| overlap(span, &on_its_way));
+        let touches = |spans: &[Range<f64>]| touches(spans, &on_its_way);
         if !touches(&excuses[id.device.0 as usize]) && !touches(&excuses[gate.0 as usize]) {
             let (tapped_s, wait_s) = (action.scheduled_s as f32, (seen_s - action.scheduled_s) as f32);
             arrivals.push(Arrival {

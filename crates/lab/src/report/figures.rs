@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, cost, legs, strain, tills};
+use super::{Arrivals, Run, catch_up, cost, legs, refusals, strain, tills};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -22,12 +22,19 @@ pub struct Report {
     pub reduced: bool,
     pub edits_per_s: Figure,
     pub tap_to_answer_p99_ms: Figure,
+    pub live_answer_p99_ms: Figure,
     pub tap_to_gate_p50_ms: Figure,
     pub tap_to_gate_p99_ms: Figure,
+    pub served_p99_ms: Figure,
     pub scan_to_gate_p99_ms: Figure,
     pub fault_window_p99_ms: Figure,
+    pub catch_up_p99_ms: Figure,
     pub offline_fill: Figure,
+    pub due_fill: Figure,
     pub false_refusals: Figure,
+    pub idle_refusals: Figure,
+    pub due_refused: Figure,
+    pub passed_over_p99_ms: Figure,
     pub stranded_units: Option<u64>,
     pub leaked_units: Option<u64>,
     pub flash_sold: Figure,
@@ -76,9 +83,11 @@ impl Report {
         let faults = struck
             .map(|(fault, nodes)| format!("{} s: {} {}", fault.at_s, fault.harm, run.world.describe(nodes)));
         report.note("faults", faults.collect::<Vec<_>>());
-        tills::add_figures(run, &mut report);
+        tills::add_figures(run, arrivals, &mut report);
         arrivals.add_figures(run, &mut report);
         legs::add_figures(run, arrivals, &mut report);
+        refusals::add_figures(run, arrivals, &mut report);
+        catch_up::add_figures(run, &mut report);
         cost::add_figures(run, &mut report);
         strain::add_figures(run, &mut report);
         report
@@ -94,7 +103,7 @@ impl Report {
 
     pub(super) fn compare_with(&mut self, expect: &BTreeMap<String, Bound>) {
         let figures = self.figures();
-        let missed = expect.iter().filter(|(key, bound)| !bound.admits(&figures[*key]));
+        let missed = expect.iter().filter(|(key, bound)| !bound.admits(key, &figures[*key]));
         self.missed = missed
             .map(|(key, bound)| format!("{key} is {}, expected {bound}", show(&figures[key])))
             .collect();

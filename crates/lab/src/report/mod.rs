@@ -4,11 +4,15 @@
 //! record's folder alone.
 
 mod arrivals;
+mod catch_up;
 mod chart;
 mod cost;
+mod due;
 mod figures;
 mod legs;
 mod page;
+mod reach;
+mod refusals;
 mod run;
 mod stock;
 mod strain;
@@ -44,7 +48,7 @@ pub fn judge(record: &Path, output: &Path, show_early: impl FnOnce(&Report)) -> 
     report.note("at_rest", verdict.unrest.is_empty());
     report.note("evidence_gaps", verdict.gaps.len());
     report.note("edits_lost_with_devices", verdict.edits_lost_with_devices);
-    report.compare_with(&run.world.workload.expect);
+    report.compare_with(&run.world.workload.bounds());
 
     write(output, serde_json::to_string_pretty(&report)? + "\n")?;
     write(&output.with_extension("html"), page::render(&run, &arrivals, &report, &verdict.to_string())?)?;

@@ -64,7 +64,7 @@ pub(super) fn render(
 
 /// The main figures, each marked if the workload expects something of it.
 fn tiles(run: &Run, report: &Report, page: &mut String) -> fmt::Result {
-    let expect = &run.world.workload.expect;
+    let expect = run.world.workload.bounds();
     let mut figures: Vec<_> =
         report.headlines().filter(|(key, value)| !value.is_null() || expect.contains_key(key)).collect();
     let is_promise = |key: &str| ["violations", "converged"].contains(&key);
@@ -72,7 +72,7 @@ fn tiles(run: &Run, report: &Report, page: &mut String) -> fmt::Result {
     writeln!(page, r#"<div class="tiles">"#)?;
     for (key, value) in figures {
         let (class, remark) = match expect.get(&key) {
-            Some(bound) if bound.admits(&value) => ("met", format!("✓ {bound}")),
+            Some(bound) if bound.admits(&key, &value) => ("met", format!("✓ {bound}")),
             Some(bound) => ("missed", format!("✗ expected {bound}")),
             None if !is_promise(&key) => ("", String::new()),
             None if value == 0 || value == Value::Bool(true) => ("met", "✓ promised".into()),

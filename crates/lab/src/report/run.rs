@@ -9,13 +9,18 @@ use rayon::prelude::*;
 use crate::cluster::ServerTimings;
 use crate::plan::Plan;
 use crate::timings::{Action, Answer, DeviceTimings, EXTENSION, HostTimings, Spell};
-use crate::workload::{Cause, Harm};
+use crate::workload::{Cause, Fault, Harm};
 use crate::world::{ActionId, DeviceIndex, Node, World};
 
 /// A device that is back from a fault is excused until its backlog has receipts, but for no longer than this.
 const DRAINING_S_MAX: f64 = 30.0;
 /// A server fault's window stays open this long after the fault.
 const AFTERMATH_S: f64 = 5.0;
+/// A server fault that never ends, or a change of a server's clock, excuses slow sales for only this long.
+const ADJUSTING_S: f64 = 5.0;
+/// A request that is still pending after this long is as good as refused. A refusal is false only if the
+/// units were still there this long after it.
+pub(super) const GRACE_S: f64 = 5.0;
 
 pub(super) struct Run {
     pub world: World,
@@ -88,8 +93,23 @@ impl Run {
         spells.any(|spell| test(self.harm(spell.cause)) && overlap(&(spell.from_s..spell.until_s), &span))
     }
 
+    /// Whether a till could be expected to answer: it was not stopped between the tap and its answer.
+    pub fn could_answer(&self, till: DeviceIndex, action: &Action) -> bool {
+        !self.was_under(till, waiting(action), |harm| harm.kills() || harm == Harm::Pause)
+    }
+
+    /// Whether a till could reach a server from the tap until its answer.
+    pub fn is_connected(&self, till: DeviceIndex, action: &Action) -> bool {
+        !self.was_under(till, waiting(action), Harm::cuts_off)
+    }
+
     /// The times at which a device was under a fault, or draining the backlog of one.
     pub fn excuses(&self, device: DeviceIndex) -> Vec<Range<f64>> {
+        self.excuses_for(device, |_| true)
+    }
+
+    /// The same, for the harms that pass a test.
+    pub fn excuses_for(&self, device: DeviceIndex, test: impl Fn(Harm) -> bool) -> Vec<Range<f64>> {
         let timings = self.device(device);
         let drained_s = |spell: &Spell| {
             let is_backlog = |action: &&Action| {
@@ -99,7 +119,8 @@ impl Run {
             let receipts = timings.actions.iter().filter(is_backlog).map(|action| action.received_s);
             receipts.fold(spell.until_s, f64::max).min(spell.until_s + DRAINING_S_MAX)
         };
-        timings.spells.iter().map(|spell| spell.from_s..drained_s(spell)).collect()
+        let spells = timings.spells.iter().filter(|spell| test(self.harm(spell.cause)));
+        spells.map(|spell| spell.from_s..drained_s(spell)).collect()
     }
 
     /// From the start of each server fault until a little after its end.
@@ -108,8 +129,22 @@ impl Run {
         on_servers.map(|fault| fault.at_s..fault.until_s(self.duration_s()) + AFTERMATH_S).collect()
     }
 
+    /// The parts of those windows that tap to gate leaves out.
+    pub fn excused_windows(&self) -> Vec<Range<f64>> {
+        let on_servers = self.world.workload.faults.iter().filter(|fault| fault.target.is_server());
+        let excused = |(fault, window): (&Fault, Range<f64>)| {
+            let is_lasting = fault.for_s.is_none() || matches!(fault.harm, Harm::Clock { .. });
+            if is_lasting { fault.at_s..fault.at_s + ADJUSTING_S } else { window }
+        };
+        on_servers.zip(self.fault_windows()).map(excused).collect()
+    }
+
+    pub fn backlog_returned_s(&self) -> Option<f64> {
+        Some(self.world.workload.backlog.as_ref()?.returns_at_s.min(self.duration_s()))
+    }
+
     pub fn since_backlog_returned(&self, at_s: f64) -> Option<f64> {
-        Some(at_s - self.world.workload.backlog.as_ref()?.returns_at_s.min(self.duration_s()))
+        Some(at_s - self.backlog_returned_s()?)
     }
 
     /// When each flash sale ran.
@@ -117,6 +152,16 @@ impl Run {
         let flashes = self.world.workload.flashes.iter();
         flashes.map(|flash| flash.at_s..(flash.at_s + flash.for_s).min(self.duration_s())).collect()
     }
+}
+
+/// From a tap until its reply, or until it is as good as refused.
+pub(super) fn waiting(action: &Action) -> Range<f64> {
+    action.scheduled_s..action.answered_s.min(action.scheduled_s + GRACE_S)
+}
+
+/// Whether any of some spans has a moment in common with another.
+pub(super) fn touches(spans: &[Range<f64>], other: &Range<f64>) -> bool {
+    spans.iter().any(|span| overlap(span, other))
 }
 
 /// Whether two spans have a moment in common. An empty span counts as the moment at which it starts.

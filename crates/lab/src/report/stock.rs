@@ -1,7 +1,7 @@
-//! How many units of each item were beyond reach at each moment, as the answers to clients tell it.
+//! What happened to each unit, as the answers to clients tell it: when it was sold, refunded and stranded.
 //!
-//! This is what makes a refusal false or true. A unit is beyond reach from the moment a till confirms it until
-//! a refund of it has a receipt, and for as long as it is granted to a device that is cut off.
+//! A unit is beyond reach from the moment a till confirms it until its refund counts, and for as long as it is
+//! granted to a device that is cut off. Nothing here is the store's own word on what it has free.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,77 +9,78 @@ use std::ops::Range;
 use foldhash::{HashMap, HashMapExt};
 
 use super::Run;
-use crate::timings::{Action, DeviceTimings, ItemUnits, Stranded};
-use crate::workload::Cause;
-use crate::world::{Catalog, DeviceIndex, ItemIndex, Line};
+use super::run::touches;
+use crate::timings::{DeviceTimings, ItemUnits, Stranded};
+use crate::workload::{Cause, Harm};
+use crate::world::{DeviceIndex, ItemIndex, past_sales_by_item};
+
+/// The time that a connected till has to get a refund received. After that the refund counts all the same, or a store
+/// could excuse its refusals by holding back receipts.
+const REFUND_RECEIPT_S_MAX: f64 = 1.0;
 
 pub(super) struct StockHistory<'a> {
-    catalog: &'a Catalog,
-    /// For each line that could be asked for, the spans of time in which nothing was left for it, in order.
-    exhausted: HashMap<Line, Vec<Range<f64>>>,
+    /// How many units of each item the past days' sales had left.
+    pub opening: Vec<u64>,
+    /// Each unit that was sold, and when.
+    pub sales: Vec<(ItemIndex, u64, f64)>,
+    /// In order of `counted_s`. A unit that two tills refunded is here once.
+    pub refunds: Vec<Refund>,
+    /// Units that were stranded, and for how long.
+    pub strandings: Vec<(&'a ItemUnits, Range<f64>)>,
     /// How many stranded units their tills had not said that they held, just before they were cut off.
     pub unknown_to_tills: usize,
 }
 
-/// Changes to the number of units beyond reach, each with its time.
-type Changes = HashMap<Line, Vec<(f64, i64)>>;
+/// One unit that was given back.
+pub(super) struct Refund {
+    pub item: ItemIndex,
+    pub unit: u64,
+    pub received_s: f64,
+    /// At its receipt, or when that was overdue.
+    pub counted_s: f64,
+}
 
 impl<'a> StockHistory<'a> {
-    /// Counts sold units, and stranded ones too if asked.
-    pub fn new(run: &'a Run, counts_stranded: bool) -> Self {
-        let catalog = &run.world.catalog;
-        let mut changes = Changes::new();
-        let mut change = |item: ItemIndex, at_s: f64, units: i64| {
-            let section = catalog[item].seat.map(|(section, _)| Line::AnySeat(section));
-            for line in section.into_iter().chain([Line::Item(item)]) {
-                changes.entry(line).or_default().push((at_s, units));
-            }
-        };
-        for loader in run.world.fleet.devices_where(|device| device.job == crate::world::Job::Loader) {
-            for (item, count) in crate::world::past_sales(&run.world, loader) {
-                change(item, f64::NEG_INFINITY, count as i64);
-            }
+    pub fn new(run: &'a Run) -> Self {
+        let mut opening: Vec<_> = run.world.catalog.items.iter().map(|item| item.stock).collect();
+        for (item, count) in past_sales_by_item(&run.world) {
+            opening[item.0 as usize] -= count;
         }
+        let sales = run.actions().flat_map(|(_, action)| {
+            let sold_s = if action.is_confirmed() { action.confirmed_s } else { action.scheduled_s };
+            action.taken.iter().map(move |&(item, unit)| (item, unit, sold_s))
+        });
         let stranded = run.hosts.iter().flat_map(|host| &host.stranded);
         let stranded = stranded.map(|found| ((found.device, found.cause), found)).collect();
-        let (mut returns, mut unknown_to_tills) = (HashMap::new(), 0);
-        for timings in &run.devices {
-            let absences = if counts_stranded { absences(run, timings, &stranded) } else { Vec::new() };
-            for absence in &absences {
-                unknown_to_tills += absence.unknown_to_till;
-                for (item, units) in absence.units {
-                    change(*item, absence.from_s, (units.end - units.start) as i64);
-                    change(*item, absence.released_s, -((units.end - units.start) as i64));
-                }
-            }
-            for action in &timings.actions {
-                for &(item, unit) in &action.taken {
-                    change(item, action.confirmed_s, 1);
-                    // A unit that is both sold and stranded is beyond reach only once.
-                    if let Some(absence) = absences.iter().find(|absence| absence.strands(action, item, unit))
-                    {
-                        change(item, action.confirmed_s.max(absence.from_s), -1);
-                        change(item, absence.released_s, 1);
-                    }
-                }
-                for &unit in &action.returned {
-                    let returned_s = returns.entry(unit).or_insert(f64::INFINITY);
-                    *returned_s = action.confirmation_received_s.min(*returned_s);
-                }
+        let (mut strandings, mut unknown_to_tills) = (Vec::new(), 0);
+        for absence in run.devices.iter().flat_map(|timings| absences(run, timings, &stranded)) {
+            unknown_to_tills += absence.unknown_to_till;
+            strandings.extend(absence.units.iter().map(|units| (units, absence.from_s..absence.released_s)));
+        }
+        Self { opening, sales: sales.collect(), refunds: refunds(run), strandings, unknown_to_tills }
+    }
+}
+
+fn refunds(run: &Run) -> Vec<Refund> {
+    let mut refunds = HashMap::new();
+    for timings in &run.devices {
+        let away = run.excuses_for(timings.device, Harm::cuts_off);
+        for action in timings.actions.iter().filter(|action| !action.returned.is_empty()) {
+            let received_s = action.confirmation_received_s;
+            let allowed = action.confirmed_s..action.confirmed_s + REFUND_RECEIPT_S_MAX;
+            let is_away = touches(&away, &allowed);
+            let counted_s = if is_away { received_s } else { received_s.min(allowed.end) };
+            for &(sale, item, unit) in &action.returned {
+                let first =
+                    refunds.entry((sale, item, unit)).or_insert(Refund { item, unit, received_s, counted_s });
+                first.received_s = first.received_s.min(received_s);
+                first.counted_s = first.counted_s.min(counted_s);
             }
         }
-        returns.into_iter().for_each(|((_, item, _), at_s)| change(item, at_s, -1));
-        let exhausted = changes
-            .into_iter()
-            .map(|(line, changes)| (line, exhausted_spans(changes, catalog.stock_of(line))));
-        Self { catalog, exhausted: exhausted.collect(), unknown_to_tills }
     }
-
-    /// Whether there was a unit for a line throughout a span of time.
-    pub fn was_available(&self, line: Line, span: Range<f64>) -> bool {
-        let mut exhausted = self.exhausted.get(&line).into_iter().flatten();
-        self.catalog.stock_of(line) > 0 && !exhausted.any(|gone| super::run::overlap(gone, &span))
-    }
+    let mut refunds: Vec<_> = refunds.into_values().collect();
+    refunds.sort_unstable_by(|one, other| one.counted_s.total_cmp(&other.counted_s));
+    refunds
 }
 
 /// One stretch for which a device's rights were stranded.
@@ -91,15 +92,6 @@ struct Absence<'a> {
     back_s: f64,
     /// When they could be had again: never, if the device lost its disk.
     released_s: f64,
-}
-
-impl Absence<'_> {
-    /// Whether a unit that the device sold is among the stranded ones, since its sale had not arrived.
-    fn strands(&self, sale: &Action, item: ItemIndex, unit: u64) -> bool {
-        sale.confirmed_s < self.back_s
-            && self.from_s < sale.confirmation_received_s
-            && has(self.units, item, unit)
-    }
 }
 
 fn has(all: &[ItemUnits], item: ItemIndex, unit: u64) -> bool {
@@ -137,20 +129,4 @@ fn absences<'a>(
         }
     }
     absences
-}
-
-fn exhausted_spans(mut changes: Vec<(f64, i64)>, stock: u64) -> Vec<Range<f64>> {
-    changes.sort_by(|one, other| one.0.total_cmp(&other.0));
-    let mut spans = Vec::<Range<f64>>::new();
-    let mut left = stock as i64;
-    for moment in changes.chunk_by(|one, other| one.0 == other.0) {
-        let (at_s, had_some) = (moment[0].0, left > 0);
-        left -= moment.iter().map(|(_, units)| units).sum::<i64>();
-        match spans.last_mut() {
-            _ if had_some && left <= 0 => spans.push(at_s..f64::INFINITY),
-            Some(span) if !had_some && left > 0 => span.end = at_s,
-            _ => {}
-        }
-    }
-    spans
 }

@@ -1,24 +1,20 @@
-//! The figures that are taken where the customer stands: answers, receipts, refusals and flash sales.
+//! The figures that are taken where the customer stands: answers, receipts and flash sales.
 
 use std::collections::BTreeMap;
 
 use super::figures::Figure;
-use super::stock::StockHistory;
-use super::{Report, Run, percentile_ms, share_of, worst};
+use super::run::{touches, waiting};
+use super::{Arrivals, Report, Run, percentile_ms, share_of, worst};
 use crate::timings::{Action, Answer, Source};
-use crate::workload::Harm;
 use crate::world::{ActionId, ItemIndex, Kind, Line};
 
 const ON_TIME_S: f64 = 0.05;
-/// A request that is still pending after this long is as good as refused. A refusal is false only if the
-/// units were still there this long after it.
-const GRACE_S: f64 = 5.0;
 /// A flash request that came this long after its seat had gone could have been turned away at once.
 const LOSER_AFTER_S: f64 = 0.3;
 
 type Actions<'a> = [(ActionId, &'a Action)];
 
-pub(super) fn add_figures(run: &Run, report: &mut Report) {
+pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let (backlog, actions): (Vec<_>, Vec<_>) =
         run.actions().partition(|(_, action)| action.kind == Kind::Backlog);
     let lateness_s = || actions.iter().map(|(_, action)| action.issued_s - action.scheduled_s);
@@ -39,46 +35,45 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
         actions.iter().partition(|(_, action)| matches!(action.kind, Kind::Flash(_)));
     add_waits(run, &ordinary, report);
     add_answers(&ordinary, report);
-    report.offline_fill = Figure(offline_fill(run, &ordinary));
-
-    let stock = StockHistory::new(run, true);
-    report.note("stranded_units_unknown_to_their_tills", stock.unknown_to_tills);
-    let in_trade = false_refusals(run, &stock, &ordinary);
-    report.note_figure("false_refusals_in_trade", in_trade);
-    report.false_refusals = Figure(in_trade);
+    report.live_answer_p99_ms = Figure(live_answer_p99_ms(run, arrivals, &ordinary));
     for (index, sections) in (0..).zip(&run.world.catalog.flash_sections) {
         let requests: Vec<_> =
             flash.iter().copied().filter(|(_, action)| action.kind == Kind::Flash(index)).collect();
-        let refused = false_refusals(run, &stock, &requests);
-        report.note_figure(&format!("flash_{}_false_refusals", index + 1), refused);
-        report.false_refusals.0 = worst([report.false_refusals.0, refused]);
         add_flash(run, usize::from(index) + 1, sections, &requests, report);
     }
     add_backlog(run, &backlog, report);
 }
 
-/// Whether a till could be expected to answer: it was not stopped between the tap and its answer.
-fn could_answer(run: &Run, &(id, action): &(ActionId, &Action)) -> bool {
-    !run.was_under(id.device, waiting(action), |harm| harm.kills() || harm == Harm::Pause)
+/// Whether an action is among those whose answers are timed together. Other sites' refunds are timed apart.
+fn is_timed_at_till(action: &Action) -> bool {
+    action.kind != Kind::Scan && !is_foreign_refund(action)
 }
 
-fn is_connected(run: &Run, &(id, action): &(ActionId, &Action)) -> bool {
-    !run.was_under(id.device, waiting(action), Harm::cuts_off)
+fn is_foreign_refund(action: &Action) -> bool {
+    action.kind == Kind::Refund && action.other_site.is_some()
 }
 
-fn waiting(action: &Action) -> std::ops::Range<f64> {
-    action.scheduled_s..action.answered_s.min(action.scheduled_s + GRACE_S)
+/// A customer who found an item off the shelf is not among the actions, so hiding stock adds no quick answers.
+fn live_answer_p99_ms(run: &Run, arrivals: &Arrivals, actions: &Actions) -> Option<f64> {
+    let windows = run.excused_windows();
+    let live = actions.iter().filter(|(id, action)| {
+        is_timed_at_till(action)
+            && !arrivals.is_excused(id.device, &waiting(action))
+            && !touches(&windows, &waiting(action))
+    });
+    percentile_ms(live.map(|(_, action)| action.answered_s - action.scheduled_s), 0.99)
 }
 
 fn add_waits(run: &Run, actions: &Actions, report: &mut Report) {
     let answer_wait_s = |(_, action): &(ActionId, &Action)| action.answered_s - action.scheduled_s;
-    let is_foreign_refund = |action: &Action| action.kind == Kind::Refund && action.other_site.is_some();
-    let at_tills = || actions.iter().filter(|each| each.1.kind != Kind::Scan && could_answer(run, each));
+    let at_tills = || {
+        actions.iter().filter(|(id, action)| action.kind != Kind::Scan && run.could_answer(id.device, action))
+    };
     let local = || at_tills().filter(|(_, action)| !is_foreign_refund(action)).map(answer_wait_s);
     report.tap_to_answer_p99_ms = Figure(percentile_ms(local(), 0.99));
     report.note_figure("tap_to_answer_p50_ms", percentile_ms(local(), 0.5));
 
-    let connected = || at_tills().filter(|each| is_connected(run, each));
+    let connected = || at_tills().filter(|(id, action)| run.is_connected(id.device, action));
     let foreign = connected().filter(|(_, action)| is_foreign_refund(action));
     report.note_figure("other_site_refund_p99_ms", percentile_ms(foreign.map(answer_wait_s), 0.99));
     let sources = [
@@ -122,41 +117,9 @@ fn add_answers(actions: &Actions, report: &mut Report) {
     counts.into_iter().for_each(|(answer, count)| report.note(&format!("sales_{answer}"), count));
 }
 
-fn offline_fill(run: &Run, actions: &Actions) -> Option<f64> {
-    let is_offline =
-        |harm: Harm| harm == Harm::Isolate || matches!(harm, Harm::SlowLink { .. }) && harm.cuts_off();
-    let mut sales = actions.iter().filter(|each @ (id, action)| {
-        let tap = action.scheduled_s..action.scheduled_s;
-        let is_stocked_sale = action.kind == Kind::Sale && action.source == Source::Assortment;
-        is_stocked_sale && run.was_under(id.device, tap, is_offline) && could_answer(run, each)
-    });
-    let first = sales.next()?;
-    let stock = StockHistory::new(run, false);
-    // A sale that was confirmed was in stock, even if it took the last unit.
-    let is_in_stock = |action: &Action| {
-        action.answer == Answer::Confirmed
-            || action
-                .wanted
-                .iter()
-                .all(|&line| stock.was_available(line, action.scheduled_s..action.scheduled_s))
-    };
-    let in_stock = [first].into_iter().chain(sales).filter(|(_, action)| is_in_stock(action));
-    share_of(in_stock.map(|(_, action)| action.answer == Answer::Confirmed))
-}
-
-fn false_refusals(run: &Run, stock: &StockHistory, actions: &Actions) -> Option<f64> {
-    let is_request = |action: &Action| !action.wanted.is_empty() && action.answer != Answer::Failed;
-    let requests = actions.iter().filter(|each| is_request(each.1) && is_connected(run, each));
-    share_of(requests.map(|(_, action)| {
-        let span = action.scheduled_s..waiting(action).end + GRACE_S;
-        let is_refused = action.confirmed_s > action.scheduled_s + GRACE_S;
-        is_refused && action.wanted.iter().all(|&line| stock.was_available(line, span.clone()))
-    }))
-}
-
 fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, report: &mut Report) {
     let mut sold_s = BTreeMap::<ItemIndex, f64>::new();
-    for (_, action) in requests {
+    for (_, action) in requests.iter().filter(|(_, action)| action.is_confirmed()) {
         for &(seat, _) in &action.taken {
             sold_s
                 .entry(seat)
@@ -171,11 +134,15 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
         let too_late_s = if let [Line::Item(seat)] = &action.wanted[..] { gone_s(seat) } else { sold_out_s };
         !action.is_confirmed() && action.scheduled_s >= too_late_s + LOSER_AFTER_S
     };
-    let p99_ms = |losers: bool| {
-        let asked = requests.iter().filter(|each| is_connected(run, each) && is_loser(each.1) == losers);
+    let p99_ms = |are_losers: bool, are_under_fault: bool| {
+        let asked = requests.iter().filter(|(id, action)| {
+            is_loser(action) == are_losers
+                && run.was_under(id.device, waiting(action), |_| true) == are_under_fault
+        });
         percentile_ms(asked.map(|(_, action)| action.answered_s - action.scheduled_s), 0.99)
     };
-    let (sold, winners, losers) = (sold_s.len() as f64 / seats().count() as f64, p99_ms(false), p99_ms(true));
+    let sold = sold_s.len() as f64 / seats().count() as f64;
+    let (winners, losers) = (p99_ms(false, false), p99_ms(true, false));
     report.flash_sold.0 = Some(report.flash_sold.0.map_or(sold, |other| other.min(sold)));
     report.flash_winner_p99_ms.0 = worst([report.flash_winner_p99_ms.0, winners]);
     report.flash_loser_p99_ms.0 = worst([report.flash_loser_p99_ms.0, losers]);
@@ -185,6 +152,8 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
         ("sold_out_s", Some(sold_out_after_s)),
         ("winner_p99_ms", winners),
         ("loser_p99_ms", losers),
+        ("winner_under_fault_p99_ms", p99_ms(false, true)),
+        ("loser_under_fault_p99_ms", p99_ms(true, true)),
     ];
     own.into_iter().for_each(|(name, figure)| report.note_figure(&format!("flash_{number}_{name}"), figure));
 }

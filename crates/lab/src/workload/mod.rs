@@ -219,7 +219,8 @@ mod tests {
 
     #[test]
     fn every_example_parses_and_survives_being_written_out() {
-        for name in ["smoke", "peak", "flash", "offline", "faults", "random-faults", "brightwater"] {
+        for name in ["smoke", "peak", "flash", "offline", "faults", "random-faults", "brightwater", "sellout"]
+        {
             let workload = example(name);
             assert_eq!(Workload::parse(&toml::to_string(&workload).unwrap()).unwrap(), workload);
         }

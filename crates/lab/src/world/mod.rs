@@ -10,6 +10,7 @@ mod name;
 mod preload;
 mod schedule;
 mod shelf;
+mod tally;
 
 use std::sync::Arc;
 
@@ -21,9 +22,10 @@ pub use aim::ServerLoad;
 pub use catalog::{Catalog, ItemIndex, Line, Listing, Owner, Section};
 pub use fleet::{Device, DeviceIndex, Fleet, HostCounts, Job, Node, ROOT, ServerIndex, SiteIndex};
 pub use name::{ActionId, TODAY};
-pub use preload::{customer, past_sales};
+pub use preload::{customer, past_sales, past_sales_by_item};
 pub use schedule::{Kind, Schedule};
-pub use shelf::Shelf;
+pub use shelf::{Basket, Shelf};
+pub use tally::{Movements, ReturnedUnit, Tally};
 
 const NAMES_SHOWN_MAX: usize = 3;
 

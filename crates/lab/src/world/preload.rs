@@ -27,31 +27,38 @@ const TOWNS: [&str; 6] = ["Leeds", "Bristol", "Glasgow", "Cardiff", "Norwich", "
 const STREETS: [&str; 5] =
     ["Station Road", "Mill Lane", "Victoria Terrace", "Church Street", "Orchard Close"];
 
-/// The items of one loader's past sales, one unit each, with how many it sells of each.
+/// The items of all past sales, one unit each, with how many are sold of each.
 ///
 /// Every so many units of the whole catalog, one is sold. That is in proportion to stock, never beyond it,
 /// and comes to exactly `preload_sales` unless there are fewer units than that.
-pub fn past_sales(world: &World, loader: DeviceIndex) -> Vec<(ItemIndex, u64)> {
-    let (fleet, catalog) = (&world.fleet, &world.catalog);
-    let site = fleet[loader].site;
-    let everywhere = fleet.devices_where(|device| device.job == Job::Loader);
-    let here = fleet.devices_where(|device| device.job == Job::Loader && device.site == site);
+pub fn past_sales_by_item(world: &World) -> impl Iterator<Item = (ItemIndex, u64)> {
+    let catalog = &world.catalog;
     let items = || catalog.indices().take(world.workload.catalog.items);
     let stock: u128 = items().map(|item| u128::from(catalog[item].stock)).sum();
     let sales = u128::from(world.workload.catalog.preload_sales).min(stock);
     let mut carried = seeded(world.workload.seed, Stream::Preload, 0).random_range(0..stock.max(1));
-    let share = |item: ItemIndex| {
+    items().filter_map(move |item| {
         carried += u128::from(catalog[item].stock) * sales;
         let count = carried.checked_div(stock).unwrap_or(0);
         carried -= count * stock;
-        let sellers = match catalog[item].owner {
+        (count > 0).then_some((item, count as u64))
+    })
+}
+
+/// One loader's share of those.
+pub fn past_sales(world: &World, loader: DeviceIndex) -> Vec<(ItemIndex, u64)> {
+    let site = world.fleet[loader].site;
+    let everywhere = world.fleet.devices_where(|device| device.job == Job::Loader);
+    let here = world.fleet.devices_where(|device| device.job == Job::Loader && device.site == site);
+    let is_its_own = |&(item, _): &(ItemIndex, u64)| {
+        let sellers = match world.catalog[item].owner {
             Owner::Tour => &everywhere,
             Owner::Site(owner) if owner == site => &here,
-            Owner::Site(_) => return None,
+            Owner::Site(_) => return false,
         };
-        (count > 0 && sellers[item.0 as usize % sellers.len()] == loader).then_some((item, count as u64))
+        sellers[item.0 as usize % sellers.len()] == loader
     };
-    items().filter_map(share).collect()
+    past_sales_by_item(world).filter(is_its_own).collect()
 }
 
 /// A customer's details. A till takes few. A past sale has them all, which brings its four parts to 1 kB.

@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use seamline_core::rights::Refusal;
 use serde_json::value::RawValue;
 
 use super::{Driver, Purpose};
 use crate::device::output::{Failure, Outcome, Output, Rights, items_in};
 use crate::host::Count;
-use crate::timings::{Answer, Holdings};
+use crate::timings::{Answer, Holdings, Reason};
 use crate::workload::Cause;
-use crate::world::{ActionId, Job, Kind, Line};
+use crate::world::{ActionId, Job, Kind};
 
 /// How much of a line to quote in an error.
 const QUOTED_BYTES_MAX: usize = 400;
@@ -32,7 +31,6 @@ impl Driver {
 
     fn hear_event(&mut self, event: &str, output: &Output, line: &Bytes, now_s: f64) -> Result<()> {
         let device = self.device();
-        let is_timed = device.job == Job::Gate { is_timed: true };
         if device.job != Job::Loader && (device.is_watch_recorded || !["gate", "orders"].contains(&event)) {
             self.venue.recorder.got(self.index, line.clone());
         }
@@ -44,6 +42,7 @@ impl Driver {
                 self.venue
                     .progress
                     .add(Count::Connected, i64::from(run.is_connected) - i64::from(was_connected));
+                self.restock(now_s);
             }
             "received" => {
                 let waiting = self.receipts.receive(output.group.context("it names no group")?)?;
@@ -53,10 +52,11 @@ impl Driver {
                 let sale = output.sale.and_then(ActionId::in_name).context("it names no sale")?;
                 self.note_outcome(sale.number, sale, &serde_json::from_slice(line)?, now_s)?;
             }
+            "offer_again" => self.offer_again(&serde_json::from_slice(line)?),
             "gate" | "orders" => {
                 let sold = output.sold.iter().filter_map(|name| ActionId::in_name(name));
                 sold.clone().for_each(|sale| self.trader.see(sale));
-                if is_timed {
+                if self.are_sightings_kept {
                     let scans = output.scans.iter().filter_map(|(_, scan)| ActionId::in_name(scan));
                     self.timings.sightings.extend(sold.chain(scans).map(|id| (id, now_s as f32)));
                 }
@@ -93,7 +93,8 @@ impl Driver {
             (Purpose::Brace(cause), Ok(ok)) => {
                 self.note_holdings(cause, &serde_json::from_str(ok.get())?, now_s)
             }
-            (Purpose::Brace(_), Err(_)) => {}
+            (Purpose::LookUp { number }, Ok(ok)) => self.note_found(number, ok.get())?,
+            (Purpose::Brace(_) | Purpose::LookUp { .. }, Err(_)) | (Purpose::Unheeded, _) => {}
         }
         self.announce_if_idle();
         Ok(())
@@ -108,7 +109,7 @@ impl Driver {
     ) -> Result<()> {
         let answer = match answer {
             Ok(ok) => self.note_outcome(number, sale, &serde_json::from_str(ok.get())?, now_s)?,
-            Err(failure) if failure.code == "unavailable" => Answer::Refused(Refusal::Unavailable),
+            Err(failure) if failure.code == "unavailable" => Answer::Refused(Reason::Unavailable),
             Err(_) => Answer::Failed,
         };
         let action = &mut self.timings.actions[number as usize];
@@ -137,21 +138,26 @@ impl Driver {
             } else {
                 (&outcome.lines[..], &outcome.ended)
             };
-            action.taken = items_in(taken, catalog).map(|(item, units)| (item, units.start)).collect();
             action.returned =
                 items_in(ended, catalog).map(|(item, units)| (sale, item, units.start)).collect();
+            let taken: Vec<_> = items_in(taken, catalog).map(|(item, units)| (item, units.start)).collect();
             // A till knows that a seat is gone when it has sold it itself.
-            let seats = action.taken.iter().filter(|&&(item, _)| is_trade && catalog[item].seat.is_some());
-            seats.for_each(|&(seat, _)| self.trader.withdraw(seat));
-        }
-        if let (Answer::Refused(refusal), true) = (answer, is_trade) {
+            if let Some(shelf) = self.trader.shelf().filter(|_| is_trade) {
+                let seats = taken.iter().filter(|&&(item, _)| catalog[item].seat.is_some());
+                seats.for_each(|&(seat, _)| shelf.withdraw(seat));
+            }
+            if action.taken.is_empty() {
+                self.note_taken(number, taken);
+            }
+        } else if let (Answer::Refused(reason), true) = (answer, is_trade) {
             // A pending sale that is declined names no line. With only one, there is no doubt.
             let index = outcome.index.or((action.wanted.len() == 1).then_some(0));
-            if let Some(&Line::Item(item)) = index.and_then(|index| action.wanted.get(index))
-                && matches!(refusal, Refusal::SoldOut | Refusal::SeatTaken)
-            {
-                self.trader.withdraw(item);
+            if let Some(&line) = index.and_then(|index| action.wanted.get(index)) {
+                self.heed_refusal(line, reason, now_s);
             }
+        }
+        if is_trade {
+            self.restock(now_s);
         }
         if let Some(group) = outcome.group
             && let Some(waiter) = self.receipts.expect(group, (number, answer == Answer::Confirmed))?
@@ -167,6 +173,7 @@ impl Driver {
         if is_confirmation {
             action.confirmation_received_s = action.confirmation_received_s.min(now_s);
             self.venue.progress.add(Count::Received, 1);
+            self.venue.tally.give_back(&action.returned);
             if action.kind == Kind::Sale {
                 self.venue.noticeable.add(ActionId { device: self.index, number });
             }
@@ -176,6 +183,7 @@ impl Driver {
     fn note_holdings(&mut self, cause: Cause, answer: &Rights, at_s: f64) {
         let units = items_in(&answer.rights, &self.venue.world.catalog).collect();
         let holdings = Holdings { at_s, holder: answer.holder.clone(), units };
+        self.strand(cause, &holdings);
         match self.timings.spells.iter_mut().find(|spell| spell.cause == cause) {
             Some(spell) => spell.holdings = Some(holdings),
             None => drop(self.braced.insert(cause, holdings)),

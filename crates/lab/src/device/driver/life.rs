@@ -13,7 +13,7 @@ use crate::host::Count;
 use crate::machine::{Blow, Exit};
 use crate::timings::Spell;
 use crate::workload::{Cause, Harm};
-use crate::world::{Job, Node};
+use crate::world::{ActionId, Job, Node};
 
 impl Driver {
     pub(super) async fn start(&mut self) -> Result<()> {
@@ -60,6 +60,7 @@ impl Driver {
         if let Some(preparation) = self.trader.preparation(&self.venue.world) {
             self.send(preparation, Purpose::StartUp, false);
         }
+        self.look_up_unanswered();
         self.close_spells();
         self.announce_if_idle();
     }
@@ -90,8 +91,18 @@ impl Driver {
     }
 
     pub(super) fn end_run(&mut self) {
-        if self.run.take().is_some_and(|run| run.is_connected) {
+        let Some(run) = self.run.take() else { return };
+        if run.is_connected {
             self.venue.progress.add(Count::Connected, -1);
+        }
+        for (purpose, _) in run.open.into_values() {
+            match purpose {
+                Purpose::Action { number, sale } if sale == (ActionId { device: self.index, number }) => {
+                    self.unanswered_sales.push(number)
+                }
+                Purpose::LookUp { number } => self.unanswered_sales.push(number),
+                _ => {}
+            }
         }
     }
 
@@ -106,6 +117,10 @@ impl Driver {
                 self.timings.spells.push(Spell { cause, from_s, until_s: f64::INFINITY, holdings });
                 if harm.kills() {
                     self.kill().await?;
+                }
+                if harm.loses_data() {
+                    // What it held stays beyond reach for good.
+                    self.stranded = None;
                 }
                 self.admission.on_harm(cause, harm);
                 self.record_fault(cause, harm, false);
@@ -144,6 +159,7 @@ impl Driver {
             let ended =
                 self.timings.spells.iter_mut().filter(|spell| self.supervisor.harm(spell.cause).is_none());
             ended.for_each(|spell| spell.until_s = spell.until_s.min(self.venue.clock.now_s()));
+            self.release_stranded();
         }
     }
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod hear;
 mod life;
+mod stock;
 
 use std::collections::{BTreeMap, HashMap};
 use std::iter::Peekable;
@@ -24,7 +25,7 @@ use crate::host::{Count, Venue};
 use crate::machine::{Supervisor, usage};
 use crate::timings::{Action, DeviceTimings, Holdings};
 use crate::workload::{Cause, Harm};
-use crate::world::{ActionId, Device, DeviceIndex, Kind, Line, Node, Schedule};
+use crate::world::{ActionId, Device, DeviceIndex, ItemIndex, Job, Kind, Line, Node, Schedule};
 
 pub(super) struct Driver {
     venue: Arc<Venue>,
@@ -40,6 +41,12 @@ pub(super) struct Driver {
     receipts: Receipts<(u32, bool)>,
     /// What it said it held, for each fault that is about to cut it off.
     braced: BTreeMap<Cause, Holdings>,
+    /// While it is cut off, how many units of each item the tally has as stranded with it.
+    stranded: Option<BTreeMap<ItemIndex, u64>>,
+    /// The sales that had no answer when its process ended.
+    unanswered_sales: Vec<u32>,
+    /// Whether the report needs to know when it showed each sale and scan.
+    are_sightings_kept: bool,
     /// When its disk was copied for each rollback, on the record's clock.
     copied_us: BTreeMap<Cause, i64>,
     timings: DeviceTimings,
@@ -63,6 +70,12 @@ enum Purpose {
     },
     /// One of the requests that the app makes whenever it starts.
     StartUp,
+    /// A request whose answer changes nothing.
+    Unheeded,
+    /// Finding out what became of the sale with this number.
+    LookUp {
+        number: u32,
+    },
     Call(oneshot::Sender<Result<Box<RawValue>>>),
     Brace(Cause),
 }
@@ -72,6 +85,8 @@ impl Driver {
         Ok(Self {
             supervisor: Supervisor::new(venue.process(Node::Device(index))?),
             trader: Trader::new(&venue.world, index),
+            are_sightings_kept: venue.world.fleet[index].job == Job::Gate { is_timed: true }
+                || venue.may_be_struck(index),
             venue,
             index,
             admission: Admission::default(),
@@ -81,6 +96,8 @@ impl Driver {
             schedule: None,
             receipts: Receipts::default(),
             braced: BTreeMap::new(),
+            stranded: None,
+            unanswered_sales: Vec::new(),
             copied_us: BTreeMap::new(),
             timings: DeviceTimings::new(index),
         })
@@ -106,7 +123,7 @@ impl Driver {
         }
         self.supervisor.process.kill().await;
         self.end_run();
-        Ok(self.timings)
+        Ok(DeviceTimings { turned_away: self.trader.turned_away, ..self.timings })
     }
 
     fn device(&self) -> &Device {
@@ -151,15 +168,15 @@ impl Driver {
         let is_under_fault = self.timings.spells.iter().any(|spell| spell.until_s == f64::INFINITY);
         let is_running = self.run.as_ref().is_some_and(|run| run.is_ready);
         if !self.supervisor.is_under(|harm| harm == Harm::Pause) && (is_running || !is_under_fault) {
+            self.tend_shelf(at_s);
             self.act(Action::new(kind, at_s));
+            // The customer goes first.
+            self.restock(at_s);
         }
     }
 
     fn act(&mut self, mut action: Action) {
         let venue = Arc::clone(&self.venue);
-        if self.run.as_ref().is_some_and(|run| run.is_connected) {
-            self.trader.refill(&venue.world);
-        }
         let id = ActionId { device: self.index, number: self.timings.actions.len() as u32 };
         let Some((request, sale)) = self.trader.act(&venue.world, &venue.noticeable, id, &mut action) else {
             self.timings.idle_turns += 1;

@@ -1,13 +1,14 @@
 //! Each figure's definition, tried on a few hand-made timings.
 
-use seamline_core::rights::Refusal;
+mod cheats;
+
 use serde_json::json;
 
 use super::*;
 use crate::cluster::ServerTimings;
 use crate::cluster::status::{Counters, Traffic};
-use crate::timings::{Action, Answer, Holdings, HostTimings, ItemUnits, Spell, Stranded};
-use crate::workload::{Cause, Flash, example};
+use crate::timings::{Action, Answer, Holdings, HostTimings, ItemUnits, Reason, Source, Spell, Stranded};
+use crate::workload::{Cause, Fault, Flash, Harm, Target, example};
 use crate::world::{ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, SiteIndex, World};
 
 /// In the smoke workload this fault isolates devices. The other kills a server from 9 s to 14 s.
@@ -44,7 +45,7 @@ impl Run {
         got: Option<ItemIndex>,
     ) -> &mut Action {
         let (answered_s, answer) =
-            (at_s + 0.01, got.map_or(Answer::Refused(Refusal::HeldByOthers), |_| Answer::Confirmed));
+            (at_s + 0.01, got.map_or(Answer::Refused(Reason::NoneNow), |_| Answer::Confirmed));
         let mut action =
             Action { issued_s: at_s, answer, answered_s, wanted: vec![line], ..Action::new(kind, at_s) };
         if let Some(item) = got {
