@@ -49,6 +49,8 @@ struct Summary {
     runs: u64,
     simulated: Duration,
     coverage: Coverage,
+    /// The sum of the runs' trace hashes. A change that only moves code leaves it as it was.
+    traces: u64,
     failures: Vec<Outcome>,
 }
 
@@ -71,6 +73,7 @@ fn main() -> ExitCode {
         }
     };
     println!("{}", summary.coverage);
+    println!("sum of trace hashes {:016x}", summary.traces);
     summary.failures.iter().take(FAILURES_SHOWN_MAX).for_each(report);
     let (runs, failed, hours) =
         (summary.runs, summary.failures.len(), summary.simulated.as_secs_f64() / 3600.0);
@@ -117,14 +120,16 @@ fn report(outcome: &Outcome) {
 impl Summary {
     fn of(outcome: Outcome) -> Self {
         let (simulated, coverage) = (outcome.ended_at, outcome.coverage.clone());
+        let traces = outcome.trace_hash;
         let failures = Vec::from_iter(outcome.violation.is_some().then_some(outcome));
-        Self { runs: 1, simulated, coverage, failures }
+        Self { runs: 1, simulated, coverage, traces, failures }
     }
 
     fn merge(mut self, other: Self) -> Self {
         self.runs += other.runs;
         self.simulated += other.simulated;
         self.coverage.merge(&other.coverage);
+        self.traces = self.traces.wrapping_add(other.traces);
         self.failures.extend(other.failures);
         self
     }
