@@ -20,6 +20,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 
 - [The seam has no state of its own](seam-without-state.md)
 - [The restart rule](restart-rule.md)
+- [Vouching for a disk](vouching.md)
 - [The grant policy](grant-policy.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
 - [Saying "sold out" of a best-seller, truthfully](selling-out.md)
@@ -38,6 +39,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Retiring dead lanes, and why we took it out again](retiring-lanes.md)
 - [Changing the cluster while it sells](changing-the-cluster.md)
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
+- [One floor, by a majority of all members](one-floor.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [When every machine is slow](slow-everywhere.md)

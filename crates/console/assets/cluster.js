@@ -75,7 +75,10 @@ const servers = (cluster) => table(cluster.servers, [
 
 const scopes = (cluster) => table(cluster.scopes, [
   ["Scope", ({ scope }) => [link("stock", { scope }, scope), scope === cluster.root && make("span.faint", " root")]],
-  ["Seam", ({ leader }) => (leader ? state("good", `led by ${leader}`) : state("bad", "no leader"))],
+  ["Seam", ({ leader, to_vouch_for }) => {
+    const wayOut = to_vouch_for.length ? `: see "seamline cluster vouch ${to_vouch_for.join(",")}"` : "";
+    return leader ? state("good", `led by ${leader}`) : state("bad", `no leader${wayOut}`);
+  }],
   ["Voters", ({ voters, serving, moving_to }) => [
     ...voters.map((voter) => make(serving.includes(voter) ? "span" : "s.bad", `${voter} `)),
     moving_to && make("span.warn", `moving to ${moving_to.join(" ")}`)]],

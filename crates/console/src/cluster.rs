@@ -64,6 +64,8 @@ pub struct ScopeRow {
     pub serving: Vec<ServerId>,
     /// Who leads its seam.
     pub leader: Option<ServerId>,
+    /// The voters that have restarted and wait for a silent one, if an operator's vouch for them would end the pause.
+    pub to_vouch_for: Vec<ServerId>,
     /// Where it is going, if it is being moved.
     pub moving_to: Option<Vec<ServerId>>,
     /// Its live data, before compression.
@@ -203,6 +205,7 @@ impl RollCall {
             serving: voters.iter().copied().filter(|voter| hosts.contains(voter)).collect(),
             voters,
             leader: self.overview.leader(scope),
+            to_vouch_for: self.overview.to_vouch_for(scope),
             moving_to: self.overview.placement.moves.get(&scope).cloned(),
             bytes: copies.map(|it| it.bytes).max().unwrap_or(0),
         }

@@ -54,7 +54,8 @@ pub use event::{Action, EnrolError, Event, SessionId};
 pub use inquiry::{Finding, Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 pub use message::PeerMessage;
 pub use placement::{
-    Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Verdict,
+    Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Start, Unsound,
+    Verdict,
 };
 pub use probe::{Phase, Probe, Wait};
 pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};

@@ -17,7 +17,7 @@ use crate::sessions::Sessions;
 use crate::state::State;
 use crate::{
     Action, BackupAnswer, BackupRequest, Condition, DeviceAnswer, DeviceCall, DeviceRefusal, Event, Finding,
-    Inquiry, Order, Overview, Phase, Probe, SessionId, Settings, Status, Tuning, Verdict,
+    Inquiry, Order, Overview, Phase, Probe, SessionId, Settings, Status, Tuning, Unsound, Verdict,
 };
 
 /// A busy server's batches take this many times less from devices. The excess has to wait somewhere, and in a batch it
@@ -126,6 +126,9 @@ impl Server {
                     self.placing.on_report(from, standing, context)
                 }
                 _ if !context.atlas.knows(from) => {}
+                Topic::Placement(PlacementMessage::Vouch(start)) => {
+                    self.placing.on_vouch(start, &mut self.seams)
+                }
                 Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
                 Topic::Seam(message) => self.seams.on_message(from, message, context),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
@@ -179,7 +182,9 @@ impl Server {
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
         let context = context!(self, now);
-        Ok((self.placing.on_order(order, &mut self.seams, context)?, self.placing.overview(context)))
+        let checkpoints = self.keeping.checkpoints(&self.lanes, context);
+        let verdict = self.placing.on_order(order, &checkpoints, &mut self.seams, context)?;
+        Ok((verdict, self.placing.overview(context)))
     }
 
     /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
@@ -226,7 +231,10 @@ impl Server {
         let version = self.topology().version;
         let has_changed = match heard {
             Some(atlas) => self.atlas.merge(atlas),
-            None => self.atlas.read_cut(&self.state)?,
+            None => {
+                self.keeping.read_mandate(&self.state, self.atlas.topology().root)?;
+                self.atlas.read_cut(&self.state)?
+            }
         };
         if has_changed {
             self.state.store_atlas(&self.atlas)?;
@@ -310,17 +318,24 @@ impl Server {
     /// Does this server's part in changing the cluster, and as the root's leader, raises the floor.
     fn govern(&mut self, now: Moment) -> Result<()> {
         let (root, is_serving) = (self.topology().root, self.unfitness().is_none());
+        let unsound = self.unsoundness();
         let context = context!(self, now);
-        let overview = self.placing.tick(is_serving, &mut self.seams, context)?;
+        let overview = self.placing.tick(is_serving, unsound, &mut self.seams, context)?;
         self.lanes.follow(overview.leader(root), context);
         if self.seams.leads(root) {
             let checkpoints = self.keeping.checkpoints(&self.lanes, context);
-            let step = placement::next_step(&overview, self.keeping.floor(), &checkpoints);
+            let step = placement::next_step(&overview, self.keeping.floor(), &checkpoints, context)?;
             if let Some(decree) = step.or_else(|| self.keeping.raise_floor(&self.lanes, context)) {
                 self.seams.decree(root, &decree, context);
             }
         }
         Ok(())
+    }
+
+    /// Why nobody can vouch for this disk, whatever its seams remember.
+    fn unsoundness(&self) -> Option<Unsound> {
+        let is_whole = self.unfitness().is_none() && self.keeping.is_whole(self.id, &self.atlas);
+        (!is_whole).then_some(Unsound::Recovering)
     }
 
     /// Why devices should go elsewhere, if they should.

@@ -16,6 +16,7 @@
 //! | `oracle` | what really happened, and whether the store agrees |
 //! | `metadata` | a calm run that measures what causality costs |
 //! | `scenes` | tests of troubles that the oracle does not judge, or that no seed is sure to reach |
+//! | `schisms` | tests of a root that is forced while its old voters run |
 
 mod churn;
 mod coverage;
@@ -31,6 +32,8 @@ mod relapse;
 mod revival;
 #[cfg(test)]
 mod scenes;
+#[cfg(test)]
+mod schisms;
 mod steps;
 mod story;
 mod swindle;

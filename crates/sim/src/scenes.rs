@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use seamline_core::{ServerId, Shape};
 use seamline_device::Error;
-use seamline_server::{Condition, Epoch, Order, Overview, Tuning};
+use seamline_server::Condition;
 
 use crate::dice::Dice;
 use crate::machine::Machine;
-use crate::ousting::insist;
 use crate::plan::{Plan, scope};
 use crate::story::found;
 use crate::violation::Verdict;
@@ -37,7 +36,7 @@ fn machine(world: &mut World, id: u16) -> &mut Machine {
     &mut world.hosts.get_mut(&ServerId(id)).unwrap().machine
 }
 
-fn put(world: &mut World, device: usize, key: &str, bytes: usize) -> Verdict {
+pub(crate) fn put(world: &mut World, device: usize, key: &str, bytes: usize) -> Verdict {
     world.with_app(device, |app| {
         app.run
             .replica
@@ -111,84 +110,6 @@ fn a_busy_server_is_left_as_promptly_as_any_when_it_fails() -> Verdict {
         trade(&mut world, 3, take_long_turns)?;
         fail(&mut world);
         assert!(trade(&mut world, 10, take_long_turns)? < ms(2000));
-    }
-    Ok(())
-}
-
-/// Servers 3 to 5 force every seam and take over the one site, while 1 and 2 go on without them. Each side writes so many
-/// rows, of which a thousand make its floor leave the other side behind. Then the partition heals.
-fn schism(seed: u64, log_bytes_min: u64, rows: [usize; 2]) -> Verdict<World> {
-    let ids = |ids: &[u16]| Vec::from_iter(ids.iter().copied().map(ServerId));
-    let (root, site, rebels) = (scope("root"), scope("north"), ids(&[3, 4, 5]));
-    let mut plan = Plan::calm(12);
-    plan.topology.servers.remove(&ServerId(6));
-    plan.topology.scopes = [(root, ids(&[1, 2, 3])), (site, ids(&[1, 2, 3]))].into();
-    plan.homes = vec![site; 12];
-    plan.tuning = Tuning {
-        segment_bytes: 4 << 10,
-        log_bytes_min,
-        log_bytes_max: 64 << 10,
-        checkpoint_interval: ms(300),
-        ..plan.tuning
-    };
-    let mut world = World::new(plan, Dice::new(seed));
-    found(&mut world)?;
-    world.run_for(ms(2000))?;
-
-    world.links.divide(&ids(&[1, 2]), &rebels, false, FOR_EVER);
-    world.run_for(ms(3000))?;
-    for scope in [root, site] {
-        let is_led =
-            |overview: &Overview| overview.leader(scope).is_some_and(|leader| rebels.contains(&leader));
-        insist(&mut world, ServerId(3), &Order::ForceSeam(scope, Epoch::default()), is_led)?;
-    }
-    let has_moved = |overview: &Overview| rebels.iter().all(|host| overview.voters(site).contains(host));
-    insist(&mut world, ServerId(3), &Order::Move(site, rebels.clone()), has_moved)?;
-    for (server, rows) in [1, 3].into_iter().zip(rows) {
-        let is_there = |device: &usize| {
-            world.handhelds[*device].status(world.now).unwrap().server == Some(ServerId(server))
-        };
-        let device = (0..12).find(is_there).unwrap();
-        for row in 0..rows {
-            put(&mut world, device, &format!("{server}/{row}"), 20)?;
-            world.run_for(ms(20))?;
-        }
-    }
-    world.run_for(ms(2000))?;
-    world.mend_servers();
-    world.run_for(ms(30_000)).map(|()| world)
-}
-
-/// The servers whose copy of the site is large enough to have so many of those rows.
-fn holders(world: &World, rows: u64) -> Vec<u16> {
-    let has_them = |id: &u16| {
-        let status = world.hosts[&ServerId(*id)].status(world.now).unwrap();
-        status
-            .scopes
-            .iter()
-            .any(|kept| kept.scope == scope("north") && kept.hosted && kept.bytes >= 48 * rows)
-    };
-    (1..=5).filter(has_them).collect()
-}
-
-#[test]
-fn a_site_that_a_forced_root_has_moved_is_copied_from_the_side_that_pruned() -> Verdict {
-    for seed in 0..3 {
-        assert_eq!(holders(&schism(seed, 0, [1000, 100])?, 1100), [3, 4, 5]);
-        // Both floors have risen, but one side has kept its log.
-        assert_eq!(holders(&schism(seed, 200 << 10, [4000, 1000])?, 5000), [3, 4, 5]);
-    }
-    Ok(())
-}
-
-#[test]
-fn if_both_sides_have_pruned_then_both_keep_what_they_have() -> Verdict {
-    for (seed, wiped) in (0..8).zip([2, 5].into_iter().cycle()) {
-        let mut world = schism(seed, 0, [1000, 1000])?;
-        assert_eq!(holders(&world, 1000), [1, 2, 3, 4, 5]);
-        world.replace_disk(ServerId(wiped), Default::default(), ms(100));
-        world.run_for(ms(30_000))?;
-        assert!((1..=5).all(|id| id == wiped || holders(&world, 1000).contains(&id)));
     }
     Ok(())
 }

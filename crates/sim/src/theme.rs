@@ -32,10 +32,12 @@ pub enum Theme {
     Churn,
     /// Several servers come back with old or empty disks at once, while the others are paused.
     Revival,
+    /// Power cuts, a server that never comes back, and an operator who vouches for the others.
+    Outage,
 }
 
 impl Theme {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -44,6 +46,7 @@ impl Theme {
         Self::Twins,
         Self::Churn,
         Self::Revival,
+        Self::Outage,
     ];
 
     /// The first of its seeds.
@@ -67,6 +70,7 @@ impl Theme {
             Self::Twins => plan = Plan { has_disaster: true, ..plan.in_two_regions() },
             Self::Churn => plan = with_churn(plan, dice),
             Self::Revival => plan = for_revival(plan, dice),
+            Self::Outage => plan = with_outages(plan),
         }
         plan
     }
@@ -88,6 +92,13 @@ fn with_churn(plan: Plan, dice: &mut Dice) -> Plan {
     plan.turmoil_time = dice.millis(15_000..=30_000);
     plan.action_gap = dice.millis(60..=200);
     plan.tuning.checkpoint_interval = dice.millis(100..=800);
+    plan
+}
+
+fn with_outages(plan: Plan) -> Plan {
+    let mut plan = if plan.topology.servers.len() < 3 { plan.in_two_regions() } else { plan };
+    plan.faults.extend(vec![Fault::Blackout; plan.faults.len() / 4 + 1]);
+    plan.changes = vec![Change::LoseServer, Change::Vouch, Change::Vouch, Change::Vouch];
     plan
 }
 

@@ -102,6 +102,12 @@ fn no_edit_is_lost_when_several_old_disks_come_back_at_once() {
 }
 
 #[test]
+fn seams_go_on_at_a_vouch_after_power_cuts() {
+    let paths = ["change: vouched for a voter that was waiting", "change: server lost for good"];
+    assert_theme(Theme::Outage, 40, &paths);
+}
+
+#[test]
 fn the_seeds_that_once_failed_are_clean() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     assert_clean(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());

@@ -14,14 +14,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use seamline_core::{Scope, ServerId, ServerInfo};
 use seamline_link::Proxy;
-use seamline_server::Order;
+use seamline_server::{Order, OrderRefusal};
 
 pub use self::operator::Operator;
 use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY, check_address};
 
 const FORCE_WARNING: &str = "forcing a seam overrules its voters. If they made decisions that no running server \
 has, or are only cut off and still deciding, the same units may be granted again and SOLD TWICE. First start every \
-server that can be started, and make sure that the missing voters are stopped. Then add --accept-selling-twice";
+server that can be started, and make sure that the missing voters are stopped. Then add --accept-selling-twice. If only one \
+voter is missing, `seamline cluster vouch` has no such risk";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -95,6 +96,11 @@ enum Change {
         #[arg(long, conflicts_with = "seconds")]
         never: bool,
     },
+    /// Give your word that these servers' disks were not restored from a copy, so that they stop waiting for a dead voter
+    Vouch {
+        #[arg(value_name = "ID,ID", value_delimiter = ',', required = true)]
+        ids: Vec<u16>,
+    },
     /// Restart a seam that has lost its quorum, on the hosts that are left. Read docs/runbook.md first
     ForceSeam {
         scope: Scope,
@@ -154,6 +160,7 @@ async fn agree(
         Change::AddScope { scope, hosts } => Order::AddScope(scope, ids(hosts)),
         Change::Move { scope, to } => Order::Move(scope, ids(to)),
         Change::ReplaceAfter { seconds, .. } => Order::ReplaceAfter(seconds.map(Duration::from_secs)),
+        Change::Vouch { ids: servers } => return vouch(ids(servers), operator).await.map(|()| None),
         Change::ForceSeam { accept_selling_twice: false, .. } => bail!(FORCE_WARNING),
         Change::ForceSeam { scope, .. } => {
             let charter = operator.overview().charters.get(&scope);
@@ -177,4 +184,17 @@ async fn agree(
         );
     }
     Ok(Some(order))
+}
+
+/// Vouches for the starts that are running as the command begins, and no later ones.
+async fn vouch(servers: Vec<ServerId>, operator: &mut Operator<'_>) -> Result<()> {
+    let order_for = |server| {
+        let standing = operator.overview().present.get(&server).ok_or(OrderRefusal::Silent(server))?;
+        Ok((server, Order::Vouch(server, standing.start)))
+    };
+    for (server, order) in servers.into_iter().map(order_for).collect::<Result<Vec<_>>>()? {
+        operator.until_agreed(&order).await?;
+        println!("Server {server} has rejoined all its seams.");
+    }
+    Ok(())
 }

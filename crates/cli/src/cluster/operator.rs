@@ -115,8 +115,11 @@ impl<'a> Operator<'a> {
                 }
                 _ => sleep(POLL_INTERVAL).await,
             }
-            // This server may be on the wrong side of a partition. But only one server should force a seam.
-            if !sees_the_roots_leader(&self.overview) && !matches!(order, Order::ForceSeam(..)) {
+            // This server may be on the wrong side of a partition. But only one server should force a seam,
+            // and a vouch needs no leader.
+            if !sees_the_roots_leader(&self.overview)
+                && !matches!(order, Order::ForceSeam(..) | Order::Vouch(..))
+            {
                 self.switchboard.line = None;
             }
         }

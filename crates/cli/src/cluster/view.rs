@@ -72,6 +72,13 @@ pub fn scope_state(overview: &Overview, scope: Scope) -> String {
             Some(None) => format!("{server} is not ready"),
         });
     }
+    let waiting = overview.to_vouch_for(scope);
+    if !waiting.is_empty() {
+        remarks.push(format!("if no disk was restored, run `seamline cluster vouch {}`", list(&waiting)));
+    }
+    if overview.leader(scope).is_some() && !overview.is_in_force(scope) {
+        remarks.push("waiting for a majority of the members".to_owned());
+    }
     if overview.charters.get(&scope).is_some_and(|charter| !charter.overruled.is_empty()) {
         remarks.push("was forced".to_owned());
     }

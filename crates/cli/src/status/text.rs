@@ -1,5 +1,6 @@
 //! The console's figures, as lines of text.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -32,8 +33,23 @@ pub fn summary(Summary { cluster, fleet, attention: found }: &Summary) -> Vec<St
         table(["scope", "voters", "serving", "leader", "data"], cluster.scopes.iter().map(scope)),
         format!("Devices: {} connected, of {}", fleet.connected, fleet.enrolled),
     ];
+    lines.extend(way_out(&cluster.scopes));
     lines.extend(attention(found));
     lines
+}
+
+/// What to do about seams that wait for a dead voter.
+fn way_out(scopes: &[ScopeRow]) -> Option<String> {
+    let paused = || scopes.iter().filter(|it| !it.to_vouch_for.is_empty());
+    let servers: BTreeSet<_> = paused().flat_map(|it| &it.to_vouch_for).collect();
+    (!servers.is_empty()).then(|| {
+        format!(
+            "Paused: {}. Voters have restarted, and wait for one that is silent. Start that one if you can.\n  \
+             If not, and none of their disks was restored from a copy, run `seamline cluster vouch {}`.",
+            list(paused().map(|it| it.scope), ", "),
+            list(servers, ",")
+        )
+    })
 }
 
 pub fn attention(

@@ -3,7 +3,7 @@
 use std::fs;
 
 use seamline_core::{Scope, ServerId};
-use seamline_server::{Overview, SeamCondition};
+use seamline_server::{Epoch, Overview, SeamCondition, Unsound};
 use tokio::process::Command;
 
 use crate::harness::*;
@@ -33,6 +33,14 @@ async fn add_server(cluster: &mut Cluster, server: u16) {
     change(cluster, &format!("{arguments} --no-wait")).await;
     cluster.restart(server);
     change(cluster, &arguments).await;
+}
+
+async fn until_waiting(cluster: &Cluster, server: u16, unsound: Unsound) {
+    eventually("a server to wait with an unsound disk", async || {
+        let standing = overview(cluster).await.present.remove(&ServerId(server));
+        standing.is_some_and(|it| it.waiting.contains(&(tour(), Some(unsound))))
+    })
+    .await;
 }
 
 async fn until_leaderless(cluster: &Cluster, scope: Scope) {
@@ -158,6 +166,63 @@ async fn seams_that_one_death_and_one_restart_have_paused_are_forced_with_no_har
     change(&cluster, "replace 1").await;
     assert_eq!([voters(&cluster, north()).await, voters(&cluster, tour()).await], [[2, 3, 4]; 2]);
     tills.audit(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_that_kills_one_voter_a_vouch_resumes_every_seam_for_one_start() {
+    let mut cluster = Cluster::start(4).await;
+    let tills = Tills::open(&cluster, north()).await;
+    for server in 1..=3 {
+        cluster.kill(server).await;
+    }
+    for (restarted, advice) in [(&[2, 3][..], "2,3"), (&[3], "3")] {
+        restarted.iter().for_each(|&server| cluster.restart(server));
+        let status = async || output_of(&mut cluster.command("status", "--cluster .")).await;
+        let advice = format!("vouch {advice}");
+        eventually("the way out to be named", async || status().await.contains(&format!("{advice}`"))).await;
+        change(&cluster, &advice).await;
+        change(&cluster, &format!("replace-after {}", 1000 + restarted.len())).await;
+        tills.until_selling().await;
+        cluster.kill(3).await;
+    }
+    cluster.restart(3);
+    cluster.until_all_serve().await;
+    let is_waiting = async || overview(&cluster).await.to_vouch_for(tour()) == [ServerId(3)];
+    eventually("server 3 to wait again", is_waiting).await;
+    change(&cluster, "vouch 3").await;
+    assert!(overview(&cluster).await.charters.values().all(|charter| charter.epoch == Epoch::default()));
+    change(&cluster, "replace 1").await;
+    tills.audit(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_can_vouch_for_an_emptied_disk() {
+    let mut cluster = Cluster::start(4).await;
+    change(&cluster, "replace-after 1000").await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    fs::remove_dir_all(cluster.path("data-2")).unwrap();
+    cluster.restart(2);
+    until_waiting(&cluster, 2, Unsound::Empty).await;
+    assert_fails(&mut order(&cluster, "vouch 2"), "emptied").await;
+    let seams = cluster.report(2).await.unwrap().status.seams;
+    assert!(seams.iter().any(|seam| seam.scope == tour() && seam.condition == SeamCondition::Starting));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_a_majority_the_root_is_not_forced_and_the_error_names_the_way_out() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    eventually("two servers to be missed", async || overview(&cluster).await.absent.len() == 2).await;
+    assert_fails(&mut order(&cluster, &format!("force-seam tour {FORCE}")), "seamline restore").await;
+
+    // Even an empty disk makes a member.
+    fs::remove_dir_all(cluster.path("data-2")).unwrap();
+    cluster.restart(2);
+    eventually("server 2 to serve", async || overview(&cluster).await.serves(ServerId(2), tour())).await;
+    change(&cluster, &format!("force-seam tour {FORCE}")).await;
+    change(&cluster, "replace-after 1000").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -5,7 +5,8 @@
 //! the floor copies its scopes instead of replaying them.
 //!
 //! There is one floor, and it only rises, because the root's seam agrees each step. Judging alone is not enough:
-//! three servers that each pruned what *some* two had could leave no host able to catch up with the others.
+//! three servers that each pruned what *some* two had could leave no host able to catch up with the others. Each step
+//! also has a majority of all members behind it, so a forced root and its old voters cannot both take one.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Result, Volume};
 use crate::frontier::Frontier;
+use crate::placement::{Mandate, is_majority};
 use crate::seam::decide::{Guard, decided_value};
 use crate::state::{Applied, State};
 
@@ -45,6 +47,15 @@ pub(crate) struct Edition {
 pub(crate) struct Checkpoint {
     pub frontier: Frontier,
     pub scopes: Vec<Scope>,
+    /// The mandate in that cut.
+    pub mandate: Mandate,
+}
+
+impl Checkpoint {
+    /// Whether it has a scope, and was made under a mandate.
+    pub fn backs(&self, mandate: Mandate, scope: Scope) -> bool {
+        self.mandate == mandate && self.scopes.contains(&scope)
+    }
 }
 
 impl Floor {
@@ -66,18 +77,16 @@ impl Floor {
     }
 
     fn absorb(&mut self, key: &str, row: &Row) -> Result<()> {
-        if key != FLOOR_KEY {
-            // Overruled voters' versions count too, since some servers will have gone by them already.
-            for version in &row.versions {
-                self.frontier.advance(codec::decode(&version.value).map_err(Volume::State.damaged())?);
-            }
-        } else if let Some(value) = decided_value(row) {
+        let Some(value) = decided_value(row) else { return Ok(()) };
+        if key == FLOOR_KEY {
             self.edition = codec::decode(value).map_err(Volume::State.damaged())?;
+        } else {
+            self.frontier.advance(codec::decode(value).map_err(Volume::State.damaged())?);
         }
         Ok(())
     }
 
-    /// Names this floor. Its edition would not do, since a forced root and its old voters use the same numbers.
+    /// Names this floor. Its edition would not do, since a forced root may not know of its old voters' last step.
     pub fn fingerprint(&self) -> u64 {
         xxh3_64(&codec::encode(&self.frontier))
     }
@@ -90,19 +99,20 @@ impl Floor {
     /// The rows that raise the floor to what the servers have made durable, if that is possible and worthwhile.
     ///
     /// It waits for every server, so that a short absence costs no copying. Only when logs have grown too long
-    /// does it leave some behind, and then never so many that a scope has fewer than two hosts above it.
+    /// does it leave some behind, and then never half of the members, nor so many that a scope has fewer than
+    /// two hosts above it.
     pub fn raise(
         &self,
         checkpoints: &BTreeMap<ServerId, Checkpoint>,
         me: ServerId,
-        topology: &Topology,
+        (topology, mandate): (&Topology, Mandate),
         may_leave_behind: bool,
     ) -> Option<Vec<(String, Bytes)>> {
         let scopes_of =
             |server| topology.scopes.keys().filter(move |&&scope| topology.is_host(server, scope));
         let is_above = |server: ServerId, checkpoint: &Checkpoint| {
             checkpoint.frontier.covers(&self.frontier)
-                && scopes_of(server).all(|scope| checkpoint.scopes.contains(scope))
+                && scopes_of(server).all(|&scope| checkpoint.backs(mandate, scope))
         };
         let above: BTreeMap<_, _> = topology
             .servers
@@ -114,8 +124,9 @@ impl Floor {
         let is_safe = |&scope: &Scope| {
             topology.hosts(scope).iter().filter(|host| above.contains_key(host)).count() >= 2
         };
-        let may_rise = above.len() == topology.servers.len()
-            || (may_leave_behind && topology.scopes.keys().all(is_safe));
+        let is_enough = is_majority(topology, |member| above.contains_key(&member))
+            && topology.scopes.keys().all(is_safe);
+        let may_rise = above.len() == topology.servers.len() || (may_leave_behind && is_enough);
         if !may_rise || !above.contains_key(&me) {
             return None;
         }
@@ -168,10 +179,12 @@ mod tests {
         let checkpoint = |number| Checkpoint {
             frontier: [Position { lane: LANE, number }].into_iter().collect(),
             scopes: vec![tour, site],
+            mandate: Mandate::default(),
         };
         let checkpoints = durable.iter().map(|&(id, number)| (ServerId(id), checkpoint(number))).collect();
         let floor = Floor { edition: Edition::default(), frontier: checkpoint(100).frontier };
-        let writes = floor.raise(&checkpoints, ServerId(1), &topology, may_leave_behind)?;
+        let writes =
+            floor.raise(&checkpoints, ServerId(1), (&topology, Mandate::default()), may_leave_behind)?;
         Some(codec::decode::<Position>(&writes[0].1).unwrap().number)
     }
 
@@ -191,6 +204,11 @@ mod tests {
     #[test]
     fn never_leaves_a_scope_with_one_host_above_it() {
         assert_eq!(raised(&[(1, 900), (4, 800)], true), None);
+    }
+
+    #[test]
+    fn never_leaves_half_of_the_members_behind() {
+        assert_eq!(raised(&[(1, 900), (2, 500)], true), None);
     }
 
     #[test]

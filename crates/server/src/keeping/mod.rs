@@ -35,7 +35,7 @@ use crate::disk::{Result, Volume};
 use crate::event::{Context, Output};
 use crate::frontier::Frontier;
 use crate::lanes::Lanes;
-use crate::placement::{Atlas, PLACEMENT_KEY};
+use crate::placement::{Atlas, Mandate};
 use crate::seam::decide::Decree;
 use crate::state::{Applied, Readiness, State};
 use crate::{Action, Tuning};
@@ -52,6 +52,8 @@ pub(crate) struct Keeping {
     checkpoint: Checkpoint,
     syncing: Option<Checkpoint>,
     checkpoint_at: Moment,
+    /// The mandate in the latest cut.
+    mandate: Mandate,
     /// The scopes that this server should host and does not yet, the root first.
     missing: Vec<Scope>,
     copier: Copier,
@@ -81,6 +83,7 @@ impl Keeping {
             checkpoint: Checkpoint::default(),
             syncing: None,
             checkpoint_at: now,
+            mandate: Mandate::default(),
             missing: Vec::new(),
             copier: Copier::new(tuning.copy_bytes_per_s),
             source: Source::default(),
@@ -97,6 +100,12 @@ impl Keeping {
 
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
+    }
+
+    /// Must be called whenever the cut may have a new placement or charter.
+    pub fn read_mandate(&mut self, state: &State, root: Scope) -> Result<()> {
+        self.mandate = Mandate::load(state, root)?;
+        Ok(())
     }
 
     /// Whether every scope that this server should host is on its disk.
@@ -149,8 +158,8 @@ impl Keeping {
         Ok(progress)
     }
 
-    /// Whether two of a scope's hosts have it, above this server's floor. A move sees to that before it ends. But one
-    /// that a forced root made in a partition knew nothing of how the floor rose on this side.
+    /// Whether two of a scope's hosts have it, above this server's floor. A move sees to that before it ends. But a
+    /// forced root may undo a move that it never heard of, and give the scope back to hosts that have dropped it.
     fn is_safe_elsewhere(&self, scope: Scope, topology: &Topology, lanes: &Lanes, now: Moment) -> bool {
         let (hosts, checkpoints) = (topology.voters(scope), lanes.checkpoints(&self.floor, now));
         let has_it = |host: &&ServerId| checkpoints.get(host).is_some_and(|at| at.scopes.contains(&scope));
@@ -246,9 +255,10 @@ impl Keeping {
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
-        if self.syncing.is_none() && (has_new_scope || (has_changed && self.checkpoint_at <= now)) {
-            self.syncing =
-                Some(Checkpoint { frontier: state.frontier().clone(), scopes: state.scopes().collect() });
+        let is_awaited = has_new_scope || self.mandate != self.checkpoint.mandate;
+        if self.syncing.is_none() && (is_awaited || (has_changed && self.checkpoint_at <= now)) {
+            let (frontier, scopes) = (state.frontier().clone(), state.scopes().collect());
+            self.syncing = Some(Checkpoint { frontier, scopes, mandate: self.mandate });
             self.checkpoint_at = now + self.tuning.checkpoint_interval;
             output.actions.push(Action::Sync(Volume::State));
         }
@@ -270,7 +280,9 @@ impl Keeping {
 
     /// The decree that raises the floor, if it is time for one. Only the root seam's leader need ask.
     pub fn raise_floor(&mut self, lanes: &Lanes, context: &mut Context) -> Option<Decree> {
-        if context.now < self.raise_at || !context.state.hosts(context.topology.root) {
+        let atlas = context.atlas;
+        if context.now < self.raise_at || !context.state.hosts(context.topology.root) || !atlas.is_ratified()
+        {
             return None;
         }
         self.raise_at = context.now + RAISE_INTERVAL;
@@ -280,11 +292,11 @@ impl Keeping {
         let edition = self.floor.edition.number;
         let has_waited = std::mem::replace(&mut self.tried_edition, edition) == edition;
         let is_pressed = has_waited && lanes.log_bytes() > self.tuning.log_bytes_max;
-        let writes = self.floor.raise(&checkpoints, context.me, context.topology, is_pressed)?;
+        let writes =
+            self.floor.raise(&checkpoints, context.me, (context.topology, atlas.mandate()), is_pressed)?;
         let writes = writes.into_iter().map(|(key, value)| (key, Some(value))).collect();
         // It counted on these hosts and scopes, so it must not be agreed after they have changed.
-        let placement = (PLACEMENT_KEY.to_owned(), context.atlas.placement.row_value());
-        Some(Decree { guards: vec![self.floor.guard(), placement], writes })
+        Some(Decree { guards: atlas.guards().into_iter().chain([self.floor.guard()]).collect(), writes })
     }
 
     /// This server's checkpoint, and those that its peers have reported against the same floor.

@@ -41,6 +41,7 @@ impl Report {
         let beyond = Checkpoint {
             frontier: checkpoint.frontier.beyond(&floor.frontier).collect(),
             scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),
+            mandate: checkpoint.mandate,
         };
         let is_above = checkpoint.frontier.covers(&floor.frontier);
         Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.fingerprint(), beyond)) }
@@ -50,6 +51,6 @@ impl Report {
     pub fn checkpoint(&self, floor: &Floor, fingerprint: u64) -> Option<Checkpoint> {
         let (_, beyond) = self.checkpoint.as_ref().filter(|(theirs, _)| *theirs == fingerprint)?;
         let frontier = floor.frontier.positions().chain(beyond.frontier.positions()).collect();
-        Some(Checkpoint { frontier, scopes: beyond.scopes.clone() })
+        Some(Checkpoint { frontier, ..beyond.clone() })
     }
 }

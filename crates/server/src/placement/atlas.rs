@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use seamline_core::{Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
-use super::Placement;
 use super::plan::PLACEMENT_KEY;
-use crate::disk::{Result, Volume};
-use crate::seam::Charter;
-use crate::seam::decide::decided_value;
+use super::{Mandate, Placement};
+use crate::disk::Result;
+use crate::seam::decide::Guard;
+use crate::seam::{CHARTER_KEY, Charter, Epoch};
 use crate::state::State;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -74,6 +74,28 @@ impl Atlas {
         Edition::of(&self.placement, &self.charters)
     }
 
+    /// The mandate that a majority must back, for the floor to rise or the members to change.
+    pub fn mandate(&self) -> Mandate {
+        let forced_at = self.charters.get(&self.topology().root).map(|charter| charter.forced_at);
+        Mandate { forced_at: forced_at.unwrap_or_default(), members_version: self.placement.members_version }
+    }
+
+    /// Whether the root's last force, if there was one, has been ratified.
+    pub fn is_ratified(&self) -> bool {
+        self.topology().version >= self.mandate().forced_at.0
+    }
+
+    /// Holds in the root's seam for as long as this is its charter.
+    pub fn root_guard(&self) -> Guard {
+        let charter = self.charters.get(&self.topology().root).filter(|it| it.epoch != Epoch::default());
+        (CHARTER_KEY.to_owned(), charter.map(|charter| codec::encode(charter).into()))
+    }
+
+    /// Hold for as long as this is the placement, and that its charter.
+    pub fn guards(&self) -> Vec<Guard> {
+        vec![(PLACEMENT_KEY.to_owned(), self.placement.row_value()), self.root_guard()]
+    }
+
     /// The scopes that a server should have on its disk, the root first: those that it hosts or is to host, and those in which it
     /// still votes, since it may have to lead them until they are handed over.
     pub fn kept_by(&self, server: ServerId) -> Vec<Scope> {
@@ -98,13 +120,10 @@ impl Atlas {
     /// Takes in whatever the latest cut knows better. Returns whether there was anything.
     pub fn read_cut(&mut self, state: &State) -> Result<bool> {
         let (before, root) = (self.edition(), self.topology().root);
-        if state.hosts(root)
-            && let Some(value) = decided_value(&state.row(root, PLACEMENT_KEY)?)
+        if let Some(placement) = Placement::load(state, root)?
+            && placement.topology.version > self.topology().version
         {
-            let placement: Placement = codec::decode(value).map_err(Volume::State.damaged())?;
-            if placement.topology.version > self.topology().version {
-                self.adopt(placement);
-            }
+            self.adopt(placement);
         }
         for scope in state.scopes() {
             Charter::load(state, scope)?.into_iter().for_each(|charter| self.adopt_charter(scope, charter));

@@ -9,25 +9,31 @@
 //! 4. The leaver, no longer a voter, drops the scope.
 //!
 //! No step needs the leaver, so replacing a dead host is the same as moving off a live one.
+//!
+//! Some changes need a `majority` of all members. And a seam that waits for a dead voter goes on at a `vouch`.
 
 mod atlas;
+mod majority;
 mod orders;
 mod overview;
 mod plan;
 mod steward;
 #[cfg(test)]
 mod tests;
+mod vouch;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use atlas::Atlas;
 pub use atlas::Edition;
+pub(crate) use majority::{Mandate, is_majority};
 pub use orders::{Order, OrderRefusal, Progress};
 pub use overview::{Overview, Standing};
 pub use plan::{FOUNDING_VERSION, Placement};
-use seamline_core::{Moment, Scope, ServerId, codec};
+use seamline_core::{Moment, Scope, ServerId};
 use serde::{Deserialize, Serialize};
+pub use vouch::{Start, Unsound};
 
 pub(crate) use self::plan::PLACEMENT_KEY;
 use crate::disk::Result;
@@ -53,6 +59,8 @@ pub(crate) enum PlacementMessage {
     Report(Standing),
     /// Answers a report from a server whose atlas may lack something.
     Atlas(Box<Atlas>),
+    /// Passes on an operator's vouch for this start of the receiver.
+    Vouch(Start),
 }
 
 /// This server's part in changing the cluster: it reports, listens, takes orders, and may be the steward.
@@ -86,6 +94,15 @@ impl Placing {
         self.reports.insert(from, (standing, context.now));
     }
 
+    /// Lets the seams that are waiting go on from this server's disk, if the vouch is for this start.
+    pub fn on_vouch(&self, start: Start, seams: &mut Seams) {
+        for &(scope, unsound) in &self.own.waiting {
+            if start == self.own.start && unsound.is_none() {
+                seams.vouch(scope);
+            }
+        }
+    }
+
     /// The removed servers that are still calling, with their addresses. They are answered, so that they learn of
     /// their removal, and so that whatever only they hold is pulled.
     pub fn visitors<'a>(&'a self, atlas: &'a Atlas) -> impl Iterator<Item = (ServerId, &'a str)> {
@@ -95,9 +112,19 @@ impl Placing {
     }
 
     /// Reports to the others, hands over the seams that are due, and returns the cluster as it now looks.
-    pub fn tick(&mut self, is_serving: bool, seams: &mut Seams, context: &mut Context) -> Result<Overview> {
+    ///
+    /// `unsound` is what is wrong with the disk as a whole, if anything is known to be.
+    pub fn tick(
+        &mut self,
+        is_serving: bool,
+        unsound: Option<Unsound>,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<Overview> {
         let now = context.now;
-        self.report(standing(is_serving, seams, context), context);
+        let waiting = seams.waiting().map(|(scope, own)| (scope, own.or(unsound))).collect();
+        let start = Start(self.seed);
+        self.report(Standing { start, waiting, ..standing(is_serving, seams, context) }, context);
         self.reports.retain(|_, (_, heard_at)| now - *heard_at < SILENCE_MAX);
         self.discount_own_absence(now);
         self.silent_since.retain(|server, _| is_serving && !self.reports.contains_key(server));
@@ -155,22 +182,30 @@ impl Placing {
     }
 
     /// Takes an order, without waiting for its outcome.
-    pub fn on_order(&mut self, order: &Order, seams: &mut Seams, context: &mut Context) -> Result<Verdict> {
+    pub fn on_order(
+        &mut self,
+        order: &Order,
+        checkpoints: &BTreeMap<ServerId, Checkpoint>,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<Verdict> {
         let overview = self.overview(context);
         if !self.own.is_serving || !context.topology.servers.contains_key(&context.me) {
             // It knows too little to refuse anything, or to say that anything is agreed.
             return Ok(Ok(Progress::Submitted));
         }
-        if let &Order::ForceSeam(scope, epoch) = order {
-            return self.force(scope, epoch, &overview, seams, context);
-        }
-        Ok(order.apply(&overview).map(|next| match decree(&overview.placement, next, Vec::new()) {
-            Some(decree) => {
-                seams.decree(context.topology.root, &decree, context);
-                Progress::Submitted
+        match *order {
+            Order::ForceSeam(scope, epoch) => self.force(scope, epoch, &overview, seams, context),
+            Order::Vouch(server, start) => {
+                if server == context.me {
+                    self.on_vouch(start, seams);
+                } else if overview.present.contains_key(&server) {
+                    context.tell_peer(server, PlacementMessage::Vouch(start).into());
+                }
+                Ok(vouch::verdict(server, start, &overview))
             }
-            None => Progress::Agreed,
-        }))
+            _ => Ok(change(order, &overview, checkpoints, seams, context)),
+        }
     }
 
     fn force(
@@ -190,6 +225,10 @@ impl Placing {
             return Ok(Err(OrderRefusal::SeamWorks(scope, leader)));
         } else if !context.state.hosts(scope) {
             return Ok(Err(OrderRefusal::NotAHost(context.me, scope)));
+        } else if let (true, Err(refusal)) =
+            (scope == context.topology.root, orders::check_majority(overview))
+        {
+            return Ok(Err(refusal));
         }
         let is_stuck =
             self.leaderless_since.get(&scope).is_some_and(|&at| context.now - at >= LEADERLESS_MIN);
@@ -202,31 +241,52 @@ impl Placing {
             }
             tracing::warn!(%scope, ?voters, "forcing a new epoch on a seam");
             let next = charter.forced_epoch(context.state, scope, self.seed)?;
-            let (mut placement, mut writes) = (overview.placement.clone(), Vec::new());
-            if scope == context.topology.root {
-                // Each version takes a decision, so this is past any that an overruled epoch can reach.
-                placement.topology.version = next.0;
-                writes.push((PLACEMENT_KEY.to_owned(), codec::encode(&placement).into()));
-            }
-            let terms = (voters, placement.topology.version);
-            seams.emit(charter.force((context.state, scope), terms, next, writes)?);
+            // A forced root keeps its voters until it is ratified, which gives the placement this version.
+            let version = if scope == context.topology.root { next.0 } else { context.topology.version };
+            seams.emit(charter.force((context.state, scope), (voters, version), next)?);
         }
         Ok(Ok(Progress::Submitted))
     }
 }
 
-/// The steward's next decree, if any. It holds only while the floor is the one that the checkpoints are above.
+/// Submits the decree that an order comes to, unless it is agreed already or has to wait for a majority's checkpoints.
+fn change(
+    order: &Order,
+    overview: &Overview,
+    checkpoints: &BTreeMap<ServerId, Checkpoint>,
+    seams: &mut Seams,
+    context: &mut Context,
+) -> Verdict {
+    let atlas = context.atlas;
+    let Some(decree) = decree(atlas, order.apply(overview)?, None) else { return Ok(Progress::Agreed) };
+    if order.needs_majority() || !atlas.is_ratified() {
+        orders::check_majority(overview)?;
+    }
+    let is_backed = !order.needs_majority() || atlas.mandate().is_backed(checkpoints, context.topology);
+    if atlas.is_ratified() && is_backed {
+        seams.decree(context.topology.root, &decree, context);
+    }
+    Ok(Progress::Submitted)
+}
+
+/// The root leader's next decree about the placement, if any.
+///
+/// A step of the steward holds only while the floor is the one that the checkpoints are above.
 pub(crate) fn next_step(
     overview: &Overview,
     floor: &Floor,
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
-) -> Option<Decree> {
+    context: &mut Context,
+) -> Result<Option<Decree>> {
+    let atlas = context.atlas;
+    if !atlas.is_ratified() {
+        return majority::ratification(checkpoints, context);
+    }
     let is_durable = |server, scope| {
-        checkpoints
-            .get(&server)
-            .is_some_and(|at| at.frontier.covers(&floor.frontier) && at.scopes.contains(&scope))
+        let is_above = |at: &&Checkpoint| at.frontier.covers(&floor.frontier);
+        checkpoints.get(&server).filter(is_above).is_some_and(|at| at.backs(atlas.mandate(), scope))
     };
-    decree(&overview.placement, steward::next(overview, is_durable), vec![floor.guard()])
+    Ok(decree(atlas, steward::next(overview, is_durable), Some(floor.guard())))
 }
 
 /// Whether a cut may have brought a new placement or charter.
@@ -234,11 +294,14 @@ pub(crate) fn has_news(applied: &Applied) -> bool {
     applied.rows.iter().any(|(_, keyed)| keyed.0 == PLACEMENT_KEY || keyed.0 == CHARTER_KEY)
 }
 
-/// The decree that replaces one placement with another, unless they are the same.
-fn decree(current: &Placement, mut next: Placement, mut guards: Vec<Guard>) -> Option<Decree> {
-    (next != *current).then(|| {
+/// The decree that replaces the atlas's placement with another, unless they are the same.
+fn decree(atlas: &Atlas, mut next: Placement, guard: Option<Guard>) -> Option<Decree> {
+    (next != atlas.placement).then(|| {
         next.topology.version += 1;
-        guards.push((PLACEMENT_KEY.to_owned(), current.row_value()));
+        if next.topology.servers != atlas.topology().servers {
+            next.members_version = next.topology.version;
+        }
+        let guards = atlas.guards().into_iter().chain(guard).collect();
         Decree { guards, writes: vec![(PLACEMENT_KEY.to_owned(), next.row_value())] }
     })
 }
@@ -255,6 +318,7 @@ fn standing(is_serving: bool, seams: &Seams, context: &Context) -> Standing {
         hosted: context.state.scopes().collect(),
         copying: copying.collect(),
         leading: context.state.scopes().filter(|&scope| seams.leads(scope)).collect(),
+        ..Standing::default()
     }
 }
 

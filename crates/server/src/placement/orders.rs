@@ -8,7 +8,8 @@ use std::time::Duration;
 use seamline_core::{Scope, ServerId, ServerInfo};
 use serde::{Deserialize, Serialize};
 
-use super::{Overview, Placement};
+use super::majority::is_majority;
+use super::{Overview, Placement, Start, Unsound};
 use crate::seam::{Charter, Epoch};
 use crate::{AccessOrder, AccessRefusal};
 
@@ -35,6 +36,8 @@ pub enum Order {
     ForceSeam(Scope, Epoch),
     /// Changes what devices may do.
     Access(AccessOrder),
+    /// Says that a server's disk was not restored before this start, so it need not wait for a dead voter.
+    Vouch(ServerId, Start),
 }
 
 /// How far an order has come.
@@ -74,6 +77,21 @@ pub enum OrderRefusal {
     Unworkable(String),
     #[error(transparent)]
     Access(#[from] AccessRefusal),
+    #[error(
+        "only {0} of the {1} members are serving and in touch, and this needs more than half. Start more of them, \
+        even with empty disks, or give the order on the other side of the partition. If they are gone for good, \
+        the way out is `seamline backup` and `seamline restore`"
+    )]
+    NoMajority(usize, usize),
+    #[error("server {0} is silent: start it, or leave it out")]
+    Silent(ServerId),
+    #[error("server {0} has restarted meanwhile: check its disk, and vouch for it again")]
+    Restarted(ServerId),
+    #[error(
+        "nobody can vouch for the disk of server {0} in the seam of {1}, since {2}. Bring the missing voter back, \
+        even with an empty disk, or see `force-seam`"
+    )]
+    CannotVouch(ServerId, Scope, Unsound),
 }
 
 impl Order {
@@ -81,21 +99,31 @@ impl Order {
     pub fn is_done(&self, overview: &Overview) -> bool {
         let Placement { topology, .. } = &overview.placement;
         let is_done_here = match *self {
-            Self::Show | Self::Undrain(_) | Self::RemoveServer(_) | Self::ReplaceAfter(_) => true,
+            Self::Show
+            | Self::Undrain(_)
+            | Self::RemoveServer(_)
+            | Self::ReplaceAfter(_)
+            | Self::Vouch(..) => true,
             Self::AddServer(server, _) => overview.serves(server, topology.root),
             Self::Drain(server, _) => overview.duties(server).is_empty(),
             Self::AddScope(scope, _) | Self::Move(scope, _) => overview.is_settled(scope),
-            Self::ForceSeam(scope, _) => overview.leader(scope).is_some(),
+            Self::ForceSeam(scope, _) => overview.is_in_force(scope),
             Self::Access(_) => overview.present.values().all(|standing| standing.version >= topology.version),
         };
         is_done_here && (matches!(self, Self::Show) || overview.is_common_knowledge())
+    }
+
+    /// Whether it must not be carried out on both sides of a partition. A scope that the losing side had added would be
+    /// forgotten, with its rows.
+    pub(super) fn needs_majority(&self) -> bool {
+        matches!(self, Self::AddServer(..) | Self::RemoveServer(_) | Self::AddScope(..))
     }
 
     /// The placement as it should be, still with its old version. It is unchanged if the order was agreed before.
     pub(super) fn apply(&self, overview: &Overview) -> Result<Placement, OrderRefusal> {
         let mut next = overview.placement.clone();
         match self {
-            Self::Show | Self::ForceSeam(..) => {}
+            Self::Show | Self::ForceSeam(..) | Self::Vouch(..) => {}
             Self::AddServer(server, info) => add_server(&mut next, *server, info)?,
             &Self::Drain(server, successor) => drain(&mut next, server, successor, overview)?,
             Self::Undrain(server) => {
@@ -185,6 +213,15 @@ fn move_scope(
     hosts.iter().filter(is_newcomer).try_for_each(|&host| check_fit(next, host, overview))?;
     next.set_destination(scope, hosts.to_vec());
     Ok(())
+}
+
+pub(super) fn check_majority(overview: &Overview) -> Result<(), OrderRefusal> {
+    let topology = &overview.placement.topology;
+    let serves = |member| overview.serves(member, topology.root);
+    let serving = topology.servers.keys().filter(|&&member| serves(member)).count();
+    is_majority(topology, serves)
+        .then_some(())
+        .ok_or(OrderRefusal::NoMajority(serving, topology.servers.len()))
 }
 
 fn check_member(placement: &Placement, server: ServerId) -> Result<(), OrderRefusal> {

@@ -7,12 +7,14 @@ use seamline_core::{Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::plan::are_same;
-use super::{Edition, Placement};
+use super::{Edition, Placement, Start, Unsound};
 use crate::seam::Charter;
 
 /// What a server tells every other about itself, twice a second.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
+    /// Which of its starts this is.
+    pub start: Start,
     /// The version of the placement that it knows.
     pub version: u64,
     /// Stands for that placement and the charters that it knows.
@@ -25,6 +27,8 @@ pub struct Standing {
     pub copying: Vec<(Scope, u8)>,
     /// The seams that it leads.
     pub leading: Vec<Scope>,
+    /// The seams that it has not rejoined since it started, each with why nobody can vouch for it there, if so.
+    pub waiting: Vec<(Scope, Option<Unsound>)>,
 }
 
 /// The cluster as one server sees it.
@@ -57,11 +61,19 @@ impl Overview {
         self.present.get(&server).is_some_and(|it| it.is_serving && it.hosted.contains(&scope))
     }
 
+    /// Whether a scope's seam has a leader, which for a forced root must have ratified the force.
+    pub fn is_in_force(&self, scope: Scope) -> bool {
+        let topology = &self.placement.topology;
+        let is_ratified =
+            |charter: &Charter| scope != topology.root || topology.version >= charter.forced_at.0;
+        self.leader(scope).is_some() && self.charters.get(&scope).is_some_and(is_ratified)
+    }
+
     /// Whether a scope has stopped moving, and its seam is at work on its hosts.
     pub fn is_settled(&self, scope: Scope) -> bool {
         !self.placement.moves.contains_key(&scope)
             && are_same(self.voters(scope), self.placement.topology.voters(scope))
-            && self.leader(scope).is_some()
+            && self.is_in_force(scope)
     }
 
     /// Whether every server that an operator might ask next knows this placement and these charters.

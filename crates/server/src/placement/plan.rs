@@ -7,7 +7,10 @@ use seamline_core::{Bytes, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Rulings;
+use crate::disk::{Result, Volume};
 use crate::seam::Charter;
+use crate::seam::decide::decided_value;
+use crate::state::State;
 
 /// The root's row that holds the placement. It is absent until the first change.
 pub(crate) const PLACEMENT_KEY: &str = "$placement";
@@ -23,6 +26,8 @@ const REPLACE_AFTER_DEFAULT: Duration = Duration::from_secs(10 * 60);
 pub struct Placement {
     /// The part that devices are told.
     pub topology: Topology,
+    /// The version at which a server last joined or left, or a forced root was ratified. Zero until then.
+    pub members_version: u64,
     /// The charter that each scope was born with.
     pub births: BTreeMap<Scope, Charter>,
     /// The scopes that are moving, each with the hosts that it will end up on.
@@ -54,6 +59,7 @@ impl Placement {
         let (moves, draining, removed, rulings) = Default::default();
         Self {
             topology,
+            members_version: 0,
             births,
             moves,
             draining,
@@ -61,6 +67,15 @@ impl Placement {
             rulings,
             replace_after: Some(REPLACE_AFTER_DEFAULT),
         }
+    }
+
+    /// The placement in the latest cut, if the root is hosted and the cluster has ever changed.
+    pub(crate) fn load(state: &State, root: Scope) -> Result<Option<Self>> {
+        if !state.hosts(root) {
+            return Ok(None);
+        }
+        let row = state.row(root, PLACEMENT_KEY)?;
+        decided_value(&row).map(|value| codec::decode(value).map_err(Volume::State.damaged())).transpose()
     }
 
     /// The value that [`PLACEMENT_KEY`] has while this placement holds.

@@ -10,7 +10,7 @@
 //! its own, so that no dot names two groups and replicas converge whenever those turn up. And its sequence numbers
 //! leap far ahead, so that wherever both wrote a row, the seam goes by the forced epoch's version.
 
-use seamline_core::{Bytes, Dot, Edit, Group, Op, Scope, ServerId, WriterId, codec};
+use seamline_core::{Dot, Edit, Group, Op, Scope, ServerId, WriterId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Epoch;
@@ -39,13 +39,16 @@ pub struct Charter {
     pub writer: WriterId,
     /// For each time that the seam was forced, the last decision that was known then.
     pub overruled: Vec<Dot>,
+    /// The epoch that the last force began, or the first if there was none. A handover leaves it as it is.
+    pub forced_at: Epoch,
 }
 
 impl Charter {
     /// The charter that a scope is born with.
     pub(crate) fn first(scope: Scope, voters: Vec<ServerId>, topology_version: u64) -> Self {
         let writer = WriterId::of_seam(scope);
-        Self { epoch: Epoch::default(), voters, topology_version, writer, overruled: Vec::new() }
+        let epoch = Epoch::default();
+        Self { epoch, voters, topology_version, writer, overruled: Vec::new(), forced_at: epoch }
     }
 
     /// Whether it comes from the configuration file, which is no reason to found a seam.
@@ -89,23 +92,18 @@ impl Charter {
         Ok(Epoch(state.mark(scope, self.writer)? + FORCED_LEAP + nonce % FORCED_LEAP))
     }
 
-    /// The group that ends this epoch without its voters' consent, and also makes `writes`.
+    /// The group that ends this epoch without its voters' consent.
     pub(crate) fn force(
         &self,
         (state, scope): (&State, Scope),
         (voters, topology_version): (Vec<ServerId>, u64),
-        Epoch(sequence): Epoch,
-        writes: Vec<(String, Bytes)>,
+        epoch: Epoch,
     ) -> Result<Group> {
         let last = Dot { writer: self.writer, sequence: state.mark(scope, self.writer)? };
-        let writer = WriterId::of_forced_seam(scope, sequence);
+        let writer = WriterId::of_forced_seam(scope, epoch.0);
         let overruled = self.overruled.iter().copied().chain([last]).collect();
-        let charter = Self { epoch: Epoch(sequence), voters, topology_version, writer, overruled };
-        let edit = |(key, value): (String, Bytes)| {
-            Ok(Edit { op: Op::Write { replaces: state.row(scope, &key)?.dots(), value }, scope, key })
-        };
-        let mut edits: Vec<_> = writes.into_iter().map(edit).collect::<Result<_>>()?;
-        edits.push(Edit { scope, key: CHARTER_KEY.to_owned(), op: charter.write() });
-        Ok(Group { dot: Dot { writer, sequence }, home: scope, edits })
+        let charter = Self { epoch, voters, topology_version, writer, overruled, forced_at: epoch };
+        let edits = vec![Edit { scope, key: CHARTER_KEY.to_owned(), op: charter.write() }];
+        Ok(Group { dot: Dot { writer, sequence: epoch.0 }, home: scope, edits })
     }
 }

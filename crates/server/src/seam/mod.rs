@@ -52,7 +52,7 @@ use crate::event::Context;
 use crate::lanes::Slowdown;
 use crate::placement::Atlas;
 use crate::state::Applied;
-use crate::{Action, EnrolError, SessionId, Settings};
+use crate::{Action, EnrolError, SessionId, Settings, Unsound};
 
 /// This server's part in every seam.
 pub(crate) struct Seams {
@@ -121,6 +121,16 @@ impl Seams {
         if let Some(voter) = self.voters.get_mut(&scope).filter(|voter| voter.leader.is_some()) {
             voter.successors = Some((voters, topology_version));
         }
+    }
+
+    /// The seams in which this server waits to learn what it may have promised, each with why its own memory will not do.
+    pub fn waiting(&self) -> impl Iterator<Item = (Scope, Option<Unsound>)> {
+        self.voters.iter().filter_map(|(&scope, voter)| Some((scope, voter.restart()?.unsoundness())))
+    }
+
+    /// Lets a voter that is waiting go on from its own memory.
+    pub fn vouch(&mut self, scope: Scope) {
+        self.voters.get_mut(&scope).into_iter().for_each(Voter::vouch);
     }
 
     /// Puts a forced charter into this server's lane.

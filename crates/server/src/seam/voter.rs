@@ -92,6 +92,21 @@ impl Voter {
         }
     }
 
+    /// How its restart stands, until that is over.
+    pub fn restart(&self) -> Option<&Restart> {
+        match &self.phase {
+            Phase::Starting { restart, .. } => Some(restart),
+            Phase::Running(_) => None,
+        }
+    }
+
+    pub fn vouch(&mut self) {
+        if let Phase::Starting { restart, .. } = &mut self.phase {
+            tracing::warn!(scope = %self.scope, unheard = ?restart.unheard(), "an operator has vouched for this disk");
+            restart.vouch();
+        }
+    }
+
     pub fn receive(&mut self, from: ServerId, epoch: Epoch, message: VoterMessage, post: &mut Post) {
         if epoch != self.charter.epoch || !self.charter.voters.contains(&from) {
             return;

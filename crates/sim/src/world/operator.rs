@@ -28,6 +28,8 @@ pub(crate) enum Change {
     /// Forces a seam whose voters may only be cut off. That may lose changes to stock, so it spares seams with items of
     /// their own. It may also undo the root's latest changes, so it spares the root if scopes are being added.
     ForceRashly,
+    /// Vouches for every server whose disk is not an old one, whether or not any voter is dead. Only in its theme.
+    Vouch,
     Access(AccessChange),
 }
 
@@ -93,6 +95,10 @@ impl World {
                 self.force_rashly(some_scope, overview);
                 None
             }
+            Change::Vouch => {
+                overview.present.keys().for_each(|&server| self.vouch(server, overview));
+                None
+            }
             Change::Access(_) => None,
         }
     }
@@ -119,6 +125,17 @@ impl World {
         }
     }
 
+    /// The operator knows whose disk last lost data, and vouches for that server only once it was seen whole again.
+    fn vouch(&mut self, server: ServerId, overview: &Overview) {
+        if self.casualty != Some(server) || self.hosts[&server].is_whole(self.now) {
+            let standing = &overview.present[&server];
+            let is_needed = standing.waiting.iter().any(|(_, unsound)| unsound.is_none());
+            self.coverage.add("change: vouched for a voter that was waiting", u64::from(is_needed));
+            let messenger = self.dice.pick(&self.servers()).expect("there is a server");
+            self.give_order(messenger, &Order::Vouch(server, standing.start));
+        }
+    }
+
     /// Takes the runbook's next step towards a cluster with no dead server and nothing moving, and says what is
     /// left. All servers that still exist must be up and in touch, which makes even forcing a seam safe.
     pub fn tidy_cluster(&mut self, may_force: bool) -> Option<String> {
@@ -134,7 +151,11 @@ impl World {
                 .map(|voter| &self.hosts[voter])
                 .any(|host| host.is_gone || (voters.len() == 1 && host.has_been_casualty));
             let host = self.servers().into_iter().find(|&server| overview.serves(server, scope));
-            if let Some(host) = host.filter(|_| is_excused) {
+            let mut waits = overview.present.values().flat_map(|standing| &standing.waiting);
+            let is_unsound = waits.any(|&(waiting, unsound)| waiting == scope && unsound.is_some());
+            if self.plan.changes.contains(&Change::Vouch) && !is_unsound {
+                overview.to_vouch_for(scope).into_iter().for_each(|server| self.vouch(server, &overview));
+            } else if let Some(host) = host.filter(|_| is_excused) {
                 self.give_order(host, &Order::ForceSeam(scope, overview.charters[&scope].epoch));
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! A message, once sent, stays in the network for ever and can be delivered at any time, any number of times,
 //! to any life of its addressee. A voter can crash at any step, and come back with its own disk or an old one.
+//! An operator may vouch for it at any step of its restart.
 //! Each check visits every state within its bounds.
 
 use seamline_core::{Bytes, ServerId};
@@ -22,6 +23,15 @@ struct Seam {
     crashes: u8,
     /// How many voters may have lost a disk and not yet recovered.
     forgetful_at_once: usize,
+    vouches: Vouches,
+}
+
+/// For which disks the operator may vouch.
+#[derive(Clone, Copy, PartialEq)]
+enum Vouches {
+    None,
+    Intact,
+    Any,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -84,6 +94,7 @@ enum Step {
     Crash,
     LoseDisk { term: u8, log: EntryTerms },
     Hear(u8),
+    Vouch,
 }
 
 impl Model for Seam {
@@ -98,9 +109,12 @@ impl Model for Seam {
     fn actions(&self, state: &State, actions: &mut Vec<(u8, Step)>) {
         for (me, voter) in VOTERS.into_iter().zip(&state.voters) {
             let mut add = |step| actions.push((me, step));
-            if let Role::Starting { heard, .. } = voter.role {
+            if let Role::Starting { heard, is_forgetful } = voter.role {
                 let is_unheard = |&other: &u8| other != me && heard.is_none_or(|(first, ..)| first != other);
                 VOTERS.into_iter().filter(is_unheard).map(Step::Hear).for_each(&mut add);
+                if self.vouches == Vouches::Any || (self.vouches == Vouches::Intact && !is_forgetful) {
+                    add(Step::Vouch);
+                }
             } else {
                 state.network.iter().copied().map(Step::Receive).for_each(&mut add);
                 (voter.term < self.terms).then(|| add(Step::Campaign));
@@ -139,6 +153,13 @@ impl Model for Seam {
             Step::LoseDisk { term, log } => {
                 voter = Voter { term, log, has_voted: false, ..voter };
                 self.restart(&mut state, &mut voter, true);
+            }
+            Step::Vouch => {
+                let others =
+                    VOTERS.into_iter().filter(|&other| other != me).map(|other| ServerId(other.into()));
+                let mut restart = Restart::new(recollection(voter.term, voter.log), others);
+                restart.vouch();
+                voter.take_part(restart.outcome()?);
             }
             Step::Hear(other) => {
                 let Voter { term, log, .. } = state.voters[usize::from(other)];
@@ -253,7 +274,10 @@ impl Voter {
         for (other, &(_, term, log)) in others.zip(answers) {
             restart.hear(other, recollection(term, log));
         }
-        let Memory { term, log } = restart.outcome().expect("all have answered");
+        self.take_part(restart.outcome().expect("all have answered"));
+    }
+
+    fn take_part(&mut self, Memory { term, log, .. }: Memory) {
         let term_at = |index| log.entries.get(index).map_or(0, |entry: &Entry| entry.term as u8);
         (self.term, self.log, self.role) =
             (term as u8, EntryTerms(std::array::from_fn(term_at)), Role::Follower);
@@ -282,7 +306,14 @@ fn recollection(term: u8, log: EntryTerms) -> Recollection {
     }
 }
 
-const ONE_CRASH: Seam = Seam { rule: Rule::Whole, terms: 2, entries: 2, crashes: 1, forgetful_at_once: 1 };
+const ONE_CRASH: Seam = Seam {
+    rule: Rule::Whole,
+    terms: 2,
+    entries: 2,
+    crashes: 1,
+    forgetful_at_once: 1,
+    vouches: Vouches::None,
+};
 const TWO_CRASHES: Seam = Seam { terms: 1, crashes: 2, ..ONE_CRASH };
 
 fn is_safe(seam: Seam) -> bool {
@@ -306,6 +337,19 @@ fn the_rule_survives_two_lost_disks_one_after_the_other() {
 #[test]
 fn the_rule_survives_three_crashes() {
     assert!(is_safe(Seam { crashes: 3, ..TWO_CRASHES }));
+}
+
+#[test]
+fn a_vouch_for_an_intact_disk_is_safe_before_and_after_another_is_lost() {
+    let seam = Seam { vouches: Vouches::Intact, ..TWO_CRASHES };
+    assert!(is_safe(Seam { terms: 2, entries: 1, ..seam }));
+    assert!(is_safe(Seam { crashes: 3, ..seam }));
+    assert!(is_safe(Seam { vouches: Vouches::Intact, ..ONE_CRASH }));
+}
+
+#[test]
+fn a_vouch_for_an_old_disk_is_not() {
+    assert!(!is_safe(Seam { vouches: Vouches::Any, ..ONE_CRASH }));
 }
 
 #[test]

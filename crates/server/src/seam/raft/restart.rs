@@ -15,6 +15,9 @@
 //!
 //! This tolerates any number of crashes, and any number of old or empty disks *one at a time*: from when a
 //! voter loses its disk until it has applied this rule and synced, no other voter of that seam may lose one.
+//!
+//! A dead voter never answers. An operator may then *vouch* that this voter's disk is not an old one. It has promised
+//! nothing that it does not remember, so it needs no answers.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,7 @@ use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::Memory;
+use crate::Unsound;
 
 /// Drawn at random each time a voter starts, so that it cannot take an old answer or vote for a new one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,12 +45,13 @@ pub struct Recollection {
 pub struct Restart {
     own: Recollection,
     others: BTreeMap<ServerId, Option<Recollection>>,
+    is_vouched_for: bool,
 }
 
 impl Restart {
     /// Begins with what the voter found on its own disk.
     pub fn new(own: Recollection, others: impl IntoIterator<Item = ServerId>) -> Self {
-        Self { own, others: others.into_iter().map(|voter| (voter, None)).collect() }
+        Self { own, others: others.into_iter().map(|voter| (voter, None)).collect(), is_vouched_for: false }
     }
 
     /// What to tell another voter that is starting too.
@@ -62,6 +67,17 @@ impl Restart {
     /// Gives a voter that is founding an empty memory, in place of none.
     pub fn enlist(&mut self) {
         self.own.memory.get_or_insert_default();
+    }
+
+    /// Why the voter's own memory cannot be vouched for, if it knows a reason.
+    pub fn unsoundness(&self) -> Option<Unsound> {
+        // A voter that has lost its disk may have enlisted again, so a memory without an election counts for none.
+        self.own.memory.as_ref().is_none_or(|memory| memory.term == 0).then_some(Unsound::Empty)
+    }
+
+    /// Takes an operator's word that the disk has all that was ever synced to it, unless the voter knows better.
+    pub fn vouch(&mut self) {
+        self.is_vouched_for = self.unsoundness().is_none();
     }
 
     /// Takes an answer that was given after this start.
@@ -92,13 +108,16 @@ impl Restart {
 
     /// The memory with which the voter may take part, if there is one yet.
     pub fn outcome(&self) -> Option<Memory> {
+        if self.is_vouched_for {
+            return self.own.memory.clone();
+        }
         let answers = self.others.values().map(Option::as_ref).chain([Some(&self.own)]);
         let answers: Vec<&Recollection> = answers.collect::<Option<_>>()?;
         let memories: Vec<&Memory> = answers.iter().filter_map(|answer| answer.memory.as_ref()).collect();
         let term = memories.iter().map(|memory| memory.term).max().unwrap_or(0);
         let log = memories.iter().map(|memory| &memory.log).max_by_key(|log| log.recency());
 
-        // Empty disks are no reason to found a seam. Nor can one voter vouch for two that have lost theirs.
+        // Empty disks are no reason to found a seam. Nor can one voter answer for two that have lost theirs.
         let empty_disks = answers.len() - memories.len();
         let too_much_is_lost = log.is_none_or(|log| empty_disks >= 2 && log.last_index() > 0);
         if too_much_is_lost && !answers.iter().any(|answer| answer.founding) {

@@ -1,0 +1,166 @@
+//! A root that is forced while its old voters are only cut off. Whatever either side does, the two must merge.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_server::{Epoch, Order, Overview, Tuning};
+
+use crate::dice::Dice;
+use crate::ousting::insist;
+use crate::plan::{Plan, scope};
+use crate::scenes::put;
+use crate::steps::FOR_GOOD;
+use crate::story::found;
+use crate::violation::Verdict;
+use crate::world::World;
+
+const DEVICES: usize = 12;
+
+fn ids(ids: &[u16]) -> Vec<ServerId> {
+    ids.iter().copied().map(ServerId).collect()
+}
+
+/// Five servers, of which 1 to 3 vote in the root. A thousand rows make a floor want to leave absent servers behind.
+fn cluster(seed: u64, site_hosts: &[u16], log_bytes_min: u64) -> Verdict<World> {
+    let mut plan = Plan::calm(DEVICES);
+    plan.topology.servers.remove(&ServerId(6));
+    plan.topology.scopes = [(scope("root"), ids(&[1, 2, 3])), (scope("north"), ids(site_hosts))].into();
+    plan.homes = vec![scope("north"); DEVICES];
+    plan.tuning = Tuning {
+        segment_bytes: 4 << 10,
+        log_bytes_min,
+        log_bytes_max: 64 << 10,
+        checkpoint_interval: Duration::from_millis(300),
+        ..plan.tuning
+    };
+    let mut world = World::new(plan, Dice::new(seed));
+    found(&mut world)?;
+    world.run_for(Duration::from_secs(2)).map(|()| world)
+}
+
+fn divide(world: &mut World, these: &[u16], those: &[u16]) -> Verdict {
+    world.links.rejoin();
+    world.links.divide(&ids(these), &ids(those), false, FOR_GOOD);
+    world.run_for(Duration::from_secs(3))
+}
+
+/// Servers 3 to 5 force every seam, and take the site over. `host` is the one of them that has it.
+fn take_over(world: &mut World, host: u16) -> Verdict {
+    let (site, rebels) = (scope("north"), ids(&[3, 4, 5]));
+    for scope in [scope("root"), site] {
+        let is_led = |overview: &Overview| overview.leader(scope).is_some_and(|it| rebels.contains(&it));
+        insist(world, ServerId(host), &Order::ForceSeam(scope, Epoch::default()), is_led)?;
+    }
+    let has_moved = |overview: &Overview| rebels.iter().all(|host| overview.voters(site).contains(host));
+    insist(world, ServerId(host), &Order::Move(site, rebels.clone()), has_moved)
+}
+
+/// Has some device of one of these servers write so many rows, and get their receipts.
+fn write_at(world: &mut World, servers: &[u16], rows: usize) -> Verdict {
+    let status = |world: &World, device: usize| world.handhelds[device].status(world.now).unwrap();
+    let is_there =
+        |world: &World, device| status(world, device).server.is_some_and(|it| servers.contains(&it.0));
+    let mut device = (0..DEVICES).find(|&device| is_there(world, device)).unwrap_or(0);
+    // All may have settled on the other side. A new device chooses at random.
+    while !is_there(world, device) {
+        assert!(world.handhelds.len() < 4 * DEVICES, "servers {servers:?} take no device");
+        device = world.add_device(scope("north"));
+        world.run_for(Duration::from_secs(1))?;
+    }
+    let prefix = world.now.as_millis();
+    for row in 0..rows {
+        put(world, device, &format!("{prefix}/{row}"), 20)?;
+        world.run_for(Duration::from_millis(20))?;
+    }
+    world.run_for(Duration::from_secs(2))?;
+    assert_eq!(status(world, device).unreceived_groups, 0);
+    Ok(())
+}
+
+/// Ends the partition. The site's new hosts must then have just so many rows, and every device must be served.
+fn assert_merges(world: &mut World, rows: usize) -> Verdict {
+    world.mend_servers();
+    world.run_for(Duration::from_secs(30))?;
+    let devices = world.handhelds.len();
+    (0..devices).try_for_each(|device| put(world, device, &format!("later/{device}"), 20))?;
+    world.run_for(Duration::from_secs(10))?;
+    for host in ids(&[3, 4, 5]) {
+        let site = world.inspect(host, scope("north"))?;
+        assert_eq!(site.keys().filter(|key| !key.starts_with('$')).count(), rows + devices);
+    }
+    Ok(())
+}
+
+/// Repeats an order for ten seconds, and returns how things then stand.
+fn urge(world: &mut World, server: u16, order: &Order) -> Verdict<Overview> {
+    for _ in 0..100 {
+        world.give_order(ServerId(server), order);
+        world.run_for(Duration::from_millis(100))?;
+    }
+    Ok(world.give_order(ServerId(server), &Order::Show).unwrap())
+}
+
+#[test]
+fn the_sides_merge_however_much_each_has_written() -> Verdict {
+    let cases = [(0, [1000, 100]), (200 << 10, [4000, 1000]), (0, [1000, 1000])];
+    for (seed, (log_bytes_min, rows)) in (0..12).zip(cases.into_iter().cycle()) {
+        let mut world = cluster(seed, &[1, 2, 3], log_bytes_min)?;
+        divide(&mut world, &[1, 2], &[3, 4, 5])?;
+        take_over(&mut world, 3)?;
+        write_at(&mut world, &[1, 2], rows[0])?;
+        write_at(&mut world, &[3, 4, 5], rows[1])?;
+        assert_merges(&mut world, rows[0] + rows[1])?;
+
+        world.replace_disk(ServerId([2, 5][seed as usize % 2]), Default::default(), Duration::ZERO);
+        assert_merges(&mut world, rows[0] + rows[1])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_sides_merge_if_one_server_gives_each_its_majority_in_turn() -> Verdict {
+    for seed in 0..4 {
+        let mut world = cluster(seed, &[1, 2, 5], 0)?;
+        divide(&mut world, &[1, 2, 5], &[3, 4])?;
+        write_at(&mut world, &[1, 2, 5], 1000)?;
+        divide(&mut world, &[1, 2], &[3, 4, 5])?;
+        take_over(&mut world, 5)?;
+        write_at(&mut world, &[1, 2], 1000)?;
+        write_at(&mut world, &[3, 4, 5], 1000)?;
+        assert_merges(&mut world, 3000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_minority_can_neither_force_the_root_nor_shrink_the_cluster() -> Verdict {
+    let (mut world, root) = (cluster(0, &[1, 2, 3], 0)?, scope("root"));
+    divide(&mut world, &[1, 2, 5], &[3, 4])?;
+    let overview = urge(&mut world, 3, &Order::ForceSeam(root, Epoch::default()))?;
+    assert_eq!(overview.charters[&root].epoch, Epoch::default());
+
+    divide(&mut world, &[1, 2], &[3, 4, 5])?;
+    let overview = urge(&mut world, 1, &Order::RemoveServer(ServerId(4)))?;
+    assert!(overview.leader(root).is_some() && overview.placement.removed.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_force_that_loses_its_majority_at_once_yields_to_the_members_that_the_old_side_agrees() -> Verdict {
+    let (mut world, root) = (cluster(0, &[1, 2, 3], 0)?, scope("root"));
+    divide(&mut world, &[1, 2], &[3, 4, 5])?;
+    world.run_for(Duration::from_secs(5))?;
+
+    // Server 5 changes sides while its last report still counts.
+    world.links.rejoin();
+    world.links.divide(&ids(&[1, 2, 5]), &ids(&[3, 4]), false, FOR_GOOD);
+    let overview = urge(&mut world, 3, &Order::ForceSeam(root, Epoch::default()))?;
+    assert!(overview.leader(root).is_some() && !overview.is_in_force(root));
+    let is_removed = |overview: &Overview| overview.placement.removed.contains_key(&ServerId(4));
+    insist(&mut world, ServerId(1), &Order::RemoveServer(ServerId(4)), is_removed)?;
+
+    world.mend_servers();
+    insist(&mut world, ServerId(3), &Order::Show, |overview| {
+        overview.is_in_force(root) && is_removed(overview)
+    })
+}
