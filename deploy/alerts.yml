@@ -6,6 +6,9 @@ groups:
         expr: max by (scope) (seamline_seam_leading) == 0
         for: 30s
         labels: { severity: page }
+      - alert: SeamStalled
+        expr: max by (scope) (seamline_seam_stalled_seconds) > 10
+        labels: { severity: page }
       - alert: DiskFailed
         expr: seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
         labels: { severity: page }

@@ -28,19 +28,24 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { file, cluster }: &Arguments) -> Result<()> {
     let started = Instant::now();
-    let directory = ClusterDirectory(cluster);
-    let (authority, topology) = (directory.authority()?, directory.topology()?);
     let catalog = read(file)?;
-
-    let expires = SystemTime::now() + TOKEN_LIFETIME;
-    let token = authority.token(&topology, "importer", topology.root, Role::Operator, expires)?;
-    let device = Device::open(Options::new(cluster.join("importer")).token(token)).await?;
-    timeout(CONNECT_TIME, device.sync()).await.context("no server answers: is the cluster up?")??;
+    let device = open_operator(cluster).await?;
     let outcome = create(&catalog, &device).await;
     device.close().await;
     outcome?;
     println!("{} items are on sale, after {:.1} s.", catalog.item_count(), started.elapsed().as_secs_f64());
     Ok(())
+}
+
+/// The operator's device that lives in a cluster's directory, once it is in touch. It enrols on first use.
+pub async fn open_operator(cluster: &Path) -> Result<Device> {
+    let directory = ClusterDirectory(cluster);
+    let (authority, topology) = (directory.authority()?, directory.topology()?);
+    let expires = SystemTime::now() + TOKEN_LIFETIME;
+    let token = authority.token(&topology, "importer", topology.root, Role::Operator, expires)?;
+    let device = Device::open(Options::new(cluster.join("importer")).token(token)).await?;
+    timeout(CONNECT_TIME, device.sync()).await.context("no server answers: is the cluster up?")??;
+    Ok(device)
 }
 
 /// Reads a catalog, with a progress bar if there is a terminal to show it.

@@ -11,6 +11,7 @@ mod import;
 mod init;
 mod open_files;
 mod password;
+mod release_frozen;
 mod restore;
 mod server;
 mod signals;
@@ -48,6 +49,8 @@ enum Command {
     Backup(backup::Arguments),
     /// Make a cluster again from a backup
     Restore(restore::Arguments),
+    /// Put the stock that a restore froze back on sale
+    ReleaseFrozen(release_frozen::Arguments),
     /// Make one-time tokens with which devices join
     Token(token::Arguments),
     /// Run a device, to type at or to drive with JSON lines
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Command::Cluster(arguments) => cluster::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
+        Command::ReleaseFrozen(arguments) => release_frozen::run(&arguments),
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),

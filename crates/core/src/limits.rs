@@ -40,6 +40,8 @@ pub const STOCK_CHANGES_MAX: usize = 2000;
 /// The most seats in one item. A larger venue is one item per section.
 pub const SEATS_MAX: usize = 10_000;
 
+/// How many loans of one item a device may have open at one seam. It can hold every seat by itself.
+pub const OPEN_LOANS_MAX: u64 = SEATS_MAX as u64;
 /// How many more runs of consecutive units a right's sales may be split into than the right itself is. A device
 /// sells a right's lowest units first, and leaves a gap only for a basket that is still open, or between seats.
 pub const SCATTER_MAX: usize = 16_384;

@@ -46,7 +46,7 @@ mod storage;
 
 pub use access::{
     AccessOrder, AccessRefusal, DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Ruling,
-    Rulings,
+    Rulings, Unsold,
 };
 pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
 pub use calls::{DiskReport, OperatorAnswer, OperatorCall};

@@ -375,7 +375,7 @@ impl Server {
             sessions: self.sessions.len(),
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),
-            seams: self.seams.status(),
+            seams: self.seams.status(now),
             forgers: self.sessions.forgers(),
             counters: self.output.counters.clone(),
         }

@@ -36,6 +36,7 @@ mod scenes;
 mod schisms;
 mod steps;
 mod story;
+mod stranding;
 mod swindle;
 mod theme;
 mod twins;

@@ -9,6 +9,7 @@
 //! 7. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
 //! 8. **[Disaster](crate::disaster)**, in some runs. The cluster is backed up, destroyed and restored.
 //! 9. **[Relapse](crate::relapse)**, in some others. A till sells the same units twice, which must raise an alarm.
+//! 10. **[Stranding](crate::stranding)**, in yet others. An offline till's units are refunded or released.
 //!
 //! The books are [audited](audit) after healing, closing and selling off.
 
@@ -30,7 +31,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{churn, forgery, ousting, revival, swindle};
+use crate::{churn, forgery, ousting, revival, stranding, swindle};
 
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
@@ -106,6 +107,8 @@ fn tell(world: &mut World) -> Verdict {
         disaster(world)?;
     } else if world.dice.percent(25) {
         relapse(world)?;
+    } else if world.dice.percent(25) {
+        stranding::stranding(world)?;
     }
     if world.plan.theme == Theme::Forgery && !world.plan.has_disaster {
         swindle::swindle(world)?;

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::operator::Operator;
-use super::quarantine;
+use super::{quarantine, release};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -43,8 +43,15 @@ pub enum Command {
         #[arg(long, value_name = "GROUP")]
         through: Option<String>,
     },
-    /// Never merge what a revoked device has in quarantine, and shut it out for good. Its units are not sold again
+    /// Never merge what a revoked device has in quarantine, and shut it out for good. Its units stay off sale
     Discard { device: String },
+    /// Put all that a revoked device holds back on sale. Without the flag, only list it
+    Release {
+        device: String,
+        /// Go ahead, although the device may have sold some of it offline
+        #[arg(long)]
+        accept_selling_twice: bool,
+    },
     /// Set how long a device may stay away before its certificate expires. At first, 365 days
     CertificateLife {
         #[arg(value_parser = clap::value_parser!(u64).range(1..))]
@@ -72,6 +79,10 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
         Command::Accept { device, through } => {
             let device = find(operator, &device).await?;
             return quarantine::accept(operator, device, through.as_deref()).await.map(|()| None);
+        }
+        Command::Release { device, accept_selling_twice } => {
+            let device = find(operator, &device).await?;
+            return release::run(operator, device, accept_selling_twice).await.map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
         Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?, Ruling::Revoked),

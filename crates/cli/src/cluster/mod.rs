@@ -6,6 +6,7 @@
 mod devices;
 mod operator;
 mod quarantine;
+mod release;
 mod view;
 
 use std::path::PathBuf;

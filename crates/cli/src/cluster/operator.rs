@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_ok;
-use seamline_core::{Dot, Scope, ServerId, ServerInfo, Topology};
+use seamline_core::{DeviceId, Dot, Scope, ServerId, ServerInfo, Topology};
 use seamline_link::{Dialer, LinkError, Proxy, Receiver, Sender};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Verdict};
@@ -80,14 +80,32 @@ impl<'a> Operator<'a> {
     /// Asks about the devices of every home that has a host to answer.
     pub async fn ask_every_home(&mut self, call: DeviceCall) -> Result<Vec<DeviceAnswer>> {
         let mut answers = Vec::new();
-        for home in self.overview.placement.topology.scopes.keys().copied().collect::<Vec<_>>() {
-            if self.overview.present.keys().any(|&server| self.overview.serves(server, home)) {
-                answers.push(self.ask_home(home, call).await?);
-            } else {
-                eprintln!("No host of {home} is serving, so its devices are left out.");
-            }
+        for home in self.served_homes() {
+            answers.push(self.ask_home(home, call).await?);
         }
         Ok(answers)
+    }
+
+    /// The scopes that have a host to answer. It says which are left out.
+    pub fn served_homes(&self) -> Vec<Scope> {
+        let is_served =
+            |&home: &Scope| self.overview.present.keys().any(|&it| self.overview.serves(it, home));
+        let (served, others): (_, Vec<_>) =
+            self.overview.placement.topology.scopes.keys().copied().partition(is_served);
+        others
+            .iter()
+            .for_each(|home| eprintln!("No host of {home} is serving, so its devices are left out."));
+        served
+    }
+
+    /// Has all of a revoked device's rights handed back.
+    pub async fn until_released(&mut self, home: Scope, device: DeviceId) -> Result<()> {
+        while self.ask_home(home, DeviceCall::Release(device)).await?
+            != DeviceAnswer::Release(Progress::Agreed)
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Has a run's quarantined groups merged, up to this one.

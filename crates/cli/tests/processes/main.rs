@@ -15,6 +15,7 @@ mod harness;
 mod identity;
 mod placement;
 mod races;
+mod releasing;
 mod repeats;
 mod replication;
 mod restoring;

@@ -11,6 +11,9 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 
+/// Why a frozen unit is refused. It is not known to be sold.
+const FROZEN: &str = "held_by_others";
+
 async fn back_up(cluster: &Cluster) {
     output_of(&mut cluster.command("backup", "backup.bin --cluster .")).await;
 }
@@ -38,12 +41,12 @@ async fn found(cluster: &mut Cluster, servers: &[u16]) {
     cluster.until_all_serve().await;
 }
 
-async fn assert_refused(staff: &mut Staff, seat: &str) {
+async fn assert_refused(staff: &mut Staff, seat: &str, reason: &str) {
     let request = json!({ "op": "sell", "sale": sale("again"), "lines": [line(seat, 10)] });
     eventually("a definite answer", async || {
         let answer = staff.ask(request.clone()).await;
         assert_eq!(answer["outcome"], "refused", "seat {seat} was sold again");
-        answer["reason"] == "seat_taken"
+        answer["reason"] == reason
     })
     .await;
 }
@@ -83,8 +86,9 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
     found(&mut cluster, &[1, 2, 3]).await;
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until_stock("north", "arena", json!({ "free": 0, "held": 0, "sold": 1, "frozen": 7 })).await;
-    for seat in ["1A", "1B", "1C", "1D", "2A", "2B"] {
-        assert_refused(&mut office, seat).await;
+    assert_refused(&mut office, "1A", "seat_taken").await;
+    for seat in ["1B", "1C", "1D", "2A", "2B"] {
+        assert_refused(&mut office, seat, FROZEN).await;
     }
 
     // A device that was online gives up its rights, and what it showed of the lost future.
@@ -92,7 +96,7 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
     till.sync().await;
     assert_ne!(till.ask(json!({ "op": "holdings" })).await["holder"], old_holder);
     assert_eq!(till.error(json!({ "op": "order", "sale": sale("free") })).await, "not_found");
-    assert_refused(&mut till, "2C").await;
+    assert_refused(&mut till, "2C", FROZEN).await;
 
     late.go_online(&cluster, &[1]).await;
     let mut away = away.restart(&cluster, || {}).await;
@@ -106,7 +110,7 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
     // This seat too may have been refunded and sold again since the backup.
     office.ask(json!({ "op": "refund", "sale": sale("before") })).await;
     office.until_stock("north", "arena", json!({ "free": 0, "sold": 2, "frozen": 6 })).await;
-    assert_refused(&mut office, "1A").await;
+    assert_refused(&mut office, "1A", FROZEN).await;
 
     office.ask(release("2B")).await;
     late.sell("released", &[line("2B", 10)]).await;
@@ -209,7 +213,7 @@ async fn stock_that_was_dealt_to_sites_is_frozen_too() {
     let mut office = Staff::join(&cluster, "office", north()).await;
     office.until_stock("tour", "cap", json!({ "free": 0, "held": 0, "sold": 10, "frozen": 990 })).await;
     let again = json!({ "op": "sell", "sale": sale("again"), "lines": [caps(1)] });
-    office.until(again, json!({ "reason": "sold_out" })).await;
+    office.until(again, json!({ "reason": FROZEN })).await;
 
     away.go_online(&cluster, &[2]).await;
     office.ask(json!({ "op": "refund", "sale": sale("before") })).await;
@@ -295,7 +299,7 @@ async fn each_restore_of_a_backup_is_a_cluster_apart() {
 
     cluster.kill(3).await;
     found(&mut cluster, &[3]).await;
-    assert_refused(&mut till, "1A").await;
+    assert_refused(&mut till, "1A", FROZEN).await;
 
     // The cluster can be changed like any other.
     output_of(&mut cluster.command("cluster", "add-scope east --hosts 1,2,3 --cluster .")).await;
@@ -368,4 +372,29 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_befor
     office.until_stock("north", "old", json!({ "sold": 5 })).await;
     office.until_stock("north", "new", json!({ "free": 5 })).await;
     office.until_stock("tour", "shirt", json!({ "frozen": 10 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn frozen_stock_is_released_in_bulk_after_a_warning() {
+    let mut cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    office.sell("before", &[line("1A", 10)]).await;
+    office.sync().await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    let release = |flags: &str| cluster.command("release-frozen", &format!("--cluster . {flags}"));
+    assert_fails(&mut release("--except nothing"), "SOLD TWICE").await;
+    let said = output_of(&mut release("--except shirt --accept-selling-twice")).await;
+    assert!(said.contains("Released 7 units"), "{said}");
+    office.until_stock("north", "arena", json!({ "free": 7, "sold": 1 })).await;
+    office.until_stock("tour", "shirt", json!({ "frozen": 10 })).await;
+    output_of(&mut release("--accept-selling-twice")).await;
+    office
+        .sell(
+            "after",
+            &[line("1B", 10), json!({ "scope": "tour", "item": "shirt", "count": 10, "price": 5 })],
+        )
+        .await;
 }

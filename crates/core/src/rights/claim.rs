@@ -56,7 +56,7 @@ pub enum Refusal {
     SoldOut,
     #[error("that seat is taken")]
     SeatTaken,
-    #[error("what is left is held by other devices")]
+    #[error("what is left is held by other devices, or frozen by a restore")]
     HeldByOthers,
     #[error("offline with no rights")]
     Offline,
@@ -68,6 +68,6 @@ pub enum Refusal {
     UnknownSeat,
     #[error("this device's role may not sell that item")]
     NotAllowed,
-    #[error("this device would hold more than its role allows: hand some back")]
+    #[error("this device would hold more than it is allowed: hand some back")]
     HoldsTooMany,
 }

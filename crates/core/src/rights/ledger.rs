@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClaimId, Deal, Grant, LastUnits, Slice, Totals};
+use super::{ClaimId, Deal, Grant, LastUnits, RIGHT_PREFIX, Right, Slice, Totals};
 use crate::{DeviceId, HolderId, Identity, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
@@ -135,6 +135,11 @@ impl Loan {
     /// The prefix of an item's open loans.
     pub fn open_prefix(item: &str) -> String {
         format!("{OPEN_PREFIX}{item} ")
+    }
+
+    /// The prefix of the open loans of an item to all of one device's lives.
+    pub fn open_prefix_of_device(item: &str, device: DeviceId) -> String {
+        format!("{OPEN_PREFIX}{item} {}", &Right::prefix_of_device(device)[RIGHT_PREFIX.len()..])
     }
 
     /// The key of the open loan that answers a claim.

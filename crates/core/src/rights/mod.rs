@@ -13,6 +13,7 @@
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
+//! | `$return/early/<holder>/<scope>/<number>` | the holder | its seam | the same, until the sale has arrived |
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
@@ -35,7 +36,8 @@ pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
 };
 pub use right::{
-    CHECKED_REFUND_PREFIX, Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend,
+    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return,
+    Right, Spend,
 };
 pub use slice::{Call, Deal, NOTICE_PREFIX, Notice, Reply, Slice, Totals};
 pub use stock::{StockChange, StockError, StockRequest, Supply};

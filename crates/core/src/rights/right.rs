@@ -14,6 +14,8 @@ pub const RETURN_PREFIX: &str = "$return/";
 pub const REFUND_PREFIX: &str = "$return/refund/";
 /// What it starts with if the return is a refund of units that the holder's home has seen sold.
 pub const CHECKED_REFUND_PREFIX: &str = "$return/sold/";
+/// What it starts with if the return is a refund that waits for its sale.
+pub const EARLY_REFUND_PREFIX: &str = "$return/early/";
 
 /// Names one handing-out of units by a seam.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -167,6 +169,11 @@ impl Return {
     /// Its key as a refund that the seam of the holder's home has checked.
     pub fn checked_refund_key(&self) -> String {
         self.key().replacen(RETURN_PREFIX, CHECKED_REFUND_PREFIX, 1)
+    }
+
+    /// The key of the refunds that wait for sales of the right with this key.
+    pub fn early_refund_key(right_key: &str) -> String {
+        right_key.replacen(RIGHT_PREFIX, EARLY_REFUND_PREFIX, 1)
     }
 
     /// The edit that delivers it as a refund.

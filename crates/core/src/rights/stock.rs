@@ -31,6 +31,8 @@ pub enum StockChange {
     Withdraw(super::Want),
     /// Puts units that a restore froze back on sale. The operator vouches that they were not sold.
     Release(super::Want),
+    /// The same for all of the item's frozen units.
+    ReleaseAll,
 }
 
 /// Units to put on sale.

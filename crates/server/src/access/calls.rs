@@ -6,7 +6,7 @@ use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Dot, Group, Identity, Scope, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Clerk, QuarantinedRun, Ruling, quarantine};
+use super::{Clerk, QuarantinedRun, Ruling, Unsold, quarantine, release};
 use crate::Progress;
 use crate::disk::Result;
 use crate::event::Context;
@@ -25,6 +25,10 @@ pub enum DeviceCall {
     Groups(Dot),
     /// Merge a run's quarantined groups, up to this one. Repeat it until it is [`Progress::Agreed`].
     Accept(Dot),
+    /// What does this device hold, unsold?
+    Unsold(DeviceId),
+    /// Put that back on sale, if the device is revoked. Repeat it until it is [`Progress::Agreed`].
+    Release(DeviceId),
 }
 
 /// The answer to the [`DeviceCall`] of the same name.
@@ -35,6 +39,8 @@ pub enum DeviceAnswer {
     Quarantine(Vec<QuarantinedRun>),
     Groups(Vec<Group>),
     Accept(Progress),
+    Unsold(Vec<Unsold>),
+    Release(Progress),
     /// To any call.
     Refused(DeviceRefusal),
 }
@@ -49,6 +55,10 @@ pub enum DeviceRefusal {
     Discarded(DeviceId),
     #[error("device {0} has earlier groups in quarantine, which these may depend on: accept those first")]
     OutOfOrder(DeviceId),
+    #[error("device {0} may still be selling: revoke it first")]
+    NotRevoked(DeviceId),
+    #[error("device {0} has groups in quarantine, which may be sales: accept or discard those first")]
+    HasQuarantine(DeviceId),
 }
 
 impl DeviceCall {
@@ -60,6 +70,8 @@ impl DeviceCall {
             Self::Quarantine => DeviceAnswer::Quarantine(quarantine::runs(state, home)?),
             Self::Groups(after) => DeviceAnswer::Groups(quarantine::groups(state, home, after, PAGE_BYTES)?),
             Self::Accept(through) => accept(home, through, clerk, context)?,
+            Self::Unsold(device) => DeviceAnswer::Unsold(release::unsold(home, device, context)?),
+            Self::Release(device) => release::release(home, device, clerk, context)?,
         })
     }
 }

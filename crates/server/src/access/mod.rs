@@ -6,12 +6,14 @@
 //! | `entitlement` | what follows for one session, from those, the device's certificate and its role |
 //! | `allowances` | how many connections, claims and rights each device has |
 //! | `quarantine` | where a revoked device's uploads wait for an operator |
+//! | `release` | how an operator puts what a lost device held back on sale |
 //! | `calls` | what an operator can ask about all this |
 
 mod allowances;
 mod calls;
 mod entitlement;
 mod quarantine;
+mod release;
 mod rulings;
 
 pub(crate) use allowances::Allowances;
@@ -20,4 +22,5 @@ pub(crate) use entitlement::Entitlement;
 pub use entitlement::Presented;
 pub use quarantine::QuarantinedRun;
 pub(crate) use quarantine::{Clerk, Custody};
+pub use release::Unsold;
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};

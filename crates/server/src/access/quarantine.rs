@@ -59,6 +59,10 @@ pub(crate) struct Clerk {
     pub accepted: VecDeque<Group>,
     /// An edit of the server's own, which gets its dot as it goes into the lane.
     pub note: Option<Edit>,
+    /// Likewise a lost device's home, and the edits that hand back its rights.
+    pub release: Option<(Scope, Vec<Edit>)>,
+    /// The last such group that has gone into the lane.
+    released: Option<(Scope, Dot)>,
 }
 
 impl Custody {
@@ -88,7 +92,29 @@ impl Clerk {
             last: Dot { writer: WriterId::of_lane(lane), sequence: 0 },
             accepted: VecDeque::new(),
             note: None,
+            release: None,
+            released: None,
         }
+    }
+
+    /// Whether it has anything for the lane.
+    pub fn has_groups(&self) -> bool {
+        !self.accepted.is_empty() || self.note.is_some() || self.release.is_some()
+    }
+
+    /// The group of hand-backs that goes into the lane now, if there is one.
+    pub fn take_release(&mut self) -> Option<Group> {
+        let (home, edits) = self.release.take()?;
+        let dot = self.next_dot();
+        self.released = Some((home, dot));
+        Some(Group { dot, home, edits })
+    }
+
+    /// Whether there are hand-backs that the cut does not show yet.
+    pub fn is_releasing(&self, state: &State) -> Result<bool> {
+        let last = self.released.filter(|(home, _)| state.hosts(*home));
+        let is_merged = last.map_or(Ok(true), |(home, dot)| state.is_merged(home, dot))?;
+        Ok(self.release.is_some() || !is_merged)
     }
 
     /// The dot for a group that goes into the lane now.

@@ -27,6 +27,12 @@ pub(super) fn render(Report { serving, status, disk, traffic }: &Report, meters:
     metrics.gauges(("peer_silent_seconds", "peer"), "Time since a peer last gossiped", silences)?;
     let leads = |seam: &SeamStatus| (seam.scope, f64::from(seam.condition == SeamCondition::Leading));
     metrics.gauges(("seam_leading", "scope"), "Whether it leads a seam", status.seams.iter().map(leads))?;
+    let stalls = status.seams.iter().map(|it| (it.scope, it.stalled_ms as f64 / 1e3));
+    metrics.gauges(
+        ("seam_stalled_seconds", "scope"),
+        "Time that it has led and committed nothing",
+        stalls,
+    )?;
 
     metrics.counter("disk_failures", "Disk errors since the process began", disk.failures)?;
     metrics.counter("peer_sent_bytes", "Bytes sent to other servers", traffic.total_bytes)?;

@@ -1,13 +1,14 @@
 //! A leader at work: it gathers requests, turns many at a time into one decision, and answers.
 //!
-//! Refusals change nothing, so they are sent at once. Every other answer is held until the decisions that it
-//! rests on are committed and in the leader's cut. All of this is dropped with the leadership, and the desks
-//! ask again.
+//! Refusals change nothing, so most are sent at once. Every other answer is held until the decisions that it
+//! rests on are committed and in the leader's cut. So is "no such item": a leader may have been replaced without
+//! knowing it, and its successor may have created the item. All of this is dropped with the leadership, and the
+//! desks ask again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::rights::{ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal};
+use seamline_core::rights::{ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return};
 use seamline_core::{Group, Moment, Row, Scope, ServerId};
 
 use super::charter::{CHARTER_KEY, Charter};
@@ -31,6 +32,8 @@ pub(super) struct Leader {
     book: Book,
     requests: Requests,
     decided_at: Option<Moment>,
+    /// While some decision is not in the cut: since when none has got there.
+    stalled_since: Option<Moment>,
     /// Whether it has made its epoch's final decision.
     has_handed_over: bool,
 }
@@ -47,6 +50,8 @@ struct Requests {
     /// The keys of returns and notices that are in the cut and have not been acted on. They must be taken in
     /// order, which puts the return that closes a loan after those that hand back part of it.
     returns: BTreeSet<String>,
+    /// The keys of the refunds that wait for their rights to change.
+    early_refunds: BTreeSet<String>,
     /// The items that an overruled decision has changed behind this epoch's back.
     contested: BTreeSet<String>,
     is_anyone_waiting: bool,
@@ -90,7 +95,7 @@ impl Leader {
             items.iter().filter_map(|(key, row)| contested_item(key, row)).map(Into::into).collect();
         let requests = Requests { reign, settled: sequence, returns, contested, ..Requests::default() };
         let book = Book::new(scope, sequence).kept_by(charter.writer);
-        Self { book, requests, decided_at: None, has_handed_over: false }
+        Self { book, requests, decided_at: None, stalled_since: None, has_handed_over: false }
     }
 
     /// The epoch and the term in which it leads.
@@ -101,6 +106,11 @@ impl Leader {
     /// The last decision that is known to be committed and in the cut.
     pub fn settled(&self) -> u64 {
         self.requests.settled
+    }
+
+    /// For how long it has had decisions under way, and none has reached the cut.
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        self.stalled_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn take_request(&mut self, now: Moment, sender: Sender, request: Request) {
@@ -118,13 +128,23 @@ impl Leader {
         self.requests.returns.insert(key.to_owned());
     }
 
+    /// Notes that a right has changed in the cut, perhaps by a sale that a refund waits for.
+    pub fn note_right(&mut self, key: &str) {
+        let Requests { early_refunds, returns, .. } = &mut self.requests;
+        if !early_refunds.is_empty() {
+            returns.extend(early_refunds.take(&Return::early_refund_key(key)));
+        }
+    }
+
     /// Notes an item that needs an audit. That cannot wait for a claim, since desks refuse those by its row.
     pub fn note_contested(&mut self, item: &str) {
         self.requests.contested.insert(item.to_owned());
     }
 
     /// Says that the cut includes this leader's decisions up to `mark`.
-    pub fn settle(&mut self, mark: u64) {
+    pub fn settle(&mut self, now: Moment, mark: u64) {
+        let since = self.stalled_since.filter(|_| mark == self.settled()).unwrap_or(now);
+        self.stalled_since = (mark < self.book.sequence()).then_some(since);
         self.book.settle(mark);
         let requests = &mut self.requests;
         requests.settled = mark;
@@ -143,7 +163,7 @@ impl Leader {
         let is_prompt = requests.is_anyone_waiting || requests.recalls.values().any(|wait| wait.units > 0);
         let interval = if is_prompt { PROMPT_INTERVAL } else { LEISURELY_INTERVAL };
         let next_turn = self.decided_at.map_or(Moment::default(), |at| at + interval);
-        if requests.has_work() {
+        if requests.has_work() || self.book.has_work() {
             return Some(next_turn);
         }
         requests.recalls.values().map(RecallWait::due_at).min().map(|at| at.max(next_turn))
@@ -165,6 +185,9 @@ impl Leader {
             }
             let Some(key) = requests.returns.pop_first() else { break };
             draft.take_returns(&key);
+            if draft.has_early_refund(&key) {
+                requests.early_refunds.insert(key);
+            }
         }
         requests.review_recalls(now, &mut draft);
         for _ in 0..REQUESTS_PER_DECISION_MAX {
@@ -182,7 +205,7 @@ impl Leader {
         let sequence = self.book.sequence();
         requests.held.extend(requests.drafted.drain(..).map(|(sender, answer)| (sequence, sender, answer)));
         self.decided_at = decision.as_ref().map(|_| now).or(self.decided_at);
-        self.settle(self.settled());
+        self.settle(now, self.settled());
         decision
     }
 
@@ -249,6 +272,10 @@ impl Requests {
                             .push_back(Asked { request: Request::Claim(claimant, claim), ..asked });
                     }
                     Outcome::Waiting => return self.refuse(sender, claim.item, Refusal::HeldByOthers),
+                    Outcome::Refused(refusal @ (Refusal::UnknownItem | Refusal::UnknownSeat)) => {
+                        draft.prove_leadership();
+                        Answer::Refused(refusal)
+                    }
                     Outcome::Refused(refusal) => return self.refuse(sender, claim.item, refusal),
                 }
             }
@@ -293,7 +320,13 @@ impl Requests {
             if !draft.item(&item).is_some_and(|item| item.recalling) {
                 self.recalls.remove(&item);
             }
-            claims.into_iter().for_each(|asked| self.decide(now, draft, asked));
+            for asked in claims {
+                if draft.is_full() {
+                    self.others.push(now, asked.sender, asked.request);
+                } else {
+                    self.decide(now, draft, asked);
+                }
+            }
         }
     }
 

@@ -32,8 +32,8 @@ pub use message::Epoch;
 pub(crate) use message::SeamMessage;
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
-    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, Refusal, Return, Slice, StockError,
-    StockRequest,
+    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Refusal, Return, Slice,
+    StockError, StockRequest,
 };
 use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 pub use status::{SeamCondition, SeamStatus};
@@ -251,6 +251,11 @@ impl Seams {
             {
                 leader.note_contested(item);
             }
+            if keyed.0.starts_with(RIGHT_PREFIX)
+                && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
+            {
+                leader.note_right(&keyed.0);
+            }
         }
         let is_for_seam = |key: &str| key.starts_with(RETURN_PREFIX) || key.starts_with(NOTICE_PREFIX);
         for (scope, keyed) in applied.rows.iter().filter(|(_, keyed)| is_for_seam(&keyed.0)) {
@@ -342,8 +347,8 @@ impl Seams {
         self.desks.values().map(|desk| desk.open_claims(holder)).sum()
     }
 
-    pub fn status(&self) -> Vec<SeamStatus> {
-        self.voters.values().map(Voter::status).collect()
+    pub fn status(&self, now: Moment) -> Vec<SeamStatus> {
+        self.voters.values().map(|voter| voter.status(now)).collect()
     }
 
     /// Sends what is in the post, and says whether any of it was for this server.

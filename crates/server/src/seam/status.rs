@@ -16,6 +16,8 @@ pub struct SeamStatus {
     pub term: u64,
     /// How many Raft entries the seam has had, as far as this voter knows.
     pub entries: u64,
+    /// For how long it has led with decisions under way, and none has reached its cut.
+    pub stalled_ms: u64,
 }
 
 /// What a voter is doing.

@@ -154,7 +154,7 @@ impl Fleet {
                 self.leader.take_request(now, (ServerId(desk as u16), docket), request);
             }
         }
-        self.leader.settle(self.mark);
+        self.leader.settle(now, self.mark);
         if ms.is_multiple_of(self.turn_ms) && self.leader.due_at().is_some_and(|at| at <= now) {
             self.decisions.extend(self.leader.decide(now, &self.rows).map(|group| (ms + SETTLE_MS, group)));
         }
@@ -408,4 +408,21 @@ fn a_leader_with_twice_the_claims_that_it_can_decide_still_grants_only_to_custom
     let is_served = |customer: &&Customer| matches!(customer.answer, Some((..4000, Some(Answer::Granted))));
     let served = fleet.customers.iter().filter(is_served).count() as u64;
     assert!(served > 50_000 && served == fleet.rights(), "{served} of {}", fleet.rights());
+}
+
+#[test]
+fn a_leader_that_can_commit_nothing_does_not_deny_an_item_and_says_that_it_is_stalled() {
+    let mut fleet = Fleet::with_seats(1, DESKS);
+    let (claimant, claim) = claim_of(0, Want::Count(1), false);
+    let request = Request::Claim(claimant, Claim { item: "created by a successor".into(), ..claim });
+    fleet.leader.take_request(fleet.now(), (ServerId(0), Docket(0)), request);
+    let decision = fleet.leader.decide(fleet.now(), &fleet.rows);
+    fleet.run(2000);
+    assert!(decision.is_some() && fleet.leader.take_answers().next().is_none());
+    assert_eq!(fleet.leader.stalled_for(fleet.now()), Duration::from_secs(2));
+
+    fleet.leader.settle(fleet.now(), fleet.mark + 1);
+    let (_, answers) = fleet.leader.take_answers().next().unwrap();
+    assert_eq!(answers.answers, [(Docket(0), Answer::Refused(Refusal::UnknownItem))]);
+    assert_eq!(fleet.leader.stalled_for(fleet.now()), Duration::ZERO);
 }

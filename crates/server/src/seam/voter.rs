@@ -192,7 +192,7 @@ impl Voter {
         matches!(&self.phase, Phase::Running(node) if node.has_rejoined())
     }
 
-    pub fn status(&self) -> SeamStatus {
+    pub fn status(&self, now: Moment) -> SeamStatus {
         let (condition, waiting_for) = match &self.phase {
             Phase::Starting { restart, .. } if restart.unheard().is_empty() => {
                 (SeamCondition::Unfounded, vec![])
@@ -205,7 +205,8 @@ impl Voter {
             Phase::Running(_) => (SeamCondition::Electing, vec![]),
         };
         let (term, entries) = self.memory().map_or((0, 0), |memory| (memory.term, memory.log.last_index()));
-        SeamStatus { scope: self.scope, condition, waiting_for, term, entries }
+        let stalled_ms = self.leader.as_ref().map_or(0, |leader| leader.stalled_for(now).as_millis() as u64);
+        SeamStatus { scope: self.scope, condition, waiting_for, term, entries, stalled_ms }
     }
 
     fn enlist(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
@@ -292,7 +293,7 @@ impl Voter {
         }
         let Some(leader) = &mut self.leader else { return Ok(None) };
 
-        leader.settle(mark);
+        leader.settle(context.now, mark);
         let in_flight = &node.memory().log.entries;
         let has_room = in_flight.len() < DECISIONS_IN_FLIGHT_MAX
             && in_flight.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_IN_FLIGHT_MAX;

@@ -169,8 +169,7 @@ impl Uploads {
 
     /// From when there are groups for a batch.
     pub fn groups_at(&self) -> Option<Moment> {
-        let has_fresh =
-            !self.fresh.is_empty() || !self.clerk.accepted.is_empty() || self.clerk.note.is_some();
+        let has_fresh = !self.fresh.is_empty() || self.clerk.has_groups();
         has_fresh.then(Moment::default).or_else(|| self.backlogs.due_at())
     }
 
@@ -201,6 +200,7 @@ impl Uploads {
             bytes += codec::encoded_len(&group);
             groups.push(group);
         }
+        groups.extend(self.clerk.take_release());
         if let Some(edit) = self.clerk.note.take() {
             groups.push(Group { dot: self.clerk.next_dot(), home: edit.scope, edits: vec![edit] });
         }

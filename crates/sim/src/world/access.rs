@@ -3,8 +3,8 @@
 //! The devices are honest, and in the end all is accepted and everyone reinstated. So every promise must hold as if
 //! none of this had happened: nothing saved is refused, and nothing is merged twice or before its causes.
 
-use seamline_core::{Dot, Permissions, Role, Roles, Scope, ServerId};
-use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, QuarantinedRun, Ruling};
+use seamline_core::{DeviceId, Dot, Identity, Permissions, Role, Roles, Scope, ServerId};
+use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Progress, QuarantinedRun, Ruling};
 
 use super::{Node, World};
 
@@ -89,6 +89,26 @@ impl World {
             }
         }
         left
+    }
+
+    /// Takes a step towards a ruling that all servers know of, and says what is left.
+    pub fn rule_on(&mut self, device: DeviceId, ruling: Ruling) -> Option<String> {
+        let order = Order::Access(AccessOrder::Rule(device, ruling));
+        for server in self.servers() {
+            let overview = self.give_order(server, &Order::Show);
+            if overview.is_none_or(|overview| overview.placement.rulings.on(device) != Some(ruling)) {
+                self.give_order(server, &order);
+                return Some(format!("{order:?} is never agreed"));
+            }
+        }
+        None
+    }
+
+    /// Takes a step towards releasing a revoked device's units, and says what is left.
+    pub fn release(&mut self, &Identity { device, home, .. }: &Identity) -> Option<String> {
+        let answer = self.call(self.plan.topology.hosts(home)[0], home, DeviceCall::Release(device));
+        let is_done = answer == Some(DeviceAnswer::Release(Progress::Agreed));
+        (!is_done).then(|| format!("{device} is never released: {answer:?}"))
     }
 
     /// Accepts part of any run, also one whose turn has not come.

@@ -12,11 +12,13 @@ use serde::Serialize;
 
 use super::Booked;
 use super::Rows;
+use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
 use super::seating::{Seating, Seatings};
 
-/// A decision is closed once it has grown to this. The request that takes it there may be larger.
-const DECISION_BYTES_MAX: usize = 1 << 20;
+/// A decision takes no more requests once it has grown to this, and its recalls stop once they have added as much.
+/// The request or the loan that takes it there may be larger.
+pub(super) const DECISION_BYTES_MAX: usize = 1 << 20;
 
 /// A leader's own decisions, for as long as its cut lacks them.
 pub struct Book {
@@ -31,11 +33,14 @@ pub struct Book {
     /// The keys that each wrote, oldest first.
     written: VecDeque<(u64, Vec<String>)>,
     seatings: Seatings,
+    pub(super) loan_counts: LoanCounts,
+    /// What the last decision had no room to recall.
+    pub(super) unfinished_recalls: BTreeMap<String, Recall>,
 }
 
 /// The next decision. It reads its own writes.
 pub struct Draft<'a> {
-    book: &'a mut Book,
+    pub(super) book: &'a mut Book,
     pub(super) cut: &'a dyn Rows,
     /// Kept decoded, so that a thousand claims on one item read and write its row once.
     items: BTreeMap<String, Item>,
@@ -45,15 +50,27 @@ pub struct Draft<'a> {
     confirmations: BTreeMap<(Scope, String), Units>,
     pub(super) bytes: usize,
     grants: u16,
+    /// Whether it is to be committed even if it changes nothing.
+    is_needed: bool,
     pub(super) recalls: BTreeMap<String, Recall>,
 }
 
 impl Book {
     /// Begins after the decision with this sequence number, which the cut must include.
     pub fn new(scope: Scope, sequence: u64) -> Self {
-        let (overlay, written, seatings) = Default::default();
+        let (overlay, written, seatings, loan_counts, unfinished_recalls) = Default::default();
         let writer = WriterId::of_seam(scope);
-        Self { scope, writer, was_forced: false, sequence, overlay, written, seatings }
+        Self {
+            scope,
+            writer,
+            was_forced: false,
+            sequence,
+            overlay,
+            written,
+            seatings,
+            loan_counts,
+            unfinished_recalls,
+        }
     }
 
     /// The same book, kept by the writer that the seam's charter names.
@@ -71,6 +88,11 @@ impl Book {
         self.sequence
     }
 
+    /// Whether the next decision has something to do without any request.
+    pub fn has_work(&self) -> bool {
+        !self.unfinished_recalls.is_empty()
+    }
+
     /// Forgets the decisions that the cut has come to include.
     pub fn settle(&mut self, mark: u64) {
         while let Some((sequence, keys)) = self.written.front().filter(|(sequence, _)| *sequence <= mark) {
@@ -85,8 +107,20 @@ impl Book {
 
     /// Opens the next decision.
     pub fn draft<'a>(&'a mut self, cut: &'a dyn Rows) -> Draft<'a> {
-        let (items, changed_items, edits, confirmations, recalls) = Default::default();
-        Draft { book: self, cut, items, changed_items, edits, confirmations, bytes: 0, grants: 0, recalls }
+        let (items, changed_items, edits, confirmations) = Default::default();
+        let recalls = std::mem::take(&mut self.unfinished_recalls);
+        Draft {
+            book: self,
+            cut,
+            items,
+            changed_items,
+            edits,
+            confirmations,
+            bytes: 0,
+            grants: 0,
+            is_needed: false,
+            recalls,
+        }
     }
 }
 
@@ -101,6 +135,11 @@ impl Draft<'_> {
         self.bytes >= DECISION_BYTES_MAX / 2
     }
 
+    /// Has the decision committed even if it changes nothing, which proves that no later leader has replaced this one.
+    pub(crate) fn prove_leadership(&mut self) {
+        self.is_needed = true;
+    }
+
     /// Closes the decision. If it changes nothing, there is none, and nothing to write to any disk.
     pub fn finish(mut self) -> Option<Group> {
         self.make_recalls();
@@ -110,7 +149,7 @@ impl Draft<'_> {
             self.review_last_units(&name, &mut item);
             self.write(Item::key(&name), &item);
         }
-        if self.edits.is_empty() {
+        if self.edits.is_empty() && !self.is_needed {
             return None;
         }
         let Self { book, edits, confirmations, .. } = self;
@@ -251,7 +290,9 @@ impl Draft<'_> {
 
     /// Writes or removes a row that only this seam writes.
     pub(super) fn put(&mut self, scope: Scope, key: String, value: Option<Bytes>) {
-        self.bytes += value.as_ref().map_or(0, Bytes::len);
+        if scope == self.book.scope {
+            self.count_loan(&key, value.is_some());
+        }
         let replaces = if scope == self.book.scope {
             self.overruled_versions(&key).map(|version| version.dot).collect()
         } else {
@@ -270,7 +311,6 @@ impl Draft<'_> {
             // It is this very decision that grants it.
             return self.put(scope, key, Some(value));
         }
-        self.bytes += value.len();
         self.edit(scope, key, Op::Revise(value));
     }
 
@@ -290,7 +330,7 @@ impl Draft<'_> {
     }
 
     pub(crate) fn edit(&mut self, scope: Scope, key: String, op: Op) {
-        self.bytes += key.len();
+        self.bytes += key.len() + codec::encoded_len(&op);
         self.edits.insert((scope, key), op);
     }
 }

@@ -42,6 +42,9 @@ impl Draft<'_> {
         if self.is_cancelled(claimant.holder, claim.id) {
             return Outcome::Refused(Refusal::Unavailable);
         }
+        if self.has_too_many_loans(&claim.item, claimant.device) {
+            return Outcome::Refused(Refusal::HoldsTooMany);
+        }
         self.ask_ahead(claim);
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");

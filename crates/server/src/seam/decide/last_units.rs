@@ -14,9 +14,9 @@ const FREE_UNITS_MAX: u64 = 256;
 impl Draft<'_> {
     /// Looks at an item as the decision leaves it.
     pub(super) fn review_last_units(&self, name: &str, item: &mut Item) {
-        // The root is not told which units its sites sell, and a unit that a device may keep is not worth a wait.
+        // The root is not told which units its sites sell, and a unit that is frozen or kept is not worth a wait.
         let for_now = item.open.count.saturating_sub(item.idle.count + item.recalled.count);
-        if Outlook::of(item).held() > for_now || item.free.len() > FREE_UNITS_MAX {
+        if Outlook::of(item).held() + item.frozen.len() > for_now || item.free.len() > FREE_UNITS_MAX {
             item.last_units = None;
         } else if let Some(last_units) = &mut item.last_units {
             last_units.add(self.sequence(), &item.free);

@@ -11,6 +11,7 @@ mod dealing;
 mod decrees;
 mod frozen;
 mod last_units;
+mod loan_counts;
 mod policy;
 mod recalls;
 mod refunds;

@@ -6,6 +6,7 @@ use seamline_core::Units;
 use seamline_core::rights::{Item, Lent, Loan, Terms};
 
 use super::Draft;
+use super::book::DECISION_BYTES_MAX;
 use super::claims::{count_in, count_out};
 use super::dealing::Outlook;
 
@@ -53,14 +54,21 @@ impl Draft<'_> {
         }
     }
 
+    /// Rewrites as many of the noted loans as a decision has room for, and leaves the rest to the next.
     pub(super) fn make_recalls(&mut self) {
-        for (name, Recall { seats, mut units }) in std::mem::take(&mut self.recalls) {
+        let bytes_max = self.bytes + DECISION_BYTES_MAX;
+        while let Some((name, Recall { seats, mut units })) = self.recalls.pop_first() {
             let mut loans = self.read_all::<Loan>(&Loan::open_prefix(&name));
             loans.retain(|loan| loan.terms == Terms::ForLater);
             loans.sort_by_key(|loan| Reverse(loan.out.len()));
             for mut loan in loans {
                 if units == 0 && !seats.iter().any(|seat| loan.out.contains(seat)) {
                     continue;
+                }
+                if self.bytes >= bytes_max {
+                    self.recalls.insert(name, Recall { seats, units });
+                    self.book.unfinished_recalls = std::mem::take(&mut self.recalls);
+                    return;
                 }
                 units = units.saturating_sub(loan.out.len());
                 let item = self.item_mut(&name);

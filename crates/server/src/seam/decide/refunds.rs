@@ -1,21 +1,29 @@
 //! Refunds: any device may ask that units go back on sale, but only those that were sold do.
 //!
 //! Freeing a unit that its holder can still sell would sell it twice. Only the holder's home knows what is sold, so
-//! a lender that is not that home passes the refund on, and gets back a checked one. A refund comes after the sale
-//! that it refunds, and so does each of those decisions: whichever seam checks it has the sale in its cut.
+//! a lender that is not that home passes the refund on, and gets back a checked one.
+//!
+//! A refund can come before its sale, if a customer carries a receipt from a till that is still offline. The home's
+//! seam then keeps it, in one row for each right, until the holder has sold those units or handed them back.
 //!
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 
-use seamline_core::rights::{Return, Right};
-use seamline_core::{Scope, codec};
+use seamline_core::rights::{EARLY_REFUND_PREFIX, Return, Right};
+use seamline_core::{Op, Scope, Units, codec};
 
 use super::Draft;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
         let row = self.cut.row(&refund.grant.right_key());
-        if Right::from_row(&row).is_some_and(|(right, _)| right.grant == refund.grant) {
-            let sold = row.usage.map(|usage| &refund.units & &usage.spent).unwrap_or_default();
+        if let Some((_, left)) = Right::from_row(&row).filter(|(right, _)| right.grant == refund.grant) {
+            let key = Return::early_refund_key(&refund.grant.right_key());
+            let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
+            let units = &refund.units | &kept;
+            let (sold, early) = (&units & &row.usage.unwrap_or_default().spent, &units & &left);
+            if early != kept {
+                self.keep_early_refund(key, &Return::new(refund.grant.clone(), early, false));
+            }
             self.vouch_for(&Return { units: sold, ..refund });
         } else if let Some((loan, is_open)) = self.loan(&refund.grant)
             && !(&refund.units & &loan.out).is_empty()
@@ -32,6 +40,31 @@ impl Draft<'_> {
             // The restore lost the right, and a late sale of a slice is booked at the root.
             self.pass_on(&refund, refund.grant.scope);
         }
+    }
+
+    /// Whether refunds wait for their sales under this key.
+    pub fn has_early_refund(&self, key: &str) -> bool {
+        key.starts_with(EARLY_REFUND_PREFIX) && self.value(key).is_some()
+    }
+
+    /// Looks again at the refunds that wait for sales of one right.
+    pub(super) fn review_early_refund(&mut self, key: &str) {
+        let Some(early) = self.read::<Return>(key) else { return };
+        if self.cut.row(&early.grant.right_key()).versions.is_empty() {
+            self.keep_early_refund(key.to_owned(), &Return { units: Units::default(), ..early });
+        } else {
+            self.take_refund(early);
+        }
+    }
+
+    fn keep_early_refund(&mut self, key: String, early: &Return) {
+        let replaces = self.cut.row(&key).dots();
+        let op = if early.units.is_empty() {
+            Op::Remove { replaces }
+        } else {
+            Op::Write { replaces, value: codec::encode(early).into() }
+        };
+        self.edit(self.scope(), key, op);
     }
 
     fn pass_on(&mut self, refund: &Return, to: Scope) {

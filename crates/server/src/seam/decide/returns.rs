@@ -10,7 +10,7 @@
 //! the alarm unless it shows them handed back. The forger gains no more than by using the right twice.
 
 use seamline_core::rights::{
-    CHECKED_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return,
+    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return,
 };
 use seamline_core::{Op, Scope, Units, codec};
 
@@ -19,14 +19,26 @@ use super::dealing::{Outlook, withhold};
 use super::stock::is_item_name;
 use super::{Booked, Draft};
 
+/// How many versions of one row a decision acts on. Only a dishonest device makes many.
+const VERSIONS_MAX: usize = 64;
+
 impl Draft<'_> {
-    /// Acts on every version of a return's or a notice's row that is in the cut, and removes just those.
+    /// Acts on versions of a return's or a notice's row that are in the cut, and removes just those. If any are left,
+    /// that change to the row brings the leader back to it.
     pub fn take_returns(&mut self, key: &str) {
+        if key.starts_with(EARLY_REFUND_PREFIX) {
+            return self.review_early_refund(key);
+        }
         let row = self.cut.row(key);
         if row.versions.is_empty() {
             return;
         }
-        for version in &row.versions {
+        let mut replaces = Vec::new();
+        for version in row.versions.iter().take(VERSIONS_MAX) {
+            if self.is_full() && !replaces.is_empty() {
+                break;
+            }
+            replaces.push(version.dot);
             if key.starts_with(NOTICE_PREFIX) {
                 Notice::decode_in(self.cut, key, &version.value)
                     .into_iter()
@@ -43,7 +55,7 @@ impl Draft<'_> {
                 }
             }
         }
-        self.edit(self.scope(), key.to_owned(), Op::Remove { replaces: row.dots() });
+        self.edit(self.scope(), key.to_owned(), Op::Remove { replaces });
     }
 
     /// A grant's loan, and whether it is open.

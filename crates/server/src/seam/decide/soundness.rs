@@ -5,7 +5,7 @@
 //! not treated as damage, for which a server would set its state aside.
 
 use seamline_core::rights::{
-    ClaimId, Deal, Enrolment, Item, Loan, Notice, SeatMap, Slice, StockError, Totals,
+    ClaimId, Deal, Enrolment, Item, Loan, Notice, Return, SeatMap, Slice, StockError, Totals,
 };
 use seamline_core::{Bytes, Units, codec};
 use serde::de::DeserializeOwned;
@@ -69,6 +69,7 @@ impl Booked for Loan {
 impl Booked for ClaimId {}
 impl Booked for Enrolment {}
 impl Booked for Restoration {}
+impl Booked for Return {}
 impl Booked for SeatMap {}
 impl Booked for Units {}
 impl Booked for Result<(), StockError> {}

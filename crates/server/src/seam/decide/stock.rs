@@ -162,6 +162,10 @@ fn apply(slot: &mut Option<Staged>, change: &StockChange, first_unit: u64) -> Re
         (StockChange::Add(supply), Some(staged)) => staged.add(supply, first_unit),
         (StockChange::Withdraw(want), Some(staged)) => staged.withdraw(want),
         (StockChange::Release(want), Some(staged)) => staged.release(want),
+        (StockChange::ReleaseAll, Some(staged)) => {
+            staged.thaw(&staged.item.frozen.clone());
+            Ok(())
+        }
         (_, None) => Err(Problem::UnknownItem),
     }
 }
@@ -220,10 +224,14 @@ impl Staged {
             return Err(Problem::UnnamedSeats);
         }
         let units = self.choose(want, &self.item.frozen)?.ok_or(Problem::NotFrozen)?;
-        self.item.frozen = &self.item.frozen - &units;
-        self.item.free = &self.item.free | &units;
-        self.is_changed = true;
+        self.thaw(&units);
         Ok(())
+    }
+
+    fn thaw(&mut self, units: &Units) {
+        self.item.frozen = &self.item.frozen - units;
+        self.item.free = &self.item.free | units;
+        self.is_changed = true;
     }
 
     fn choose(&self, want: &Want, among: &Units) -> Result<Option<Units>, Problem> {

@@ -411,3 +411,39 @@ fn a_hand_back_that_only_the_lender_merged_raises_the_alarm() {
         assert_eq!(twice, if is_forged { unit } else { Units::default() });
     }
 }
+
+#[test]
+fn a_devices_loans_have_a_cap_and_their_recall_is_spread_over_decisions() {
+    let mut seam = Seam::with(Supply::Count(1 << 20));
+    let hold = |id| Claim { for_later: true, ..claim(id, Want::Count(1)) };
+    for till in 1..=2 {
+        (0..limits::OPEN_LOANS_MAX).for_each(|id| assert_eq!(seam.claim(till, &hold(id)), Outcome::Granted));
+        assert_eq!(seam.claim(till, &hold(u64::MAX)), Outcome::Refused(Refusal::HoldsTooMany));
+    }
+    let Right { grant, units, .. } = seam.right(1);
+    seam.give_back(&grant, units, true);
+    assert_eq!(seam.claim(1, &hold(u64::MAX)), Outcome::Granted);
+
+    seam.catch_up(usize::MAX);
+    assert_eq!(seam.claim(3, &claim(1, Want::Count(1 << 20))), Outcome::Waiting);
+    while seam.book.has_work() {
+        seam.decide(|_| ());
+    }
+    assert!(
+        seam.in_flight.iter().all(|decision| codec::encoded_len(decision) < 2 * book::DECISION_BYTES_MAX)
+    );
+    assert_eq!(seam.item().recalled.count, 2 * limits::OPEN_LOANS_MAX);
+}
+
+#[test]
+fn an_early_refund_is_dropped_if_its_unit_is_handed_back_unsold() {
+    let mut seam = Seam::with(Supply::Count(2));
+    seam.claim(1, &claim(1, Want::Count(2)));
+    let Right { grant, units, .. } = seam.right(1);
+    seam.upload(Return::new(grant.clone(), units.lowest(1), false).refund_edit());
+    assert!(seam.item().free.is_empty() && seam.values::<Return>(RETURN_PREFIX).len() == 1);
+
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::HandBack(units.lowest(1)) });
+    seam.decide(|draft| draft.take_returns(&Return::early_refund_key(&grant.right_key())));
+    assert!(seam.item().free.is_empty() && seam.values::<Return>(RETURN_PREFIX).is_empty());
+}

@@ -54,7 +54,7 @@ impl Shelf {
     /// Why a claim gets nothing of an item that has nothing free, as far as can be told without its seat map.
     pub fn none_free(item: &Item, want: &Want) -> Refusal {
         match want {
-            _ if Outlook::of(item).held() > 0 => Refusal::HeldByOthers,
+            _ if Outlook::of(item).held() > 0 || !item.frozen.is_empty() => Refusal::HeldByOthers,
             Want::Seats(_) => Refusal::SeatTaken,
             Want::Count(_) | Want::Together(_) => Refusal::SoldOut,
         }
@@ -64,7 +64,7 @@ impl Shelf {
     /// for a mere count.
     ///
     /// It looks ever further for the units: among those that are free, those that a recall could free, and those that
-    /// are lent at all. Only if even those would not do has it sold out.
+    /// are lent at all or frozen. Only if even those would not do has it sold out.
     pub fn judge(item: &Item, awaited: u64, seating: Option<&Seating>, claim: &Claim) -> Verdict {
         let wanted = match Wanted::resolve(&claim.want, seating) {
             Ok(wanted) => wanted,
@@ -99,6 +99,11 @@ impl Shelf {
         } else if could_be_met_with(Outlook::of(item).held(), &[&item.open]) {
             let is_worth_waiting = item.last_units.is_some() && !claim.for_later;
             if is_worth_waiting { Verdict::Unsettled } else { Verdict::Refuse(Refusal::HeldByOthers) }
+        } else if could_be_met_with(
+            Outlook::of(item).held() + item.frozen.len(),
+            &[&item.open, &Lent { count: item.frozen.len(), seats: item.frozen.clone() }],
+        ) {
+            Verdict::Refuse(Refusal::HeldByOthers)
         } else if matches!(wanted, Wanted::These(_)) {
             Verdict::Refuse(Refusal::SeatTaken)
         } else {

@@ -121,7 +121,7 @@ impl Filter {
                 if self.unsettled_for(now, oldest) < SETTLE_WAIT { in_turn } else { held_by_others }
             }
             // A seat that was added just now, perhaps.
-            Verdict::Refuse(Refusal::UnknownSeat) if self.forwarded.is_empty() => Triage::Forward,
+            Verdict::Refuse(Refusal::UnknownSeat) => in_turn,
             Verdict::Refuse(refusal) => Triage::Refuse(refusal),
         }
     }

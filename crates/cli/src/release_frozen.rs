@@ -1,0 +1,75 @@
+//! `seamline release-frozen`: puts what a restore froze back on sale, in bulk.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use seamline_device::{Device, ItemReport, Scope, StockChange};
+
+use crate::config::{ClusterDirectory, DEFAULT_DIRECTORY};
+use crate::import::open_operator;
+
+const WARNING: &str = "nothing was released. Any of these units may have been sold after the backup, and the restore \
+lost those sales. Releasing such a unit lets it be SOLD TWICE, with no alarm. Let every device sync, take stock, leave \
+out what did sell with --except, and then add --accept-selling-twice";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Only this scope's items. It may be given several times
+    #[arg(long)]
+    scope: Vec<Scope>,
+    /// Only the items whose names start with this
+    #[arg(long, default_value = "")]
+    prefix: String,
+    /// Leave this item frozen. It may be given several times
+    #[arg(long, value_name = "ITEM")]
+    except: Vec<String>,
+    /// Go ahead, although the units may have been sold after the backup. Without it, they are only counted
+    #[arg(long)]
+    accept_selling_twice: bool,
+    /// The directory that `seamline restore` made
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
+    cluster: PathBuf,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: &Arguments) -> Result<()> {
+    let mut scopes = arguments.scope.clone();
+    if scopes.is_empty() {
+        scopes.extend(ClusterDirectory(&arguments.cluster).topology()?.scopes.keys());
+    }
+    let device = open_operator(&arguments.cluster).await?;
+    let outcome = release(&device, scopes, arguments).await;
+    device.close().await;
+    outcome
+}
+
+async fn release(device: &Device, scopes: Vec<Scope>, arguments: &Arguments) -> Result<()> {
+    let Arguments { prefix, except, accept_selling_twice, .. } = arguments;
+    let mut total = 0;
+    for scope in scopes {
+        let mut items = device.stock_report(scope, true).await?;
+        items.retain(|it| it.frozen > 0 && it.item.starts_with(prefix) && !except.contains(&it.item));
+        let units: u64 = items.iter().map(|it| it.frozen).sum();
+        println!("{scope}: {units} frozen units of {} items", items.len());
+        total += units;
+        if *accept_selling_twice {
+            release_items(device, scope, items).await?;
+        }
+    }
+    if total > 0 && !accept_selling_twice {
+        bail!(WARNING);
+    }
+    println!("Released {total} units.");
+    Ok(())
+}
+
+async fn release_items(device: &Device, scope: Scope, items: Vec<ItemReport>) -> Result<()> {
+    let change = |report: ItemReport| (report.item, StockChange::ReleaseAll);
+    let (seated, counted): (Vec<_>, Vec<_>) = items.into_iter().partition(|report| report.seated);
+    device.change_stock_in_bulk(scope, counted.into_iter().map(change), false, drop).await?;
+    // A request may touch only a few large seat maps.
+    for report in seated {
+        device.change_stock(scope, vec![change(report)]).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! Units come back from a till that is out of reach: by an operator's word, or by a refund that outruns its sale.
+
+use seamline_device::Error;
+use serde_json::json;
+
+use crate::harness::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns_up_raises_the_alarm() {
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut lost = Staff::join(&cluster, "lost", north()).await;
+    let shirts = |op, count| json!({ "op": op, "scope": "tour", "item": "shirt", "count": count });
+    lost.until(shirts("hold", 10), json!({ "outcome": "held" })).await;
+    lost.sell("received", &[json!({ "scope": "tour", "item": "shirt", "price": 5 })]).await;
+    lost.hold("1A").await;
+    lost.hold("1B").await;
+    lost.sync().await;
+    lost.go_offline(&cluster).await;
+    lost.sell("unreceived", &[line("1A", 10)]).await;
+
+    let release = |flags: &str| cluster.command("cluster", &format!("release lost --cluster . {flags}"));
+    assert_fails(&mut release("--accept-selling-twice"), "revoke it first").await;
+    cluster.order("revoke lost").await;
+    assert_fails(&mut release("--no-wait"), "SOLD TWICE").await;
+    let said = output_of(&mut release("--accept-selling-twice")).await;
+    assert!(said.contains("9 tour:shirt") && said.contains("Released 11 units"), "{said}");
+    office.until_stock("tour", "shirt", json!({ "free": 9, "held": 0, "sold": 1, "alarms": [] })).await;
+    office.sell("again", &[line("1A", 10), line("1B", 10)]).await;
+    let alarms = async || cluster.report(1).await.unwrap().status.counters.double_spends;
+    assert_eq!(alarms().await, 0);
+
+    cluster.order("reinstate lost").await;
+    lost.go_online(&cluster, &[1]).await;
+    for id in ["unreceived", "again"] {
+        office.until(json!({ "op": "order", "sale": sale(id) }), json!({})).await;
+    }
+    assert_eq!(alarms().await, 1);
+    lost.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
+}
+
+#[tokio::test]
+async fn a_refund_that_arrives_before_its_sale_takes_effect_once_the_sale_does() {
+    let cluster = Cluster::start(3).await;
+    let (office, till) = (cluster.operator("office", north()).await, cluster.device("till", north()).await);
+    for scope in [north(), tour()] {
+        stock_up(&office, scope).await;
+        hold_shirts(&till, scope, 2).await;
+        cluster.let_reach(&till, &[]);
+        let spend = sell_held_shirt(&till, scope).await.value;
+        let refund = office.transact(|tx| {
+            tx.refund(&spend);
+            Ok::<_, Error>(())
+        });
+        receipt(&refund.await.unwrap()).await;
+        let has_waiting =
+            async || !office.fetch(north(), &[], &["$return/early/"]).await.unwrap().entries.is_empty();
+        eventually("the refund to wait", has_waiting).await;
+
+        cluster.let_reach(&till, &[1, 2, 3]);
+        let is_free = async || {
+            let report = office.item_report(scope, "shirt").await.unwrap().unwrap();
+            spend.units.is_subset(&report.free_units) && !has_waiting().await
+        };
+        eventually("the unit to be free", is_free).await;
+    }
+}
