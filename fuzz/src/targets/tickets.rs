@@ -19,20 +19,25 @@ const ROWS: u8 = 1;
 
 fn seeds() -> Vec<Vec<u8>> {
     let (item, seats, units) = (String::from("hall"), vec![String::from("A1")], Units::from(0..1));
-    let purchase = Purchase { price: Money(500), spends: after_visit().2.sold, replaces: None };
+    let purchase = Purchase { price: Money(500), spends: after_visit().2.sold, replaces: None, admits: true };
     let order = (vec![&purchase], None::<GateList>, Customer::from([("name".into(), "Ada".into())]));
     let taken = Taken { scope: home(), item: item.clone(), units, seats: seats.clone() };
+    let payment =
+        (Money(500), "till", Some(home()), 0_u64, vec![("line", Money(500))], vec![("1", Money(-1))]);
     let rows = [
-        ("order/day/stall/id/", encode(&order)),
-        ("order/day/stall/id/add/line", encode(&purchase)),
-        ("order/day/stall/id/end/line", Vec::new()),
-        ("order/day/stall/id/note/first", encode("a note")),
-        ("order/day/stall/other/pending", vec![0; 4]),
-        ("stock/day/stall/id/", encode(&vec![taken])),
-        ("ledger/day/stall/id/", encode(&Money(500))),
-        ("ledger/day/stall/id/add/line", encode(&Money(500))),
-        ("gate/day/site/day/stall/id/", encode(&vec![Admission { item, count: 1, seats }])),
-        ("gate/day/site/day/stall/id/scan/first", vec![0; 4]),
+        ("order/day/stall/id~aaaaaa0bbbbbb/", encode(&order)),
+        ("order/day/stall/id~aaaaaa0bbbbbb/add/line", encode(&purchase)),
+        ("order/day/stall/id~aaaaaa0bbbbbb/end/line/stamp", Vec::new()),
+        ("order/day/stall/id~aaaaaa0bbbbbb/note/first", encode("a note")),
+        ("order/day/stall/other~aaaaaa1bbbbbb/pending", vec![0; 4]),
+        ("stock/day/stall/id~aaaaaa0bbbbbb/", encode(&vec![taken])),
+        ("ledger/day/stall/id~aaaaaa0bbbbbb/", encode(&payment)),
+        ("ledger/day/stall/id~aaaaaa0bbbbbb/pay/stamp", encode(&payment)),
+        (
+            "gate/day/site/day/stall/id~aaaaaa0bbbbbb/",
+            encode(&vec![Admission { item, count: 1, seats, admits: true }]),
+        ),
+        ("gate/day/site/day/stall/id~aaaaaa0bbbbbb/scan/first", vec![0; 4]),
     ];
     let rows = rows.map(|(key, value)| join([key.into(), value]));
     let catalog = tagged(CATALOG, "scope,item,stock,seats\ntour,pass,100,\nsite,\"hall\",,A1 A2|B1\n");
@@ -64,6 +69,8 @@ fn read_books(entries: &[Entry]) {
         }
     }
     Ticket::read_all(entries).flatten().for_each(|ticket| _ = ticket.verdict());
-    Account::read_all(entries).flat_map(|(_, account)| account).for_each(|account| _ = account.balance());
+    Account::read_all(entries)
+        .flat_map(|(_, account)| account)
+        .for_each(|account| _ = (account.balance(), account.overpaid()));
     Parts::read_all(&Sample::day(home(), "day".parse().expect("it is a name")), entries);
 }
