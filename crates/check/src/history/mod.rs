@@ -43,6 +43,8 @@ pub struct History {
     pub server_faults: Vec<(u64, FaultKind)>,
     /// Whether a server lost its disk while another was still down without its own.
     pub two_disks_lost: bool,
+    /// For each line that any ledger credited more than once, the most payments that did.
+    pub repeated_credits: HashMap<Fact, usize>,
     /// Each file's clock uncertainty.
     pub uncertainty_us: HashMap<u32, u32>,
 }

@@ -8,7 +8,7 @@ use crate::history::{
 };
 use crate::record::DeviceNumber;
 use crate::record::reader::{Moment, WatchKind};
-use crate::record::traffic::{Answer, Gate, Order, Request, RequestId, RowRead, Selection, Tickets};
+use crate::record::traffic::{Answer, Gate, Order, Parts, Request, RequestId, RowRead, Selection, Tickets};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ViewKey {
@@ -173,6 +173,7 @@ impl Loader {
         let mut judge = books::Judge { findings: &mut findings, device: asked.device, told };
         for parts in &tickets.sales {
             judge.parts(self.sale(&parts.sale), parts);
+            self.count_credits(parts);
         }
         let orders =
             tickets.sales.iter().filter_map(|parts| parts.order.as_ref()).chain(tickets.order.as_deref());
@@ -197,6 +198,18 @@ impl Loader {
         });
         let look = Look { run: asked.run, asked_us: asked.moment.at_us, told, extent, facts, flagged };
         self.history.views[view].looks.push(look);
+    }
+
+    fn count_credits(&mut self, parts: &Parts) {
+        let Some(ledger) = &parts.ledger else { return };
+        for line in ledger.ended.keys() {
+            let credits = ledger.payments.iter().filter(|payment| payment.ended.contains_key(line)).count();
+            if credits > 1 {
+                let fact = Fact { sale: self.sale(&parts.sale), change: Change::Ended(self.name(line)) };
+                let most = self.history.repeated_credits.entry(fact).or_default();
+                *most = credits.max(*most);
+            }
+        }
     }
 
     fn gather_news(&mut self, tickets: &Tickets, gathered: &mut Gathered) {

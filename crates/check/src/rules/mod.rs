@@ -5,6 +5,7 @@ mod edits;
 mod ending;
 mod origins;
 mod owners;
+mod payments;
 mod stock;
 mod views;
 
@@ -27,6 +28,7 @@ pub fn judge(history: &History, mut findings: Findings, files: &[PathBuf]) -> Ve
     findings.absorb(in_parallel(&sales, |&sale, findings| {
         origins::judge(history, &sightings, &ending, sale, findings);
         edits::judge(history, &ending, sale, findings);
+        payments::judge(history, &ending, sale, findings);
     }));
     edits::judge_group_names(history, &mut findings);
 

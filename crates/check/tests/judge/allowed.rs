@@ -101,7 +101,7 @@ fn a_wiped_gate_starts_from_nothing() {
 }
 
 #[test]
-fn two_tills_may_refund_one_line() {
+fn two_tills_may_refund_one_line_if_the_ledger_has_both_payments() {
     let mut story = clean();
     story.before("refund?").ask(
         "also",
@@ -114,6 +114,8 @@ fn two_tills_may_refund_one_line() {
     {
         *story.at(label, pointer) = json!(group);
     }
+    story.assert_breaks(&[seamline_check::Rule::LedgerBalances]);
+    pay_the_refund_again(&mut story);
     story.assert_passes();
 }
 

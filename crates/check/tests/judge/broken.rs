@@ -166,13 +166,21 @@ fn a_refunded_line_comes_back() {
     story.assert_breaks(&[RemovalsStay]);
 
     let again = json!({"group": "w2:3", "lines": ["1"]});
-    with_request(AUDIT_TILL, json!({"op": "refund", "sale": SEAT}), again).assert_breaks(&[RemovalsStay]);
+    with_request(AUDIT_TILL, json!({"op": "refund", "sale": SEAT}), again)
+        .assert_breaks(&[RemovalsStay, LedgerBalances]);
 }
 
 #[test]
 fn a_refund_is_paid_twice() {
     let mut story = doctored("final audit", "/ok/sales/0/ledger/ended/1", -90);
     *story.at("final audit", "/ok/sales/0/ledger/balance") = json!(-45);
+    story.assert_breaks(&[LedgerBalances]);
+}
+
+#[test]
+fn the_ledger_has_a_payment_that_no_till_was_told_to_make() {
+    let mut story = clean();
+    pay_the_refund_again(&mut story);
     story.assert_breaks(&[LedgerBalances]);
 }
 

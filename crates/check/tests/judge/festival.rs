@@ -86,6 +86,14 @@ pub fn parts(sale: &str, lines: &[Value]) -> Value {
     parts
 }
 
+/// Puts a second payment for the refunded seat in the final ledger.
+pub fn pay_the_refund_again(story: &mut Story) {
+    let ledger = story.at("final audit", "/ok/sales/0/ledger");
+    let again = json!({"group": "again", "amount": -45, "ended": {"1": -45}});
+    ledger["payments"].as_array_mut().into_iter().for_each(|payments| payments.push(again.clone()));
+    ledger["balance"] = json!(-45);
+}
+
 pub fn with(mut object: Value, key: &str, value: impl Into<Value>) -> Value {
     object[key] = value.into();
     object

@@ -101,3 +101,29 @@ impl Page {
         Broken { sale: self.sale.clone(), reason: reason.to_owned() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{Op, Row, WriterId};
+
+    use super::*;
+    use crate::books::OrderRow;
+    use crate::{Customer, Order, State};
+
+    fn entry(slot: &str, value: Vec<u8>) -> Entry {
+        let (mut row, dot) = (Row::default(), Dot { writer: WriterId([0; 10]), sequence: 1 });
+        row.merge(dot, &Op::Write { replaces: Vec::new(), value: value.into() });
+        Entry { scope: "leeds".parse().unwrap(), key: format!("order/fri/bar/1~aaaaaa0bbbbbb/{slot}"), row }
+    }
+
+    #[test]
+    fn a_sale_is_read_despite_new_fields_new_rows_and_a_damaged_pending_row() {
+        let row = OrderRow { basket: Vec::new(), gate: None, customer: Customer::new() };
+        let entries = [
+            entry("", codec::encode(&(row, "a later release's field"))),
+            entry("gift/1", vec![1, 2, 3]),
+            entry("pending", vec![255]),
+        ];
+        assert_eq!(Order::read_all(&entries).next().unwrap().unwrap().state, State::Confirmed);
+    }
+}
