@@ -48,7 +48,7 @@ Walks cost watches times edges, so a larger fleet should record a sample of its 
 - Whether a receipt was really on two disks, unless a fault then takes one. Nor whether a starting server voted too early, unless a client got a wrong answer by it.
 - Which replica answered a `fetch`. The verdict only says through how many servers the digests were read.
 - Whether a refusal to sell was justified: that is the lab's `false_refusals`.
-- Plain `commit`, `spend` and `rows` traffic, beyond digests, and stock that is withdrawn. Counters, sets and removed keys are left to the simulator.
+- Plain `commit`, `spend` and `rows` traffic, beyond digests and [the final counts of counters](double-faults.md), and stock that is withdrawn. Sets and removed keys are left to the simulator.
 - Whether an item that `stock` leaves out as wholly free exists at all.
 
 It makes no allowance for two servers that lose their disks at once, beyond a note in the verdict, nor for a device rolled back

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use strum::{EnumCount, IntoEnumIterator};
 
-use crate::history::{Item, SaleId};
+use crate::history::{Counter, Item, SaleId};
 use crate::record::reader::Moment;
 use crate::{Evidence, Rule, Tally, Violation};
 
@@ -16,6 +16,7 @@ const EXPLAINED_PER_RULE: usize = 5;
 pub enum Subject {
     Sale(SaleId),
     Item(Item),
+    Counter(Counter),
     Read(Moment),
 }
 

@@ -32,6 +32,8 @@ pub enum Rule {
     RemovalsStay,
     /// A line is charged once and credited at most once.
     LedgerBalances,
+    /// In the end a counter has each addition with a receipt once, and no addition twice.
+    CountersAddUp,
     /// Of a sale's scans only the first is an admission, and the others are flagged.
     SecondScansFlagged,
     /// A unit is sold again only after the line that had it was ended.
@@ -69,7 +71,7 @@ impl Rule {
                 1
             }
             WholeGroups | CausalOrder => 2,
-            Convergence | RemovalsStay | LedgerBalances | SecondScansFlagged => 3,
+            Convergence | RemovalsStay | LedgerBalances | CountersAddUp | SecondScansFlagged => 3,
             OneOwner | WithinStock | NeverRevoked | RefusalLeavesNoTrace => 4,
             PendingEndsOnce | PendingIsNotValid | StockAddsUp | NoLeak => 4,
             NeverRefused => 5,

@@ -74,6 +74,11 @@ impl Verdict {
         self.tallies.iter().map(|tally| tally.violated).sum()
     }
 
+    /// The rules that were never put to the test. A pass says nothing about them.
+    pub fn unexercised(&self) -> Vec<Rule> {
+        self.tallies.iter().filter(|tally| tally.checked == 0).map(|tally| tally.rule).collect()
+    }
+
     /// Whether the record breaks no promise, and has the evidence to say so.
     pub fn passed(&self) -> bool {
         self.violation_count() == 0 && self.gaps.is_empty() && self.unrest.is_empty()
@@ -99,7 +104,8 @@ impl fmt::Display for Verdict {
         self.violations.iter().try_for_each(|violation| writeln!(out, "{violation}"))?;
         writeln!(out, "promise  {:<24} {:>12} {:>9}", "rule", "checked", "violated")?;
         for Tally { rule, checked, violated } in &self.tallies {
-            writeln!(out, "{:>7}  {rule:<24} {checked:>12} {violated:>9}", rule.promise())?;
+            let warning = if *checked == 0 { "  NEVER EXERCISED" } else { "" };
+            writeln!(out, "{:>7}  {rule:<24} {checked:>12} {violated:>9}{warning}", rule.promise())?;
         }
         writeln!(
             out,
@@ -112,7 +118,15 @@ impl fmt::Display for Verdict {
         self.caveats.iter().try_for_each(|caveat| writeln!(out, "note: {caveat}"))?;
         self.gaps.iter().try_for_each(|gap| writeln!(out, "gap in the evidence: {gap}"))?;
         self.unrest.iter().try_for_each(|what| writeln!(out, "not at rest: {what}"))?;
+        let unexercised: Vec<_> = self.unexercised().iter().map(Rule::to_string).collect();
         match self.violation_count() {
+            0 if self.passed() && !unexercised.is_empty() => {
+                write!(
+                    out,
+                    "PASSED, but this run NEVER EXERCISED, and says nothing of: {}",
+                    unexercised.join(", ")
+                )
+            }
             0 if self.passed() => write!(out, "PASSED"),
             0 => write!(out, "NOT PROVEN: no violation, but too little evidence"),
             count if self.unrest.is_empty() => write!(out, "FAILED: {count} violations"),

@@ -62,6 +62,8 @@ pub struct Saved {
     /// The last saved act that was on the device's disk when this one was written.
     pub previous: Option<ActId>,
     pub fate: Fate,
+    /// Whether its process ended before it had a receipt, so that only the device's disk is known to have kept it.
+    pub outlived_its_run: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -1,6 +1,7 @@
 //! A record, reduced to what the rules need: who did what, and who was shown what.
 
 mod acts;
+mod counters;
 mod devices;
 mod sales;
 mod views;
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 
 pub use self::acts::{Act, ActId, Deed, Fate, Group, Outcome, Saved};
+pub use self::counters::{Addition, Counter, Counts};
 pub use self::devices::Device;
 pub use self::sales::{
     Change, Changes, Fact, Goods, Item, Name, Names, Place, SaleId, Sales, SiteDay, SoldLine, Units,
@@ -29,6 +31,8 @@ pub struct History {
     pub views: Vec<View>,
     pub devices: BTreeMap<DeviceNumber, Device>,
     pub catalog: BTreeMap<Item, u64>,
+    pub additions: BTreeMap<Counter, Vec<Addition>>,
+    pub counts: Vec<Reading<Counts>>,
     pub digests: Vec<Reading<Digest>>,
     pub stocks: Vec<Reading<Stock>>,
     pub holdings: Vec<Reading<Vec<(Item, Ranges)>>>,

@@ -140,7 +140,15 @@ impl Loader {
             }
         }
         let admitted = written.verdict.as_deref() == Some("admitted");
-        Outcome::Saved(Saved { told, group, changes, admitted, previous: None, fate: Fate::AtRisk })
+        Outcome::Saved(Saved {
+            told,
+            group,
+            changes,
+            admitted,
+            previous: None,
+            fate: Fate::AtRisk,
+            outlived_its_run: false,
+        })
     }
 
     fn told_line(&mut self, sale: SaleId, line: &Line, made_by: Change, known_at: Moment) {

@@ -4,7 +4,9 @@
 //! here, so that the line need not be kept.
 
 mod books;
+mod counters;
 mod edits;
+mod read_backs;
 mod reads;
 
 use std::hash::{BuildHasher, Hash};
@@ -17,7 +19,7 @@ use foldhash::quality::FixedState;
 use self::reads::{ViewKey, Watch};
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
-use crate::history::{Fact, Fate, History, Name, Outcome, Reading, SaleId};
+use crate::history::{Fact, Fate, Group, History, Name, Outcome, Reading, SaleId};
 use crate::record::reader::{self, Entry, Error, Exchange, Moment, Traffic};
 use crate::record::traffic::{Answer, Request, RequestId};
 use crate::record::{DeviceNumber, FaultKind, Remark, Target};
@@ -37,6 +39,8 @@ struct Loader {
     findings: Findings,
     /// The highest sequence number of each writer that has a receipt.
     receipts: HashMap<Name, u64>,
+    /// The same, for each run of a device in which a receipt was told.
+    receipts_by_run: HashMap<(DeviceNumber, u32, Name), u64>,
     /// The watches of each device's current run.
     watches: HashMap<DeviceNumber, HashMap<RequestId, Watch>>,
     views: HashMap<ViewKey, usize>,
@@ -113,8 +117,10 @@ impl Loader {
             Traffic::Connection(server) => state.server = *server,
             Traffic::Received(group) => {
                 let Some(group) = self.group(group) else { return self.strays.push(moment) };
-                let highest = self.receipts.entry(group.writer).or_default();
-                *highest = group.sequence.max(*highest);
+                let in_run = self.receipts_by_run.entry((device, origin.run, group.writer)).or_default();
+                for highest in [self.receipts.entry(group.writer).or_default(), in_run] {
+                    *highest = group.sequence.max(*highest);
+                }
             }
             Traffic::Settled(written) => self.settled(origin, written),
             Traffic::Watching(id, kind, selection) => self.watching(origin, id, *kind, selection),
@@ -139,6 +145,15 @@ impl Loader {
                 Some((told, Ok(_))),
             ) => {
                 self.watch_granted(origin, id, *told);
+            }
+            (Request::Commit { edits }, reply) => {
+                self.commit(origin, edits, reply.as_ref().map(|(_, reply)| reply))
+            }
+            (Request::Fetch(read), Some((told, Ok(Answer::Rows(rows))))) => {
+                self.counts(origin, read, *told, rows)
+            }
+            (Request::Order { .. } | Request::Ticket { .. }, Some((told, reply))) => {
+                self.read_back(origin, request, *told, reply)
             }
             (Request::Unwatch, _) => self.unwatched(origin),
             (Request::Sync, Some((_, Ok(_)))) => {
@@ -174,16 +189,21 @@ impl Loader {
 
     fn finish(mut self) -> (History, Findings) {
         self.resolve_gate_lines();
-        let Self { mut history, mut findings, receipts, strays, .. } = self;
+        let Self { mut history, mut findings, receipts, receipts_by_run, strays, .. } = self;
         for device in history.devices.values_mut() {
             device.trace_lineage(&mut history.acts);
         }
+        let has_receipt = |group: Group| receipts.get(&group.writer) >= Some(&group.sequence);
         for act in &mut history.acts {
-            if let Outcome::Saved(saved) = &mut act.outcome
-                && receipts.get(&saved.group.writer).is_some_and(|&highest| highest >= saved.group.sequence)
-            {
+            let Outcome::Saved(saved) = &mut act.outcome else { continue };
+            let in_own_run = receipts_by_run.get(&(act.device, act.run, saved.group.writer));
+            saved.outlived_its_run = saved.fate == Fate::Kept && in_own_run < Some(&saved.group.sequence);
+            if has_receipt(saved.group) {
                 saved.fate = Fate::Received;
             }
+        }
+        for addition in history.additions.values_mut().flatten() {
+            addition.has_receipt = addition.group.is_some_and(has_receipt);
         }
         for doubts in std::mem::take(&mut history.doubts) {
             if history.is_final(doubts.device, doubts.asked_us) {

@@ -4,7 +4,8 @@ use super::{Loader, Origin, books};
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
 use crate::history::{
-    Change, Digest, Extent, Fact, History, Look, Name, Shape, SiteDay, SoldLine, Source, Stock, View,
+    Change, Digest, Extent, Fact, History, Look, Name, Place, SaleId, Shape, SiteDay, SoldLine, Source,
+    Stock, View,
 };
 use crate::record::DeviceNumber;
 use crate::record::reader::{Moment, WatchKind};
@@ -21,6 +22,7 @@ pub struct ViewKey {
 pub struct Watch {
     view: usize,
     asked_us: i64,
+    granted: Option<Moment>,
     /// Whether the state that it began with is in its view yet.
     begun: bool,
 }
@@ -48,14 +50,15 @@ impl Loader {
         let others = self.watches.get(&origin.device).into_iter().flat_map(|watches| watches.values());
         let ordinal = others.filter(|other| self.history.views[other.view].shape == shape).count() as u32;
         let view = self.view(origin, shape, Source::Watch { ordinal });
-        let watch = Watch { view, asked_us: origin.moment.at_us, begun: false };
+        let watch = Watch { view, asked_us: origin.moment.at_us, granted: None, begun: false };
         self.watches.entry(origin.device).or_default().insert(id.clone(), watch);
     }
 
     pub(super) fn watch_granted(&mut self, origin: Origin, id: &RequestId, told: Moment) {
-        let Some(watch) = self.watches.get(&origin.device).and_then(|watches| watches.get(id)) else {
+        let Some(watch) = self.watches.get_mut(&origin.device).and_then(|watches| watches.get_mut(id)) else {
             return;
         };
+        watch.granted = Some(told);
         self.history.views[watch.view].granted_in_run = Some(origin.run);
         // The initial event comes before the answer, so without one there was nothing to show.
         if !watch.begun {
@@ -91,14 +94,7 @@ impl Loader {
     pub(super) fn read(&mut self, origin: Origin, request: &Request, told: Moment, answer: &Answer) {
         match (request, answer) {
             (request, Answer::Tickets(tickets)) => {
-                let (shape, detached) = match request {
-                    Request::Audit(of) => (self.shape(origin, WatchKind::Audit, of), of.detached),
-                    Request::GateList(of) => (self.shape(origin, WatchKind::Gate, of), of.detached),
-                    _ => (Shape::Glimpse, false),
-                };
-                let view = self.view(origin, shape, if detached { Source::Detached } else { Source::Local });
-                let extent = if tickets.pages > 1 { Extent::Paged } else { Extent::Complete };
-                self.look(origin, view, told, extent, tickets);
+                self.tickets(origin, request, told, tickets);
             }
             (Request::Read(rows), Answer::Digest { digest }) => {
                 self.digest(origin, "read", rows, told, digest)
@@ -130,6 +126,36 @@ impl Loader {
             }
             _ => {}
         }
+    }
+
+    /// Adds a read of sales as the last look of a view, and returns that view.
+    pub(super) fn tickets(
+        &mut self,
+        origin: Origin,
+        request: &Request,
+        told: Moment,
+        tickets: &Tickets,
+    ) -> usize {
+        let (shape, detached) = match request {
+            Request::Audit(of) => (self.shape(origin, WatchKind::Audit, of), of.detached),
+            Request::GateList(of) => (self.shape(origin, WatchKind::Gate, of), of.detached),
+            _ => (Shape::Glimpse, false),
+        };
+        let view = self.view(origin, shape, if detached { Source::Detached } else { Source::Local });
+        let extent = if tickets.pages > 1 { Extent::Paged } else { Extent::Complete };
+        self.look(origin, view, told, extent, tickets);
+        view
+    }
+
+    /// Whether a device held a sale's order when it was asked something.
+    pub(super) fn watches_order(&self, asked: Origin, sale: SaleId) -> bool {
+        let Place { sold_at, stall, .. } = self.history.sales[sale].place;
+        let mut watches = self.watches.get(&asked.device).into_iter().flat_map(|watches| watches.values());
+        watches.any(|watch| {
+            let view = &self.history.views[watch.view];
+            let was_granted = watch.granted.is_some_and(|granted| granted < asked.moment);
+            was_granted && !view.dropped && view.shape == Shape::Orders(sold_at, stall)
+        })
     }
 
     fn digest(&mut self, origin: Origin, op: &str, rows: &RowRead, told: Moment, value: &str) {

@@ -14,7 +14,9 @@ use serde::de::Error as _;
 use serde_json::from_str;
 use serde_json::value::RawValue;
 
-use super::traffic::{Answer, Failure, Ready, Request, RequestId, Selection, StockReport, Tickets, Written};
+use super::traffic::{
+    Answer, Failure, Ready, Request, RequestId, Row, Selection, StockReport, Tickets, Written,
+};
 use super::{DeviceNumber, FORMAT, FaultKind, Remark};
 
 const FILES_AT_ONCE: usize = 16;
@@ -308,19 +310,25 @@ fn parse_answer(request: &Request, ok: &str) -> serde_json::Result<Answer> {
     struct Stock {
         items: Vec<StockReport>,
     }
+    #[derive(Deserialize)]
+    struct Rows {
+        rows: Vec<Row>,
+    }
     Ok(match request {
         Request::Sell(_)
+        | Request::Commit { .. }
         | Request::Refund { .. }
         | Request::Upgrade { .. }
         | Request::Scan { .. }
         | Request::Note { .. } => Answer::Written(from_str(ok)?),
-        Request::Audit(_) | Request::GateList(_) | Request::Order | Request::Ticket => {
+        Request::Audit(_) | Request::GateList(_) | Request::Order { .. } | Request::Ticket { .. } => {
             Answer::Tickets(from_str(ok)?)
         }
         Request::Read(read) | Request::Fetch(read) if read.digest => {
             let ok: serde_json::Value = from_str(ok)?;
             Answer::Digest { digest: format!("{} rows with digest {}", ok["count"], ok["digest"]) }
         }
+        Request::Fetch(_) => Answer::Rows(from_str::<Rows>(ok)?.rows),
         Request::Stock(_) => Answer::Stock(from_str::<Stock>(ok)?.items),
         Request::Holdings => Answer::Holdings(from_str(ok)?),
         _ => Answer::Done,

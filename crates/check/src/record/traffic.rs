@@ -47,8 +47,17 @@ pub enum Request {
     Unwatch,
     Audit(Selection),
     GateList(Selection),
-    Order,
-    Ticket,
+    Order {
+        sale: String,
+    },
+    Ticket {
+        sale: String,
+        day: Option<String>,
+    },
+    Commit {
+        #[serde(default)]
+        edits: Vec<Edit>,
+    },
     Read(RowRead),
     Fetch(RowRead),
     Sync,
@@ -103,6 +112,22 @@ pub struct Selection {
     pub initial: bool,
 }
 
+/// An edit of a `commit`. Only additions to counters are judged.
+#[derive(Debug, Deserialize)]
+pub struct Edit {
+    pub scope: Option<String>,
+    pub add: Option<String>,
+    #[serde(default)]
+    pub amount: i64,
+}
+
+/// A row of a `fetch`. Only counters have a count.
+#[derive(Debug, Deserialize)]
+pub struct Row {
+    pub key: String,
+    pub count: Option<i64>,
+}
+
 #[derive(Debug, Deserialize)]
 pub struct RowRead {
     pub scope: Option<String>,
@@ -128,12 +153,13 @@ pub enum Answer {
     Written(Written),
     Tickets(Tickets),
     Digest { digest: String },
+    Rows(Vec<Row>),
     Stock(Vec<StockReport>),
     Holdings(Holdings),
     Done,
 }
 
-/// The answer to any of the five edits, and the body of a `settled` event.
+/// The answer to any of the five edits or a `commit`, and the body of a `settled` event.
 #[derive(Debug, Deserialize)]
 pub struct Written {
     pub sale: Option<String>,

@@ -115,11 +115,6 @@ impl<'a> Causes<'a> {
         later.chain(self.history.authors(need.fact).take(2)).map(|act| self.history.cite_act(act))
     }
 
-    /// The device that made what is needed, if only one can have.
-    pub fn author(&self, need: &Need) -> Option<DeviceNumber> {
-        self.act(need.node).map(|act| act.device)
-    }
-
     fn act(&self, node: NodeId) -> Option<&'a Act> {
         self.history.acts.get(node as usize)
     }

@@ -54,6 +54,10 @@ fn judge_survival(history: &History, ending: &Ending, act: &Act, findings: &mut 
     for fact in
         saved.changes.iter().map(|&change| Fact { sale: act.sale, change }).filter(|&fact| ending.knows(fact))
     {
+        if saved.fate == Fate::Received && saved.outlived_its_run {
+            // It was put to both tests. A loss is reported once, under the stronger promise.
+            findings.count(Rule::SavedSurvives);
+        }
         findings.require(rule, ending.has(fact), Subject::Sale(act.sale), || {
             let citations = ending.cite(fact).into_iter().chain([history.cite_act(act)]);
             because(format!("{} {how}, but is lost", history.describe(fact)), citations)

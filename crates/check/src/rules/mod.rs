@@ -1,6 +1,7 @@
 //! The rules that need the whole history, and the test of whether there is enough of it.
 
 mod causes;
+mod counters;
 mod edits;
 mod ending;
 mod origins;
@@ -31,6 +32,7 @@ pub fn judge(history: &History, mut findings: Findings, files: &[PathBuf]) -> Ve
         payments::judge(history, &ending, sale, findings);
     }));
     edits::judge_group_names(history, &mut findings);
+    counters::judge(history, &mut findings);
 
     let claims = owners::claims_by_item(history);
     let resales = owners::judge(history, &ending, &claims, &mut findings);

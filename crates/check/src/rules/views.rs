@@ -3,14 +3,14 @@
 //! Two watches of one device report one change in two lines, with nothing to say that they belong together.
 //! So each watch is judged alone, and only `audit` can show a sale torn across the books.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::causes::{Causes, Need, Walk};
 use super::ending::Ending;
 use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
-use crate::history::{Act, Change, Deed, Extent, Fact, History, Look, SaleId, Shape, Source, View};
+use crate::history::{Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Shape, Source, View};
 
 pub fn judge(history: &History, causes: &Causes, ending: &Ending, view: &View, findings: &mut Findings) {
     if view.shape == Shape::Glimpse {
@@ -117,8 +117,9 @@ impl<'a> Viewer<'a> {
             && let Some(own) =
                 history.devices[&view.device].runs[look.run as usize].head_before(look.asked_us)
         {
+            let lacking = self.judge_own_edits(look, own, findings);
             walk.back_from_act(own, |need| {
-                if covers(&need) {
+                if covers(&need) && !lacking.contains(&need.fact) {
                     self.judge_own_past(look, &need, findings);
                 }
             });
@@ -152,14 +153,31 @@ impl<'a> Viewer<'a> {
         }
     }
 
+    /// A complete look has every edit that is on its device's disk, whether or not an earlier look had it.
+    /// Returns those that it lacks.
+    fn judge_own_edits(&self, look: &Look, last: ActId, findings: &mut Findings) -> HashSet<Fact> {
+        let history = self.history;
+        let mut lacking = HashSet::default();
+        let earlier = |act: &&Act| Some(history.act(act.saved()?.previous?));
+        for act in std::iter::successors(Some(history.act(last)), earlier) {
+            let changes = act.saved().into_iter().flat_map(|saved| &saved.changes);
+            let facts = changes.map(|&change| Fact { sale: act.sale, change });
+            for fact in facts.filter(|&fact| history.covers(&self.view.shape, fact)) {
+                let is_shown = look.shows(fact);
+                lacking.extend((!is_shown).then_some(fact));
+                findings.require(Rule::ReadYourWrites, is_shown, Subject::Sale(act.sale), || {
+                    let summary = format!("device {} does not show its own edit", act.device.0);
+                    because(summary, [history.cite_act(act), self.cite(look, "lacks", fact)])
+                });
+            }
+        }
+        lacking
+    }
+
     fn judge_own_past(&self, look: &Look, need: &Need, findings: &mut Findings) {
-        let (rule, what) = match self.causes.author(need) {
-            Some(author) if author == self.view.device => (Rule::ReadYourWrites, "its own edit"),
-            _ => (Rule::CausalOrder, "a cause of its own edit"),
-        };
-        findings.require(rule, self.has_shown(need.fact), Subject::Sale(need.fact.sale), || {
+        findings.require(Rule::CausalOrder, self.has_shown(need.fact), Subject::Sale(need.fact.sale), || {
             let citations = self.causes.cite(need).chain([self.cite(look, "lacks", need.fact)]);
-            because(format!("device {} does not show {what}", self.view.device.0), citations)
+            because(format!("device {} does not show a cause of its own edit", self.view.device.0), citations)
         });
     }
 

@@ -10,7 +10,7 @@ use crate::story::STEP_US;
 #[test]
 fn the_clean_record_passes_and_tests_every_rule() {
     let verdict = clean().assert_passes();
-    assert!(verdict.tallies.iter().all(|tally| tally.checked > 0), "{verdict}");
+    assert_eq!(verdict.unexercised(), [seamline_check::Rule::CountersAddUp], "only `counters` has any");
     assert_eq!(verdict.converged, Some(true));
     assert_eq!((verdict.stranded_units, verdict.leaked_units), (Some(2), Some(0)));
     assert_eq!(verdict.edits_lost_with_devices, 1);

@@ -2,6 +2,8 @@
 
 mod allowed;
 mod broken;
+mod counters;
 mod evidence;
 mod festival;
+mod read_backs;
 mod story;

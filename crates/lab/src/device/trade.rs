@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 use crate::random::{Stream, seeded};
 use crate::timings::{Action, Source};
 use crate::world::{
-    ActionId, DeviceIndex, ItemIndex, Job, Kind, Line, Owner, Shelf, SiteIndex, TODAY, World, customer,
+    ActionId, COUNTER_PREFIX, DeviceIndex, ItemIndex, Job, Kind, Line, Owner, Shelf, SiteIndex, TODAY, World,
+    customer,
 };
 
 const SALE_FOR_OTHER_SITE_ONE_IN: u32 = 50;
@@ -60,6 +61,13 @@ pub fn line_request(world: &World, line: Line) -> Value {
         request["seats"] = json!([seat]);
     }
     request
+}
+
+/// Adds to a counter that the whole site shares, and to one of the action's own. Additions that were lost with their
+/// devices leave room for doubt in the first, and none in the second.
+fn count_request(id: ActionId) -> Value {
+    let add = |key: String| json!({"add": format!("{COUNTER_PREFIX}{key}"), "amount": 1});
+    json!({"op": "commit", "edits": [add("footfall".into()), add(id.to_string())]})
 }
 
 impl Trader {
@@ -133,6 +141,7 @@ impl Trader {
     ) -> Option<(Value, ActionId)> {
         let sale = match action.kind {
             Kind::Sale | Kind::Flash(_) | Kind::Backlog => return Some((self.sell(world, id, action)?, id)),
+            Kind::Count => return Some((count_request(id), id)),
             Kind::Refund if self.random.random_ratio(1, REFUND_OF_OTHER_SITE_ONE_IN) => {
                 let foreign = elsewhere.pick(world, self.site, &mut self.random);
                 action.other_site = foreign.map(|sale| world.fleet[sale.device].site);

@@ -4,6 +4,7 @@
 //! Nothing here judges. A read that fails is reported and left out, and the checker then finds the gap.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -15,14 +16,18 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::Host;
 use crate::device::DeviceHandle;
-use crate::world::{Device, Job, Node, ROOT, SiteIndex, TODAY, World};
+use crate::world::{COUNTER_PREFIX, Device, Job, Node, ROOT, SiteIndex, TODAY, World};
 
 /// The final reads are taken this long after traffic stops at the latest, whether the fleet is at rest or not.
 const SETTLING_S_MAX: f64 = 60.0;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A read is final only if it is dated after every host's `quiet`, and the hosts' clocks are a little apart.
 const CLOCKS_APART_MAX: Duration = Duration::from_millis(250);
-const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// A final read takes as long as there is to read. It has failed once its device goes this long with so little from its
+/// server, which is far more than heartbeats come to, or when it is plain that it will never end.
+const READ_PATIENCE: Duration = Duration::from_secs(120);
+const READ_PROGRESS_BYTES_MIN: u64 = 1 << 20;
+const READ_TIMEOUT: Duration = Duration::from_secs(1800);
 const READS_AT_ONCE: usize = 32;
 /// Where each office says that its server has all that its devices saved.
 const MARKER_PREFIX: &str = "lab/settled/";
@@ -62,6 +67,11 @@ impl Host {
         self.take(handhelds.iter().flat_map(|&device| own_reads(world, device))).await;
         self.take(offices.iter().flat_map(|&office| digests().map(move |request| (office, request)))).await;
         self.take(readers.iter().flat_map(|&office| books(world, office))).await;
+        if world.workload.traffic.mix.count > 0.0 {
+            let counters =
+                json!({"op": "fetch", "prefixes": [COUNTER_PREFIX], "timeout_ms": READ_TIMEOUT.as_millis()});
+            self.take(offices.iter().map(|&office| (office, counters.clone()))).await;
+        }
         for round in 0..2 {
             self.board.meet(&format!("stock-{round}")).await?;
             self.take(readers.iter().flat_map(|&office| stock(world, office))).await;
@@ -128,8 +138,10 @@ impl Host {
     }
 
     async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
-        let reads = stream::iter(reads)
-            .map(async |(device, request)| timeout(READ_TIMEOUT, device.ask(request)).await?);
+        let reads = stream::iter(reads).map(async |(device, request)| {
+            let delivered_bytes = || self.venue.proxy.bytes_delivered_to(Node::Device(device.index));
+            while_progressing(device.ask(request), READ_PATIENCE, delivered_bytes).await
+        });
         let outcomes: Vec<Result<()>> = reads.buffer_unordered(READS_AT_ONCE).collect().await;
         let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
         if let Some(first) = failures.first() {
@@ -137,6 +149,23 @@ impl Host {
             self.venue.say(&what);
             self.venue.recorder.restless(what);
         }
+    }
+}
+
+/// Waits for a read for as long as data keeps arriving.
+async fn while_progressing(
+    read: impl Future<Output = Result<()>>,
+    patience: Duration,
+    delivered_bytes: impl Fn() -> u64,
+) -> Result<()> {
+    let mut read = pin!(timeout(READ_TIMEOUT, read));
+    loop {
+        let bytes_before = delivered_bytes();
+        if let Ok(outcome) = timeout(patience, &mut read).await {
+            return outcome?;
+        }
+        let bytes = delivered_bytes() - bytes_before;
+        ensure!(bytes >= READ_PROGRESS_BYTES_MIN, "it stalled, with {bytes} bytes in {patience:?}");
     }
 }
 
@@ -222,4 +251,24 @@ fn stock<'a>(world: &'a World, office: &'a DeviceHandle) -> impl Iterator<Item =
             json!({"op": "stock", "scope": scope, "touched": true, "timeout_ms": READ_TIMEOUT.as_millis()}),
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::watch;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_read_is_waited_for_only_while_data_arrives() {
+        for (bytes_per_look, is_taken) in [(READ_PROGRESS_BYTES_MIN, true), (1000, false)] {
+            let (looks, mut counted) = watch::channel(0);
+            let read = async { Ok(counted.wait_for(|&looks| looks > 10).await.map(drop)?) };
+            let delivered_bytes = || {
+                looks.send_modify(|looks| *looks += 1);
+                *looks.borrow() * bytes_per_look
+            };
+            assert_eq!(while_progressing(read, Duration::ZERO, delivered_bytes).await.is_ok(), is_taken);
+        }
+    }
 }

@@ -6,6 +6,7 @@ mod backlog;
 mod board;
 mod closing;
 mod director;
+mod loader;
 mod progress;
 mod setup;
 mod stranded;

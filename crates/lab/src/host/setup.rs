@@ -4,22 +4,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::Rng;
 use seamline_check::record::Remark;
 use seamline_core::limits::STOCK_CHANGES_MAX;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::timeout;
 
-use super::{Count, Host, Venue};
+use super::loader::load;
+use super::{Host, Venue};
 use crate::cluster::{Endpoints, ServerHandle};
-use crate::device::{DeviceHandle, line_request};
-use crate::random::{Stream, seeded};
-use crate::world::{
-    ActionId, Device, ItemIndex, Job, Line, Node, Owner, SiteIndex, World, customer, past_sales,
-};
+use crate::device::DeviceHandle;
+use crate::world::{Device, Job, Line, Node, Owner, SiteIndex};
 
 /// How long any one step of the set-up may take before the store is taken to be stuck.
 pub(super) const PATIENCE: Duration = Duration::from_secs(300);
@@ -28,10 +25,6 @@ const STARTS_PER_CORE: usize = 4;
 /// Seat maps are large, so fewer of them go in one request.
 const SEATS_PER_REQUEST: usize = 10_000;
 const CATALOG_REQUESTS_IN_FLIGHT: usize = 2;
-/// Enough to keep a loader busy over the round trips to a far seam.
-const PAST_SALES_IN_FLIGHT: usize = 128;
-const PAST_SALE_ATTEMPTS_MAX: usize = 20;
-const PAST_DAYS: u32 = 30;
 
 impl Host {
     pub(super) async fn set_up(&mut self) -> Result<()> {
@@ -161,47 +154,4 @@ async fn create_items(venue: &Venue, office: &DeviceHandle, owner: Owner) -> Res
         office.call_unrecorded(request).await.map(drop)
     };
     stream::iter(batches).map(create).buffer_unordered(CATALOG_REQUESTS_IN_FLIGHT).try_collect().await
-}
-
-/// Makes one loader's past sales, and waits for their receipts. The loader leaves holding nothing.
-async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
-    let world = &venue.world;
-    let mut random = seeded(world.workload.seed, Stream::Choices, loader.index.0 as usize);
-    let counts = past_sales(world, loader.index);
-    counts.iter().for_each(|&(item, count)| venue.tally.take(item, count));
-    let items = counts.into_iter().flat_map(|(item, count)| (0..count).map(move |_| item));
-    let requests = (0..)
-        .zip(items)
-        .map(|(number, item)| past_sale(world, ActionId { device: loader.index, number }, item, &mut random));
-    let sales = stream::iter(requests).map(|request| sell_for_certain(venue, &loader, request));
-    sales.buffer_unordered(PAST_SALES_IN_FLIGHT).try_collect::<()>().await?;
-    loader.call_unrecorded(json!({"op": "hand_back"})).await?;
-    loader.call_unrecorded(json!({"op": "sync", "timeout_ms": PATIENCE.as_millis()})).await?;
-    loader.finish().await.map(drop)
-}
-
-fn past_sale(world: &World, id: ActionId, item: ItemIndex, random: &mut impl Rng) -> Value {
-    let site = &world.fleet[world.fleet[id.device].site];
-    let (day, stall) =
-        (random.random_range(0..PAST_DAYS), World::stall_name(random.random_range(0..site.stalls)));
-    let sale = format!("{}/past{day}/{stall}/{id}", site.name);
-    let lines = [line_request(world, Line::Item(item))];
-    json!({"op": "sell", "sale": sale, "lines": lines, "customer": customer(true, random), "wait_ms": 30_000})
-}
-
-/// The units are there, so a refusal only means that the seam is overloaded or still electing a leader.
-async fn sell_for_certain(venue: &Venue, loader: &DeviceHandle, request: Value) -> Result<()> {
-    let mut answer = Value::Null;
-    for _ in 0..PAST_SALE_ATTEMPTS_MAX {
-        answer = loader.call_unrecorded(request.clone()).await?;
-        if answer["outcome"] == "confirmed" {
-            let sale = serde_json::from_value(request["sale"].clone())?;
-            let lines = serde_json::from_value(answer["lines"].take())?;
-            venue.recorder.remark(loader.index, Remark::Preloaded { sale, lines });
-            venue.progress.add(Count::Preloaded, 1);
-            return Ok(());
-        }
-        tokio::time::sleep(Duration::from_millis(500)).await;
-    }
-    bail!("the past sale {} was refused again and again: {answer}", request["sale"])
 }

@@ -18,6 +18,7 @@ const ISSUED_ON_TIME_MIN: f64 = 0.99;
 pub struct Report {
     pub violations: Option<u64>,
     pub converged: Option<bool>,
+    pub rules_never_exercised: Option<usize>,
     pub issued_on_time: Figure,
     pub reduced: bool,
     pub edits_per_s: Figure,

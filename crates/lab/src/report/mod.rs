@@ -45,6 +45,8 @@ pub fn judge(record: &Path, output: &Path, show_early: impl FnOnce(&Report)) -> 
     report.violations = Some(verdict.violation_count());
     (report.converged, report.stranded_units) = (verdict.converged, verdict.stranded_units);
     report.leaked_units = verdict.leaked_units;
+    report.rules_never_exercised = Some(verdict.unexercised().len());
+    report.note("never_exercised", verdict.unexercised());
     report.note("at_rest", verdict.unrest.is_empty());
     report.note("evidence_gaps", verdict.gaps.len());
     report.note("edits_lost_with_devices", verdict.edits_lost_with_devices);

@@ -27,8 +27,9 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     );
 
     let received = actions.iter().filter(|(_, action)| action.confirmation_received_s.is_finite());
-    let edits: u64 =
-        received.map(|(_, action)| if matches!(action.kind, Kind::Scan | Kind::Note) { 1 } else { 4 }).sum();
+    let edits: u64 = received
+        .map(|(_, action)| if matches!(action.kind, Kind::Scan | Kind::Note | Kind::Count) { 1 } else { 4 })
+        .sum();
     report.edits_per_s = Figure(Some(edits as f64 / run.duration_s()));
 
     let (flash, ordinary): (Vec<_>, Vec<_>) =

@@ -80,6 +80,10 @@ pub enum Target {
     BusiestDevice,
     /// All the devices of sites drawn from the seed.
     Site,
+    /// The servers of the last fault above this one that strikes servers.
+    SameServer,
+    /// The devices of the last fault above this one that strikes devices.
+    SameDevices,
 }
 
 /// Why a process is being harmed. It may have several causes at once.
@@ -160,6 +164,16 @@ impl Fault {
     }
 }
 
+impl Workload {
+    /// The fault whose targets another takes over, if that has `same-server` or `same-devices`.
+    pub fn fault_followed_by(&self, index: usize) -> Option<usize> {
+        let target = self.faults[index].target;
+        let above =
+            self.faults[..index].iter().rposition(|other| other.target.is_server() == target.is_server());
+        above.filter(|_| matches!(target, Target::SameServer | Target::SameDevices))
+    }
+}
+
 impl Harm {
     /// Whether the process is down for as long as it lasts.
     pub fn kills(self) -> bool {
@@ -184,7 +198,7 @@ impl Harm {
 impl Target {
     /// Whether it stands for servers, and not for devices.
     pub fn is_server(self) -> bool {
-        matches!(self, Self::Server | Self::BusiestServer | Self::SeamLeader)
+        matches!(self, Self::Server | Self::BusiestServer | Self::SeamLeader | Self::SameServer)
     }
 }
 

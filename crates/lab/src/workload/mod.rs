@@ -94,6 +94,8 @@ pub struct CatalogSize {
     /// How many sales were made on past days.
     #[serde(default)]
     pub preload_sales: u64,
+    /// How many past sales each loader keeps in flight, whatever becomes of the store. Left out, loaders keep pace with it.
+    pub preload_in_flight: Option<usize>,
     /// How many items a stall has on display.
     #[serde(default = "default_assortment")]
     pub assortment: usize,
@@ -123,6 +125,7 @@ pub struct Mix {
     pub upgrade: f64,
     pub scan: f64,
     pub note: f64,
+    pub count: f64,
 }
 
 /// One `[[flash]]` table.
@@ -181,7 +184,7 @@ impl FleetSize {
 impl Mix {
     /// The sum of the weights.
     pub fn total(&self) -> f64 {
-        self.sale + self.refund + self.upgrade + self.scan + self.note
+        self.sale + self.refund + self.upgrade + self.scan + self.note + self.count
     }
 }
 
@@ -219,8 +222,18 @@ mod tests {
 
     #[test]
     fn every_example_parses_and_survives_being_written_out() {
-        for name in ["smoke", "peak", "flash", "offline", "faults", "random-faults", "brightwater", "sellout"]
-        {
+        for name in [
+            "smoke",
+            "peak",
+            "flash",
+            "offline",
+            "faults",
+            "random-faults",
+            "double-faults",
+            "loader-overload",
+            "brightwater",
+            "sellout",
+        ] {
             let workload = example(name);
             assert_eq!(Workload::parse(&toml::to_string(&workload).unwrap()).unwrap(), workload);
         }

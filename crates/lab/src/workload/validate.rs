@@ -20,7 +20,8 @@ impl Workload {
             self.validate_flash(flash).with_context(|| format!("in [[flash]] number {}", index + 1))?;
         }
         for (index, fault) in self.faults.iter().enumerate() {
-            self.validate_fault(fault).with_context(|| format!("in [[fault]] number {}", index + 1))?;
+            self.validate_fault(index, fault)
+                .with_context(|| format!("in [[fault]] number {}", index + 1))?;
         }
         let figures = Report::default().figures();
         for (key, bound) in &self.expect {
@@ -45,6 +46,7 @@ impl Workload {
     fn validate_catalog(&self) -> Result<()> {
         let catalog = &self.catalog;
         ensure!(catalog.items > 0 && catalog.assortment > 0, "items and assortment must be at least 1");
+        ensure!(catalog.preload_in_flight != Some(0), "preload_in_flight must be at least 1");
         let [least, most] = catalog.stock;
         ensure!(least <= most && most > 0, "stock must be [min, max], and max at least 1");
         share("seated_share", catalog.seated_share)?;
@@ -59,7 +61,7 @@ impl Workload {
         let [fewest, most] = traffic.basket;
         ensure!((1..=most).contains(&fewest), "basket must be [min, max], and min at least 1");
         let mix = traffic.mix;
-        for weight in [mix.sale, mix.refund, mix.upgrade, mix.scan, mix.note] {
+        for weight in [mix.sale, mix.refund, mix.upgrade, mix.scan, mix.note, mix.count] {
             not_negative("a weight of mix", weight)?;
         }
         positive("the sum of mix", mix.total())?;
@@ -80,13 +82,22 @@ impl Workload {
         share("named_share", flash.named_share)
     }
 
-    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+    fn validate_fault(&self, index: usize, fault: &Fault) -> Result<()> {
         self.within_run(fault.at_s)?;
         not_negative("for_s", fault.for_s.unwrap_or(0.0))?;
         let most = match fault.target {
             Target::Server | Target::BusiestServer | Target::SeamLeader => self.fleet.servers,
             Target::Device | Target::BusiestDevice => self.fleet.devices,
             Target::Site => self.fleet.sites - self.backlog.as_ref().map_or(0, |backlog| backlog.sites),
+            Target::SameServer | Target::SameDevices => {
+                let followed = self.fault_followed_by(index).context("no fault above it has such targets")?;
+                ensure!(
+                    self.faults[followed].aimed_at_s() <= fault.aimed_at_s(),
+                    "its targets are needed before those of number {} are chosen: swap the two",
+                    followed + 1
+                );
+                1
+            }
         };
         ensure!((1..=most).contains(&fault.count), "count must be from 1 to {most}, the possible targets");
         match fault.harm {

@@ -39,6 +39,9 @@ impl World {
         let mut devices = fleet.devices_where(Device::is_handheld);
         let mut candidates: Vec<Vec<Node>> = match fault.target {
             Target::Server => servers(),
+            Target::SameServer | Target::SameDevices => Vec::from_iter(
+                self.workload.fault_followed_by(index).map(|followed| earlier[&followed].clone()),
+            ),
             Target::BusiestServer | Target::SeamLeader => {
                 self.rank_servers(index, loads).into_iter().map(|server| vec![Node::Server(server)]).collect()
             }
@@ -167,6 +170,17 @@ mod tests {
         let world = world_with("flash", 1, &[(1.0, Target::BusiestServer), (2.0, Target::BusiestServer)]);
         let earlier = [(0, world.aim(0, &BTreeMap::new(), &loads()))].into();
         assert_eq!(world.aim(1, &earlier, &loads()), [Node::Server(ServerIndex(3))]);
+    }
+
+    #[test]
+    fn a_fault_can_strike_what_the_last_one_of_its_sort_did() {
+        let targets = [Target::BusiestServer, Target::Site, Target::SameServer, Target::SameDevices];
+        let world = world_with("flash", 1, &targets.map(|target| (1.0, target)));
+        let mut aimed = BTreeMap::new();
+        for index in 0..targets.len() {
+            aimed.insert(index, world.aim(index, &aimed, &loads()));
+        }
+        assert_eq!((&aimed[&2], &aimed[&3]), (&aimed[&0], &aimed[&1]));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::workload::Workload;
 pub use aim::ServerLoad;
 pub use catalog::{Catalog, ItemIndex, Line, Listing, Owner, Section};
 pub use fleet::{Device, DeviceIndex, Fleet, HostCounts, Job, Node, ROOT, ServerIndex, SiteIndex};
-pub use name::{ActionId, TODAY};
+pub use name::{ActionId, COUNTER_PREFIX, TODAY};
 pub use preload::{customer, past_sales, past_sales_by_item};
 pub use schedule::{Kind, Schedule};
 pub use shelf::{Basket, Shelf};

@@ -10,6 +10,9 @@ use super::{DeviceIndex, Job, SiteIndex, World};
 /// The day that the run is on.
 pub const TODAY: &str = "today";
 
+/// What the keys of the counters begin with.
+pub const COUNTER_PREFIX: &str = "count/";
+
 /// What the ids of the sales that auditors watch begin with, and what the others do.
 const AUDITED: &str = "a";
 const UNAUDITED: &str = "b";

@@ -17,6 +17,8 @@ pub enum Kind {
     Upgrade,
     Scan,
     Note,
+    /// An addition to the site's counters.
+    Count,
     /// A request in the flash sale with this index.
     Flash(u16),
     /// A sale that a till of the backlog made before the clock started.
@@ -50,6 +52,7 @@ impl Schedule {
                 (Kind::Refund, mix.refund),
                 (Kind::Upgrade, mix.upgrade),
                 (Kind::Note, mix.note),
+                (Kind::Count, mix.count),
             ]
         } else {
             vec![(Kind::Scan, mix.scan)]

@@ -79,7 +79,10 @@ impl Driver {
         };
         let explain = |Failure { code, message }| anyhow!("{code}: {message}");
         match (purpose, answer) {
-            (Purpose::Action { number, sale }, answer) => self.note_answer(number, sale, answer, now_s)?,
+            (Purpose::Action { number, sale }, answer) => {
+                self.note_answer(number, sale, answer, now_s)?;
+                self.read_back(number, sale);
+            }
             (Purpose::Call(reply), answer) => {
                 drop(reply.send(answer.map(ToOwned::to_owned).map_err(explain)))
             }

@@ -23,9 +23,11 @@ use super::trade::Trader;
 use crate::clock::wake_at;
 use crate::host::{Count, Venue};
 use crate::machine::{Supervisor, usage};
-use crate::timings::{Action, DeviceTimings, Holdings};
+use crate::timings::{Action, Answer, DeviceTimings, Holdings};
 use crate::workload::{Cause, Harm};
 use crate::world::{ActionId, Device, DeviceIndex, ItemIndex, Job, Kind, Line, Node, Schedule};
+
+const READ_BACK_ONE_IN: u32 = 5;
 
 pub(super) struct Driver {
     venue: Arc<Venue>,
@@ -186,6 +188,21 @@ impl Driver {
         action.issued_s = venue.clock.now_s();
         venue.progress.add(Count::Issued, 1);
         self.timings.actions.push(action);
+    }
+
+    /// Reads what an action has just changed, so that the record shows whether the device sees its own edits.
+    /// Only a sample of what is watched is read, which asks nothing of a server.
+    fn read_back(&mut self, number: u32, sale: ActionId) {
+        let action = &self.timings.actions[number as usize];
+        let is_saved = matches!(action.answer, Answer::Confirmed | Answer::Pending);
+        let op = match action.kind {
+            Kind::Scan => "ticket",
+            Kind::Sale | Kind::Refund | Kind::Upgrade | Kind::Note if action.other_site.is_none() => "order",
+            _ => return,
+        };
+        if is_saved && self.device().is_watch_recorded && number.is_multiple_of(READ_BACK_ONE_IN) {
+            self.send(json!({"op": op, "sale": self.venue.world.sale_name(sale)}), Purpose::Unheeded, true);
+        }
     }
 
     /// Sends a request. If the process is not there to take it, it is dropped and never answered.
