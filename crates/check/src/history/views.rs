@@ -19,6 +19,14 @@ pub enum Shape {
 }
 
 impl Shape {
+    /// The site at which all that it covers was sold, or to which it admits.
+    pub fn site(&self) -> Option<Name> {
+        match self {
+            Self::Gate(of) | Self::Orders(of, _) | Self::Audit { of, .. } => Some(of.site),
+            Self::Glimpse => None,
+        }
+    }
+
     pub fn covers(&self, place: &Place, fact: Fact, sales: &Sales) -> bool {
         let (is_scan, is_note) =
             (matches!(fact.change, Change::Scanned(_)), matches!(fact.change, Change::Noted(_)));

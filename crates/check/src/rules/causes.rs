@@ -5,7 +5,7 @@
 //! An edge that the record leaves in doubt is left out, so a missing cause is never a guess.
 
 use fixedbitset::FixedBitSet;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 
 use super::origins::Sightings;
@@ -16,21 +16,21 @@ use crate::history::{Act, ActId, Change, Changes, Deed, Device, Fact, History, L
 use crate::record::DeviceNumber;
 
 /// The first nodes are the acts, under their own numbers.
-type NodeId = u32;
+pub type NodeId = u32;
 
 /// An act, or else a fact that the record cannot pin on exactly one act.
-struct Node {
+pub struct Node {
     /// A copy of its sale's, as a walk passes millions of nodes that it wants only this of.
-    place: Place,
-    sale: SaleId,
-    changes: Changes,
-    causes: Vec<NodeId>,
+    pub place: Place,
+    pub sale: SaleId,
+    pub changes: Changes,
+    pub causes: Vec<NodeId>,
 }
 
 pub struct Causes<'a> {
     history: &'a History,
-    nodes: Vec<Node>,
-    node_of: HashMap<Fact, NodeId>,
+    pub nodes: Vec<Node>,
+    pub node_of: HashMap<Fact, NodeId>,
 }
 
 /// A fact that a replica must have, given another that it has.
@@ -62,8 +62,11 @@ impl<'a> Causes<'a> {
                 .into_iter()
                 .collect(),
         };
-        let mut causes =
-            Self { history, nodes: history.acts.iter().map(node).collect(), node_of: HashMap::default() };
+        let mut causes = Self {
+            history,
+            nodes: history.acts.par_iter().map(node).collect(),
+            node_of: HashMap::with_capacity(history.acts.len()),
+        };
         // A sale that nobody acted on is preloaded, and has no causes.
         for (sale, _) in history.sales.iter().filter(|(_, sale)| !sale.acts.is_empty()) {
             for fact in sightings.facts_of(sale) {

@@ -8,41 +8,37 @@ mod origins;
 mod owners;
 mod payments;
 mod stock;
+mod sweep;
 mod views;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use rayon::join;
 use rayon::prelude::*;
 
 use self::causes::Causes;
 use self::ending::Ending;
 use self::origins::Sightings;
+use self::owners::Claim;
 use crate::findings::Findings;
 use crate::history::{Act, Change, Fact, Fate, History, Shape};
 use crate::{Rule, Verdict};
 
 pub fn judge(history: &History, mut findings: Findings, files: &[PathBuf]) -> Verdict {
-    let ending = Ending::gather(history, &mut findings);
-    let sightings = Sightings::gather(history);
-    let sales: Vec<_> = history.sales.iter().map(|(id, _)| id).collect();
-    findings.absorb(in_parallel(&sales, |&sale, findings| {
-        origins::judge(history, &sightings, &ending, sale, findings);
-        edits::judge(history, &ending, sale, findings);
-        payments::judge(history, &ending, sale, findings);
-    }));
-    edits::judge_group_names(history, &mut findings);
-    counters::judge(history, &mut findings);
-
-    let claims = owners::claims_by_item(history);
-    let resales = owners::judge(history, &ending, &claims, &mut findings);
-    let figures = stock::judge(history, &ending, &claims, &mut findings);
-
-    let causes = Causes::gather(history, &sightings, &resales);
-    findings.absorb(in_parallel(&history.views, |view, findings| {
-        views::judge(history, &causes, &ending, view, findings)
-    }));
-    ending.judge_causes(&causes, &mut findings);
+    let (ending, (sightings, claims)) = join(
+        || Ending::gather(history, &mut findings),
+        || join(|| Sightings::gather(history), || owners::claims_by_item(history)),
+    );
+    // Much of each of these is the work of one core, so they run side by side.
+    let (mut of_edits, mut of_causes, mut of_stock) = Default::default();
+    let mut figures = None;
+    rayon::scope(|tasks| {
+        tasks.spawn(|_| judge_edits(history, &sightings, &ending, &mut of_edits));
+        tasks.spawn(|_| figures = stock::judge(history, &ending, &claims, &mut of_stock));
+        judge_causes(history, &sightings, &ending, &claims, &mut of_causes);
+    });
+    [of_edits, of_causes, of_stock].into_iter().for_each(|more| findings.absorb(more));
 
     note_gaps(history, &mut findings);
     let convergence = findings.tally(Rule::Convergence);
@@ -57,6 +53,38 @@ pub fn judge(history: &History, mut findings: Findings, files: &[PathBuf]) -> Ve
         edits_lost_with_devices: edits_lost_with_devices(history, &ending),
         gaps: findings.gaps,
     }
+}
+
+fn judge_edits(history: &History, sightings: &Sightings, ending: &Ending, findings: &mut Findings) {
+    let sales: Vec<_> = history.sales.iter().map(|(id, _)| id).collect();
+    findings.absorb(in_parallel(&sales, |&sale, findings| {
+        origins::judge(history, sightings, ending, sale, findings);
+        edits::judge(history, ending, sale, findings);
+        payments::judge(history, ending, sale, findings);
+    }));
+    edits::judge_group_names(history, findings);
+    counters::judge(history, findings);
+}
+
+/// Judges who owned each unit, and then every view and the final state against the causes that follow from that.
+fn judge_causes(
+    history: &History,
+    sightings: &Sightings,
+    ending: &Ending,
+    claims: &[Claim],
+    findings: &mut Findings,
+) {
+    let resales = owners::judge(history, ending, claims, findings);
+    let causes = Causes::gather(history, sightings, &resales);
+    let judge_views = || {
+        let views: Vec<_> = history.views.iter().zip(sweep::suspects(history, &causes)).collect();
+        in_parallel(&views, |&(view, is_suspect), findings| {
+            views::judge(history, &causes, ending, view, is_suspect, findings)
+        })
+    };
+    let mut of_ending = Findings::default();
+    let (of_views, ()) = join(judge_views, || ending.judge_causes(&causes, &mut of_ending));
+    findings.absorb(of_views.merge(of_ending));
 }
 
 /// Judges each of `subjects` on all cores. The findings are the same as if it had been done in order.

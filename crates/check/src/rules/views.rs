@@ -12,22 +12,28 @@ use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
 use crate::history::{Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Shape, Source, View};
 
-pub fn judge(history: &History, causes: &Causes, ending: &Ending, view: &View, findings: &mut Findings) {
+/// Only a view that `is_suspect` is walked: the sweep has found that the others lack no cause.
+pub fn judge(
+    history: &History,
+    causes: &Causes,
+    ending: &Ending,
+    view: &View,
+    is_suspect: bool,
+    findings: &mut Findings,
+) {
     if view.shape == Shape::Glimpse {
         return;
     }
     let mut viewer = Viewer { history, causes, view, shown: HashMap::default() };
-    let mut walk = Walk::new(causes);
-    for look in
-        view.looks.iter().filter(|look| look.extent != Extent::Paged && !history.is_final_look(view, look))
-    {
+    let mut walk = is_suspect.then(|| Walk::new(causes));
+    for look in looks_in_run(history, view) {
         if view.source != Source::Detached {
             viewer.judge_continuity(look, findings);
         } else if !viewer.facts().all(|(fact, _)| look.shows(fact)) {
             viewer.shown.clear();
-            walk = Walk::new(causes);
+            walk = Some(Walk::new(causes));
         }
-        viewer.take_in(look, &mut walk, findings);
+        viewer.take_in(look, walk.as_mut(), findings);
     }
     if view.source != Source::Detached && !view.dropped {
         let acts = history.devices[&view.device].acts.iter().map(|&id| history.act(id));
@@ -36,6 +42,18 @@ pub fn judge(history: &History, causes: &Causes, ending: &Ending, view: &View, f
     if is_live_at_end(history, view) && has_synced(history, view) {
         viewer.judge_completeness(ending, findings);
     }
+}
+
+/// The looks of a view that are each of one state, and before the final reads.
+pub fn looks_in_run<'a>(history: &'a History, view: &'a View) -> impl Iterator<Item = &'a Look> {
+    view.looks.iter().filter(|look| look.extent != Extent::Paged && !history.is_final_look(view, look))
+}
+
+/// The last of its device's own edits, if a look must have that and all its past.
+pub fn own_head(history: &History, view: &View, look: &Look) -> Option<ActId> {
+    let is_own_replica = look.extent == Extent::Complete && view.source != Source::Detached;
+    is_own_replica
+        .then(|| history.devices[&view.device].runs[look.run as usize].head_before(look.asked_us))?
 }
 
 /// Whether `view` is a watch that is still reporting when the record ends.
@@ -101,8 +119,8 @@ impl<'a> Viewer<'a> {
         }
     }
 
-    fn take_in(&mut self, look: &'a Look, walk: &mut Walk, findings: &mut Findings) {
-        let (history, causes, view) = (self.history, self.causes, self.view);
+    fn take_in(&mut self, look: &'a Look, walk: Option<&mut Walk>, findings: &mut Findings) {
+        let (history, view) = (self.history, self.view);
         let mut news = Vec::new();
         for &fact in &look.facts {
             let shown = self.shown.entry(fact.sale).or_default();
@@ -111,13 +129,19 @@ impl<'a> Viewer<'a> {
                 news.push(fact);
             }
         }
+        for &fact in &news {
+            findings.count(Rule::CausalOrder);
+            findings.require(
+                Rule::Unaltered,
+                history.covers(&view.shape, fact),
+                Subject::Sale(fact.sale),
+                || because("a sale is in a list that it was not sold for", [self.cite(look, "showed", fact)]),
+            );
+        }
+        let own = own_head(history, view, look).map(|own| (own, self.judge_own_edits(look, own, findings)));
+        let Some(walk) = walk else { return };
         let covers = |need: &Need| view.shape.covers(need.place, need.fact, &history.sales);
-        if look.extent == Extent::Complete
-            && view.source != Source::Detached
-            && let Some(own) =
-                history.devices[&view.device].runs[look.run as usize].head_before(look.asked_us)
-        {
-            let lacking = self.judge_own_edits(look, own, findings);
+        if let Some((own, lacking)) = own {
             walk.back_from_act(own, |need| {
                 if covers(&need) && !lacking.contains(&need.fact) {
                     self.judge_own_past(look, &need, findings);
@@ -125,32 +149,20 @@ impl<'a> Viewer<'a> {
             });
         }
         for fact in news {
-            findings.require(
-                Rule::Unaltered,
-                history.covers(&view.shape, fact),
-                Subject::Sale(fact.sale),
-                || because("a sale is in a list that it was not sold for", [self.cite(look, "showed", fact)]),
-            );
-            findings.count(Rule::CausalOrder);
             walk.back_from_fact(fact, |need| {
                 if covers(&need) {
-                    findings.require(
-                        need.rule(),
-                        self.has_shown(need.fact),
-                        Subject::Sale(need.fact.sale),
-                        || {
-                            let summary = format!(
-                                "device {} showed {} {}",
-                                view.device.0,
-                                history.describe(fact),
-                                causes.lack(&need)
-                            );
-                            because(summary, causes.cite(&need).chain([self.cite(look, "showed", fact)]))
-                        },
-                    );
+                    self.judge_cause(look, fact, &need, findings);
                 }
             });
         }
+    }
+
+    fn judge_cause(&self, look: &Look, fact: Fact, need: &Need, findings: &mut Findings) {
+        findings.require(need.rule(), self.has_shown(need.fact), Subject::Sale(need.fact.sale), || {
+            let (device, shown) = (self.view.device.0, self.history.describe(fact));
+            let summary = format!("device {device} showed {shown} {}", self.causes.lack(need));
+            because(summary, self.causes.cite(need).chain([self.cite(look, "showed", fact)]))
+        });
     }
 
     /// A complete look has every edit that is on its device's disk, whether or not an earlier look had it.
