@@ -148,6 +148,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn what_a_partition_held_up_is_lost_with_its_sender() {
+        let network = network();
+        let (_proxy, mut device, mut server) = connect(&network).await;
+        network.impair(Cause::Backlog, Harm::Isolate, [DEVICE]);
+        device.write_all(b"late").await.unwrap();
+        assert!(timeout(Duration::from_millis(200), server.read_u8()).await.is_err());
+        network.impair(Cause::Fault(0), Harm::Wipe, [DEVICE]);
+        network.heal(Cause::Backlog);
+        assert!(server.read_u8().await.is_err());
+    }
+
+    #[tokio::test]
     async fn a_partition_is_silent_even_about_a_close_and_loses_nothing() {
         let network = network();
         let (_proxy, mut device, mut server) = connect(&network).await;

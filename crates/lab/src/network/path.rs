@@ -28,6 +28,8 @@ pub(super) struct Path {
     conditions: Conditions,
     /// When it was last found to be no longer cut.
     pub opened_at: Instant,
+    /// Whether an end has lost its disk while the path was cut. Nobody is then left to send the bytes again.
+    pub is_severed: bool,
 }
 
 /// The state of a path at one moment.
@@ -47,6 +49,7 @@ impl Path {
             impairments,
             conditions: Conditions::default(),
             opened_at: Instant::now(),
+            is_severed: false,
         }
     }
 
@@ -54,6 +57,7 @@ impl Path {
     pub fn now(&mut self) -> Conditions {
         if self.impairments.has_changed().unwrap_or(false) {
             let mut conditions = Conditions { round_trip: self.healthy_round_trip, ..Conditions::default() };
+            let mut has_lost_an_end = false;
             for (harm, nodes) in self.impairments.borrow_and_update().values() {
                 let [one, other] = self.ends.map(|end| nodes.contains(&end));
                 match *harm {
@@ -65,10 +69,12 @@ impl Path {
                         conditions.round_trip += Duration::from_secs_f64(delay_ms / 1e3);
                         conditions.loss = 1.0 - (1.0 - conditions.loss) * (1.0 - loss);
                     }
+                    Harm::Wipe | Harm::Rollback { .. } => has_lost_an_end |= one || other,
                     _ => {}
                 }
             }
             conditions.is_cut |= conditions.loss >= 1.0;
+            self.is_severed |= has_lost_an_end && (conditions.is_cut || self.conditions.is_cut);
             if self.conditions.is_cut && !conditions.is_cut {
                 self.opened_at = Instant::now();
             }

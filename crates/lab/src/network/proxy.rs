@@ -131,6 +131,8 @@ async fn carry(mut client: TcpStream, directory: Arc<Directory>) -> Result<()> {
         _ = client.read_u8() => return Ok(()),
     }
     let conditions = path.now();
+    // This connection has carried nothing yet.
+    path.is_severed = false;
     sleep(conditions.crossing_time(1) + conditions.crossing_time(1)).await;
     let server = TcpStream::connect(address).await;
     let outcome = if server.is_ok() { SUCCEEDED } else { CONNECTION_REFUSED };

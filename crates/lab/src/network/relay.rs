@@ -1,7 +1,8 @@
 //! Carries one direction of a connection, holding each chunk back until it is due.
 //!
 //! A cut path delivers nothing, not even the news that the sender has gone. What was sent meanwhile arrives
-//! after it heals, as TCP's retransmissions would. Memory is bounded as TCP bounds it: with a full window,
+//! after it heals, as TCP's retransmissions would, unless an end was wiped or rolled back meanwhile: the network must
+//! not serve as a lost machine's backup. Memory is bounded as TCP bounds it: with a full window,
 //! the relay stops reading and the sender blocks.
 
 use std::cell::RefCell;
@@ -55,7 +56,7 @@ pub(super) async fn relay(
                 let free_at = (in_flight[0].due + TIMER_LATENESS).max(written_at).max(path.opened_at);
                 lateness.count(free_at.elapsed());
                 let bytes = take_due(&mut in_flight);
-                if bytes.is_empty() {
+                if bytes.is_empty() || path.is_severed {
                     return;
                 }
                 in_flight_bytes -= bytes.len();
