@@ -76,5 +76,6 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [A gateway that adds no promises of its own](gateway.md)
 - [The console asks, and keeps no books](console.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
+- [Roles that create and cannot erase](create-only-roles.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)
 - [Checking dependencies](dependencies.md)

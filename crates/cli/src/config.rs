@@ -61,6 +61,15 @@ pub struct ScopeEntry {
     pub hosts: Vec<ServerId>,
 }
 
+/// Any file with roles in it will do, such as a copy of a cluster's configuration.
+pub fn parse_roles(text: &str) -> Result<BTreeMap<Role, Permissions>> {
+    #[derive(Deserialize)]
+    struct RolesFile {
+        role: BTreeMap<Role, Permissions>,
+    }
+    Ok(toml::from_str::<RolesFile>(text)?.role)
+}
+
 impl Config {
     /// Reads a configuration, and checks that a cluster could run that way.
     pub fn read(path: &Path) -> Result<Self> {

@@ -16,9 +16,10 @@ use seamline_core::{Scope, ServerId, Topology};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 
-use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, ScopeEntry, ServerEntry};
+use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, ScopeEntry, ServerEntry, parse_roles};
 use crate::signals::stop_signal;
 
+const SHIPPED_ROLES: &str = include_str!("../../../docs/roles.toml");
 const SERVERS_DEFAULT: u16 = 3;
 const SITES_DEFAULT: [&str; 2] = ["north", "south"];
 const ROOT: &str = "tour";
@@ -130,7 +131,7 @@ pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
     let servers =
         servers.map(|(id, address)| ServerEntry { id, address: address.to_string(), region: String::new() });
     Ok(Config {
-        roles: Default::default(),
+        roles: parse_roles(SHIPPED_ROLES)?,
         incarnation: None,
         version: None,
         logins: None,

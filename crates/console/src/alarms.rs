@@ -60,6 +60,8 @@ pub enum AlarmKind {
     OverruledDecision,
     /// A device used a unit of a right twice, or a unit is out on two rights.
     DoubleSpend,
+    /// A device wrote a second value under a key that its role may only create.
+    SecondCreation,
     /// A revoked device's uploads wait for an operator.
     QuarantinedUpload,
     /// Two tills that were out of contact each refunded or upgraded one line, so it was credited twice.
@@ -147,7 +149,13 @@ fn counted_alarms(status: &Status) -> impl Iterator<Item = Alarm> + use<> {
         "{} of a forced seam turned up late. Its log lists any units granted twice.",
         counted(overruled, "decision")
     );
+    let recreated = status.counters.second_creations;
+    let recreation = format!(
+        "{} wrote to a key that may be written only once. Both values are kept. Its log names the device and the key.",
+        counted(recreated, "group")
+    );
     let alarms = [
+        (recreated > 0).then(|| alarm(AlarmKind::SecondCreation, recreation)),
         (differed > 0).then(|| alarm(AlarmKind::DivergedDigest, diverged)),
         (overruled > 0).then(|| alarm(AlarmKind::OverruledDecision, overruling)),
     ];

@@ -27,3 +27,8 @@ pub fn of_member(set: &str, member: &str) -> String {
 pub fn as_member(key: &str) -> Option<(&str, &str)> {
     key.split_once(MEMBER_SEPARATOR)
 }
+
+/// For an error's text. A device can name a key as long as a frame, and the refusal goes into a log.
+pub(crate) fn shortened(key: &str) -> String {
+    key.chars().take(crate::limits::KEY_BYTES_MAX).collect()
+}

@@ -4,6 +4,7 @@
 //! The [`rights`] module adds what stock limits need, and [`protocol`] is what devices and servers say
 //! to each other.
 
+mod area;
 pub mod codec;
 mod group;
 mod id;
@@ -20,6 +21,7 @@ mod scope;
 mod topology;
 mod units;
 
+pub use area::{Area, InvalidArea};
 pub use bytes::Bytes;
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
 pub use id::{
@@ -27,7 +29,7 @@ pub use id::{
 };
 pub use incarnation::Incarnation;
 pub use moment::Moment;
-pub use permissions::{Area, Forbidden, InvalidArea, Permissions, Permit};
+pub use permissions::{Forbidden, Permissions, Permit};
 pub use role::{InvalidRole, Role, RoleName, Roles};
 pub use row::{Row, Usage, Version};
 pub use scope::{InvalidScope, Scope, Shape};

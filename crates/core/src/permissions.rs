@@ -1,14 +1,12 @@
 //! What one edition of a role allows. Devices and servers ask the same functions, so they agree.
 
-use std::fmt;
-use std::str::FromStr;
-
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{CLAIMS_PER_S_DEFAULT, KEY_BYTES_MAX};
+use crate::key::shortened;
+use crate::limits::CLAIMS_PER_S_DEFAULT;
 use crate::protocol::Read;
 use crate::rights::{REFUND_PREFIX, Right};
-use crate::{Edit, Identity, Role, Scope, key};
+use crate::{Area, Edit, Identity, Op, Role, Scope, key};
 
 /// What a role allows. Whatever is not listed is forbidden.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +16,8 @@ pub struct Permissions {
     pub read: Vec<Area>,
     /// The keys that it may edit.
     pub write: Vec<Area>,
+    /// The keys that it may write once, and then neither change nor remove.
+    pub create: Vec<Area>,
     /// The items that it may claim, by name. It can always sell or hand back a right that it has.
     pub sell: Vec<Area>,
     /// Whether it may put sold units back on sale.
@@ -29,28 +29,6 @@ pub struct Permissions {
     /// How many claims a second one server takes from it. None is [`CLAIMS_PER_S_DEFAULT`].
     pub claims_per_s: Option<u32>,
 }
-
-/// The keys or items with one prefix, in some scopes. It is written `SCOPE:PREFIX`, where the scope may also be
-/// `@home`, `@root` or `*`. As in a shape, an empty prefix leaves out the system keys.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Area {
-    scopes: Scopes,
-    prefix: String,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Scopes {
-    All,
-    Home,
-    Root,
-    Named(Scope),
-}
-
-/// Text that is not an [`Area`].
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not SCOPE:PREFIX, with a scope's name, @home, @root or * before the colon")]
-pub struct InvalidArea(String);
 
 /// One device's permissions.
 #[derive(Debug, Clone, Copy)]
@@ -73,12 +51,14 @@ pub enum Forbidden {
     Write(Role, Scope, String),
     #[error("the role {0} may not refund: use a device whose role may")]
     Refund(Role),
+    #[error("the role {0} may only create {2:?} in {1}, not change it: write to a new key")]
+    Change(Role, Scope, String),
 }
 
 impl Permissions {
     pub(crate) fn member() -> Self {
-        let anywhere = |prefix: &str| Area { scopes: Scopes::All, prefix: prefix.to_owned() };
-        let (read, write) = (vec![anywhere(""), anywhere("$")], vec![anywhere("")]);
+        let read = vec![Area::anywhere(""), Area::anywhere("$")];
+        let write = vec![Area::anywhere("")];
         Self { sell: read.clone(), read, write, refund: true, ..Self::default() }
     }
 
@@ -107,17 +87,27 @@ impl Permit<'_> {
     }
 
     /// Checks that it may commit a group that has passed [`crate::check_edits`], which vets the system keys.
-    pub fn check_group(&self, edits: &[Edit]) -> Result<(), Forbidden> {
+    ///
+    /// Returns the edits that it may make only as creations. The caller must check that their keys are new.
+    pub fn check_group<'e>(&self, edits: &'e [Edit]) -> Result<Vec<&'e Edit>, Forbidden> {
         let role = self.identity.role;
-        for Edit { scope, key, .. } in edits {
+        let mut creations = Vec::new();
+        for edit @ Edit { scope, key, op } in edits {
             if key.starts_with(REFUND_PREFIX) && !self.permissions.refund {
                 return Err(Forbidden::Refund(role));
             }
-            if !key::is_system(key) && !self.is_within(&self.permissions.write, *scope, key) {
+            if key::is_system(key) || self.is_within(&self.permissions.write, *scope, key) {
+                continue;
+            }
+            if !self.is_within(&self.permissions.create, *scope, key) {
                 return Err(Forbidden::Write(role, *scope, key.clone()));
             }
+            if !matches!(op, Op::Write { replaces, .. } if replaces.is_empty()) {
+                return Err(Forbidden::Change(role, *scope, key.clone()));
+            }
+            creations.push(edit);
         }
-        Ok(())
+        Ok(creations)
     }
 
     /// Whether it may claim an item.
@@ -126,59 +116,6 @@ impl Permit<'_> {
     }
 
     fn is_within(&self, areas: &[Area], scope: Scope, key: &str) -> bool {
-        let has_scope = |area: &Area| match area.scopes {
-            Scopes::All => true,
-            Scopes::Home => scope == self.identity.home,
-            Scopes::Root => scope == self.root,
-            Scopes::Named(named) => scope == named,
-        };
-        areas.iter().any(|area| has_scope(area) && key::has_prefix(key, &area.prefix))
-    }
-}
-
-/// A device can name a key as long as a frame, and the refusal goes into a log.
-fn shortened(key: &str) -> String {
-    key.chars().take(KEY_BYTES_MAX).collect()
-}
-
-impl FromStr for Area {
-    type Err = InvalidArea;
-
-    fn from_str(text: &str) -> Result<Self, InvalidArea> {
-        let invalid = || InvalidArea(shortened(text));
-        let (scopes, prefix) = text.split_once(':').ok_or_else(invalid)?;
-        let scopes = match scopes {
-            "*" => Scopes::All,
-            "@home" => Scopes::Home,
-            "@root" => Scopes::Root,
-            name => Scopes::Named(name.parse().map_err(|_| invalid())?),
-        };
-        Ok(Self { scopes, prefix: prefix.to_owned() })
-    }
-}
-
-impl fmt::Display for Area {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let scopes = match &self.scopes {
-            Scopes::All => "*",
-            Scopes::Home => "@home",
-            Scopes::Root => "@root",
-            Scopes::Named(scope) => scope.as_str(),
-        };
-        write!(f, "{scopes}:{}", self.prefix)
-    }
-}
-
-impl TryFrom<String> for Area {
-    type Error = InvalidArea;
-
-    fn try_from(text: String) -> Result<Self, InvalidArea> {
-        text.parse()
-    }
-}
-
-impl From<Area> for String {
-    fn from(area: Area) -> Self {
-        area.to_string()
+        areas.iter().any(|area| area.has(scope, key, self.identity, self.root))
     }
 }

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Permissions, Scope};
+use crate::{Area, Permissions, Scope};
 
 /// Every device is sent the roles, so they must stay small.
 const ROLES_BYTES_MAX: usize = 64 << 10;
@@ -51,6 +51,8 @@ pub enum InvalidRole {
         "the roles and their earlier editions would take over {ROLES_BYTES_MAX} bytes: use fewer prefixes"
     )]
     TooLarge,
+    #[error("the role {0} has a form of key under `read`, but devices read by prefix: give it a prefix")]
+    FormToRead(Role),
 }
 
 impl Roles {
@@ -93,6 +95,9 @@ impl Roles {
     pub fn define(&mut self, role: Role, permissions: Permissions) -> Result<(), InvalidRole> {
         if !matches!(role, Role::Defined(_)) {
             return Err(InvalidRole::BuiltIn(role));
+        }
+        if permissions.read.iter().any(Area::is_form) {
+            return Err(InvalidRole::FormToRead(role));
         }
         if self.editions(role).last() != Some(&permissions) {
             if crate::codec::encoded_len(&(&*self, &permissions)) > ROLES_BYTES_MAX {

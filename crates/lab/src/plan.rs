@@ -49,7 +49,11 @@ impl Plan {
         ensure!(last_port <= u16::MAX.into(), "the servers need ports up to {last_port}: lower --first-port");
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let fleet = Fleet::new(&self.workload, self.host_counts());
-        Self::cluster(directory, seamline).init(&fleet, &self.server_addresses(&fleet))?;
+        Self::cluster(directory, seamline).init(
+            &fleet,
+            &self.server_addresses(&fleet),
+            self.workload.fleet.shipped_roles,
+        )?;
         Ok(fs::write(directory.join("plan.toml"), toml::to_string(self)?)?)
     }
 

@@ -141,6 +141,8 @@ pub struct Counters {
     pub screened_claims: u64,
     /// Groups that only an earlier edition of their device's role allowed.
     pub outdated_groups: u64,
+    /// Groups that created a key which existed, under a role that may not change it. Each is an alarm.
+    pub second_creations: u64,
     /// Groups of revoked devices that were put into quarantine.
     pub quarantined_groups: u64,
     /// Times that it caught a device giving one dot to two groups. Each is an alarm.

@@ -81,6 +81,10 @@ impl Name {
         Self(self.0.split(STAMP_SIGN).next().unwrap_or_default().to_owned())
     }
 
+    pub(crate) fn was_stamped_by(&self, run: WriterId) -> bool {
+        self.0.split_once(STAMP_SIGN).is_some_and(|(_, stamp)| stamp.starts_with(&run.tag()))
+    }
+
     pub(crate) fn is_stamped(&self) -> bool {
         self.0.contains(STAMP_SIGN)
     }

@@ -1,6 +1,5 @@
 //! The `seamline cluster` commands that are about devices: roles, revocation and quarantine.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -9,11 +8,11 @@ use anyhow::{Context, Result, bail};
 use seamline_core::{DeviceId, Identity, Permissions, Role};
 use seamline_link::unix_seconds;
 use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Order, Ruling};
-use serde::Deserialize;
 use serde_json::json;
 
 use super::operator::Operator;
 use super::{quarantine, release};
+use crate::config::parse_roles;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,12 +58,6 @@ pub enum Command {
     },
 }
 
-/// Any file with roles in it will do, such as a copy of the cluster's configuration.
-#[derive(Deserialize)]
-struct RolesFile {
-    role: BTreeMap<Role, Permissions>,
-}
-
 /// Carries out a command, or returns the order that does.
 pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<Option<Order>> {
     let order = match command {
@@ -101,12 +94,8 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
 }
 
 fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
-    let read = || anyhow::Ok(toml::from_str::<RolesFile>(&fs::read_to_string(path)?)?);
-    Ok(read()
-        .with_context(|| format!("cannot use the roles in {}", path.display()))?
-        .role
-        .into_iter()
-        .collect())
+    let read = || anyhow::Ok(parse_roles(&fs::read_to_string(path)?)?);
+    Ok(read().with_context(|| format!("cannot use the roles in {}", path.display()))?.into_iter().collect())
 }
 
 async fn roster(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use seamline_core::{Role, ServerId, Topology};
+use seamline_core::{ServerId, Topology};
 use seamline_link::Authority;
 use tempfile::TempDir;
 use tokio::process::{ChildStdin, Command};
@@ -120,9 +120,9 @@ Ctrl-C stops it all, and deletes that directory.",
 }
 
 impl Troupe {
-    async fn enrol(&self, name: &str, role: Role, wifi: Option<&Wifi>) -> Result<Handheld> {
+    async fn enrol(&self, name: &str, role: &str, wifi: Option<&Wifi>) -> Result<Handheld> {
         let expires = SystemTime::now() + STORY_TIME_MAX;
-        let token = self.authority.token(&self.topology, name, SITE.parse()?, role, expires)?;
+        let token = self.authority.token(&self.topology, name, SITE.parse()?, role.parse()?, expires)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["device", "--data", name, "--token", &token.to_string()]);
         command.args(wifi.iter().flat_map(|wifi| ["--proxy", &wifi.url]));
@@ -142,10 +142,10 @@ impl Cast {
         let (troupe, wifi) =
             (Troupe { directory: directory.to_owned(), authority, topology }, Wifi::start().await?);
         let (office, ada, ben, gate) = tokio::try_join!(
-            troupe.enrol("office", Role::Operator, None),
-            troupe.enrol("ada", Role::Member, Some(&wifi)),
-            troupe.enrol("ben", Role::Member, Some(&wifi)),
-            troupe.enrol("gate", Role::Member, None),
+            troupe.enrol("office", "operator", None),
+            troupe.enrol("ada", "till", Some(&wifi)),
+            troupe.enrol("ben", "supervisor", Some(&wifi)),
+            troupe.enrol("gate", "inspector", None),
         )?;
         Ok(Self { troupe, servers, wifi, office, ada, ben, gate, pause })
     }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
-use seamline_core::Role;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -40,7 +39,7 @@ pub async fn open(cast: &mut Cast) -> Result<()> {
 
 /// Trades until it is dropped, or a device fails.
 pub async fn carry_on(cast: &mut Cast) -> Result<Infallible> {
-    let enrol = |name| cast.troupe.enrol(name, Role::Member, None);
+    let enrol = |name| cast.troupe.enrol(name, "supervisor", None);
     let mut more = try_join_all(MORE_TILLS.map(enrol)).await?;
     let tills = [("ada", &mut cast.ada), ("ben", &mut cast.ben)].into_iter();
     let (tickets, queue) = mpsc::channel(QUEUE_AT_THE_GATE_MAX);
@@ -68,6 +67,7 @@ async fn sell(stall: &str, till: &mut Handheld, tickets: &mpsc::Sender<String>) 
             sales.push_back(sale.to_owned());
         }
         if sales.len() > SALES_KEPT {
+            // Ada's role may not refund, so she is told no.
             till.answer(json!({ "op": "refund", "sale": sales.pop_front() })).await?;
         }
         till.events.clear();

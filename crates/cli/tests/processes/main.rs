@@ -22,6 +22,7 @@ mod restoring;
 mod revocation;
 mod roles;
 mod selling;
+mod shipped_roles;
 mod strangers;
 mod tampering;
 mod up;

@@ -8,7 +8,6 @@ use seamline_core::protocol::{Goodbye, Read, ReadError, RequestId, ShapeId, ToDe
 use seamline_core::rights::{Claim, ClaimId, Refusal, Return, Right, StockRequest, Want};
 use seamline_core::{Edit, Op, Scope, Shape, codec};
 use seamline_device::{Device, Error, Forbidden, Need, StockError, Supply};
-use serde_json::json;
 
 use crate::harness::*;
 
@@ -223,24 +222,4 @@ async fn connections_and_claims_are_limited_for_each_device() {
     let claims = (0..20).map(|id| claim(id, north(), 1)).collect();
     let refused = refusals(sessions.last_mut().unwrap(), claims).await;
     assert_eq!(refused, Vec::from_iter((5..20).map(|id| (ClaimId(id), Refusal::Unavailable))));
-}
-
-#[tokio::test]
-async fn the_ready_made_roles_are_enough_for_ticketing_and_no_more() {
-    let cluster = Cluster::start_with(3, include_str!("../../../../docs/roles.toml")).await;
-    let _office = Staff::open_shop(&cluster, "office", north()).await;
-    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
-    let mut gate = Staff::join_as(&cluster, "gate", north(), "gate").await;
-    let mut supervisor = Staff::join_as(&cluster, "supervisor", south(), "supervisor").await;
-    let watch_orders = json!({ "op": "watch_orders", "day": "fri", "stall": "main" });
-    till.ask(watch_orders.clone()).await;
-    gate.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
-
-    till.sell("s", &[line("1A", 100), json!({ "scope": "tour", "item": "shirt", "count": 1, "price": 15 })])
-        .await;
-    gate.until(json!({ "op": "scan", "sale": sale("s") }), json!({ "verdict": "admitted" })).await;
-    let refund = json!({ "op": "refund", "sale": sale("s") });
-    assert_eq!(gate.error(watch_orders).await, "rejected");
-    assert_eq!(till.error(refund.clone()).await, "rejected");
-    supervisor.until(refund, json!({ "total": 115 })).await;
 }

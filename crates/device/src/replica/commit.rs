@@ -175,7 +175,7 @@ impl<S: Storage> Replica<S> {
         if edits.is_empty() {
             return Ok(Committed { value, dot: None, number: self.outbox.last });
         }
-        self.check_group(&edits)?;
+        let created = self.check_group(&edits)?;
         let mut life = self.life;
         if is_final || edits.iter().any(|edit| matches!(edit.op, Op::Spend(_) | Op::HandBack(_))) {
             life = life.advanced();
@@ -188,6 +188,7 @@ impl<S: Storage> Replica<S> {
 
         self.life = life;
         self.sequence += 1;
+        self.created.extend(created);
         self.outbox.push(&group);
         self.durability.want_sync();
         group.fold_into(&mut self.overlay, &self.shapes);

@@ -31,6 +31,7 @@ mod permission;
 mod shift;
 mod status;
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -108,6 +109,8 @@ pub struct Replica<S> {
     shown: Option<Bookmark>,
     outbox: Outbox,
     overlay: Overlay,
+    /// Eight bytes for each key that this run has created under a role that may not change it.
+    created: BTreeSet<permission::KeyHash>,
     queries: Queries,
     detached_reads: DetachedReads,
     durability: Durability,
@@ -162,6 +165,7 @@ impl<S: Storage> Replica<S> {
             restored: has_past && stored_life.is_some_and(|stored| stored.id != life.id),
             queries: Queries::default(),
             detached_reads: DetachedReads::default(),
+            created: BTreeSet::new(),
             durability: Durability::new(outbox.covered),
             received: outbox.covered,
             dialer: Dialer::new(now, random.random(), &identity, &topology),

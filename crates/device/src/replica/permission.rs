@@ -3,12 +3,24 @@
 //! None of this protects the cluster: the servers check everything again. It protects the app, which learns at
 //! commit what a server would say, and so never saves a group that is refused later.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use seamline_core::protocol::Bar;
-use seamline_core::{Bytes, Edit, Moment, Permit, check_edits};
+use seamline_core::{Bytes, Edit, Forbidden, Moment, Permit, Scope, check_edits};
 
 use super::Replica;
 use crate::Error;
 use crate::storage::{Storage, Table, WriteBatch};
+
+/// Stands for a key that this run has created, and may not write again. The view cannot tell, unless it is watched.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct KeyHash(u64);
+
+impl KeyHash {
+    fn of(scope: Scope, key: &str) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::default().hash_one((scope, key)))
+    }
+}
 
 impl<S: Storage> Replica<S> {
     /// What the device may do, as last heard.
@@ -16,9 +28,16 @@ impl<S: Storage> Replica<S> {
         self.topology.permit(&self.identity)
     }
 
-    pub(super) fn check_group(&self, edits: &[Edit]) -> Result<(), Error> {
+    /// Returns what to add to [`Replica::created`] if the group is committed.
+    pub(super) fn check_group(&self, edits: &[Edit]) -> Result<Vec<KeyHash>, Error> {
         check_edits(edits, self.identity.home, &self.topology)?;
-        Ok(self.permit().check_group(edits)?)
+        let check_new = |Edit { scope, key, .. }: &Edit| match KeyHash::of(*scope, key) {
+            hash if self.created.contains(&hash) => {
+                Err(Forbidden::Change(self.identity.role, *scope, key.clone()).into())
+            }
+            hash => Ok(hash),
+        };
+        self.permit().check_group(edits)?.into_iter().map(check_new).collect()
     }
 
     pub(super) fn check_not_barred(&self) -> Result<(), Error> {

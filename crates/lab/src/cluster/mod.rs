@@ -14,6 +14,8 @@ use crate::world::{Fleet, ROOT, ServerIndex};
 pub use server::{Endpoints, ServerHandle, ServerSample, ServerTimings};
 pub use status::Status;
 
+const SHIPPED_ROLES: &str = include_str!("../../../../docs/roles.toml");
+
 /// A cluster's configuration and secrets, and the binary that uses them.
 #[derive(Clone)]
 pub struct Cluster {
@@ -25,9 +27,10 @@ pub struct Cluster {
 
 impl Cluster {
     /// Makes the directory for a fleet whose servers are at these addresses.
-    pub fn init(&self, fleet: &Fleet, addresses: &[String]) -> Result<()> {
+    pub fn init(&self, fleet: &Fleet, addresses: &[String], has_shipped_roles: bool) -> Result<()> {
+        let text = configuration(fleet, addresses)? + if has_shipped_roles { SHIPPED_ROLES } else { "" };
         let mut config = tempfile::NamedTempFile::new()?;
-        std::io::Write::write_all(&mut config, configuration(fleet, addresses)?.as_bytes())?;
+        std::io::Write::write_all(&mut config, text.as_bytes())?;
         self.output(&[
             "init".as_ref(),
             self.directory.as_ref(),
@@ -38,8 +41,7 @@ impl Cluster {
     }
 
     /// Makes a token with which one device can enrol.
-    pub fn token(&self, name: &str, home: &str, is_operator: bool) -> Result<String> {
-        let role = if is_operator { "operator" } else { "member" };
+    pub fn token(&self, name: &str, home: &str, role: &str) -> Result<String> {
         let words = ["token", "--home", home, "--name", name, "--role", role, "--cluster"].map(OsStr::new);
         Ok(self.output(&[&words[..], &[self.directory.as_ref()]].concat())?.trim().to_owned())
     }

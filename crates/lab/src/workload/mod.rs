@@ -63,6 +63,9 @@ pub struct FleetSize {
     pub gate_share: f64,
     /// How many regions, if not one for every three servers.
     pub regions: Option<usize>,
+    /// Whether tills and gates have the roles of `docs/roles.toml`, with their limits, and are not members.
+    #[serde(default)]
+    pub shipped_roles: bool,
 }
 
 /// The `[network]` table.

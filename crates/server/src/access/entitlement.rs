@@ -68,25 +68,34 @@ impl Entitlement {
     }
 
     /// Checks a group against every edition of the role that the device can have known when it committed it.
-    pub fn check_group(
+    /// Returns its creations, as [`Permit::check_group`] does.
+    pub fn check_group<'e>(
         &mut self,
         identity: &Identity,
-        edits: &[Edit],
+        edits: &'e [Edit],
         context: &mut Context,
-    ) -> Result<(), Forbidden> {
+    ) -> Result<Vec<&'e Edit>, Forbidden> {
         let current = context.topology.permit(identity);
-        current.check_group(edits).or_else(|forbidden| {
-            let mut known =
-                context.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
-            if !known.any(|permissions| Permit { permissions, ..current }.check_group(edits).is_ok()) {
-                return Err(forbidden);
+        let verdict = current.check_group(edits);
+        if verdict.as_ref().is_ok_and(Vec::is_empty) {
+            return verdict;
+        }
+        let known =
+            context.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
+        let earlier =
+            known.rev().skip(1).map(|permissions| Permit { permissions, ..current }.check_group(edits));
+        match (verdict, earlier.flatten().min_by_key(Vec::len)) {
+            (Err(forbidden), Some(creations)) => {
+                if !std::mem::replace(&mut self.is_outdated, true) {
+                    tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
+                }
+                context.output.counters.outdated_groups += 1;
+                Ok(creations)
             }
-            if !std::mem::replace(&mut self.is_outdated, true) {
-                tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
-            }
-            context.output.counters.outdated_groups += 1;
-            Ok(())
-        })
+            // What it may now only create, it may have rewritten while that was allowed.
+            (Ok(creations), Some(fewer)) if fewer.len() < creations.len() => Ok(fewer),
+            (verdict, _) => verdict,
+        }
     }
 }
 

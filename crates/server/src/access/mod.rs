@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `rulings` | what operators have agreed about single devices, and when certificates expire |
 //! | `entitlement` | what follows for one session, from those, the device's certificate and its role |
+//! | `creations` | whether the keys that a device may only create are new |
 //! | `allowances` | how many connections, claims and rights each device has |
 //! | `quarantine` | where a revoked device's uploads wait for an operator |
 //! | `release` | how an operator puts what a lost device held back on sale |
@@ -11,6 +12,7 @@
 
 mod allowances;
 mod calls;
+mod creations;
 mod entitlement;
 mod quarantine;
 mod release;
@@ -18,6 +20,7 @@ mod rulings;
 
 pub(crate) use allowances::Allowances;
 pub use calls::{DeviceAnswer, DeviceCall, DeviceRefusal};
+pub(crate) use creations::check_creations;
 pub(crate) use entitlement::Entitlement;
 pub use entitlement::Presented;
 pub use quarantine::QuarantinedRun;

@@ -16,7 +16,7 @@ use super::Trouble;
 use super::backlogs::{Backlogs, GROUPS_PER_TURN};
 use super::forgers::Forgers;
 use super::uses::Uses;
-use crate::access::{Clerk, Custody, Entitlement};
+use crate::access::{Clerk, Custody, Entitlement, check_creations};
 use crate::event::Context;
 use crate::state::late_marker;
 use crate::{SessionId, Tuning, Wait};
@@ -119,11 +119,15 @@ impl Uploads {
         let mut groups = Vec::with_capacity(upload.groups.len());
         for (mut edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
             let bytes = check_edits(&edits, home, context.topology).map_err(|error| error.to_string())?;
-            entitlement.check_group(identity, &edits, context)?;
+            let creations = entitlement.check_group(identity, &edits, context)?;
             let dot = Dot { writer, sequence };
             let is_merged = context.state.is_merged(home, dot)?;
             if !is_merged {
                 queue.uses.check(&edits, identity, context)?;
+            }
+            // Refusing would keep the rest of a revoked device's outbox from the operator, who judges it anyway.
+            if !is_merged && queue.custody.is_none() {
+                check_creations(&creations, dot, identity, context)??;
             }
             context.output.counters.uploaded_metadata_bytes +=
                 edits.iter().map(Edit::metadata_bytes).sum::<u64>();

@@ -79,7 +79,7 @@ impl Ticket {
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
         let lines = page.lines(page.head()?)?;
         let mut rows: Vec<(ScanRow, Name)> =
-            page.all(Slot::Scan)?.into_iter().map(|(id, row)| (row, id)).collect();
+            page.readable(Slot::Scan).into_iter().map(|(id, row)| (row, id)).collect();
         rows.sort();
         let is_valid = admits(&lines);
         let admission =

@@ -106,7 +106,7 @@ impl Order {
             }
         };
         let gate = gate.unwrap_or_else(|| GateList::of(&page.sale));
-        let notes = notes(&page)?;
+        let notes = notes(&page);
         Ok(Self { sale: page.sale, state, gate, customer, lines, notes })
     }
 
@@ -117,16 +117,16 @@ impl Order {
 }
 
 /// A note that was sent again is shown once. Of different notes with one id, all but the first keep their stamps.
-fn notes(page: &Page) -> Result<BTreeMap<Name, String>, Broken> {
+fn notes(page: &Page) -> BTreeMap<Name, String> {
     let mut seen = BTreeSet::new();
     let mut notes = BTreeMap::new();
-    for (stamped, text) in page.all::<String>(Slot::Note)? {
+    for (stamped, text) in page.readable::<String>(Slot::Note) {
         let id = stamped.unstamped();
         if seen.insert((id.clone(), text.clone())) {
             notes.insert(if notes.contains_key(&id) { stamped } else { id }, text);
         }
     }
-    Ok(notes)
+    notes
 }
 
 impl Terms {

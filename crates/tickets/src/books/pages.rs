@@ -41,8 +41,8 @@ impl Page {
     pub fn collect<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> BTreeMap<SaleName, Self> {
         let mut pages = BTreeMap::new();
         for entry in entries {
-            if let Some(((sale, slot), version)) =
-                key::parse(entry.scope, &entry.key).zip(entry.row.versions.first())
+            if let Some((sale, slot)) = key::parse(entry.scope, &entry.key)
+                && let Some(version) = original(entry, &sale, &slot)
             {
                 let page = pages.entry(sale.clone()).or_insert(Self { sale, slots: BTreeMap::new() });
                 page.slots.insert(slot, version.clone());
@@ -75,13 +75,25 @@ impl Page {
         self.slots[slot].dot
     }
 
-    /// The rows of one kind, such as [`Slot::Note`], by id.
+    /// The rows of one kind, such as [`Slot::Added`], by id.
     pub fn all<T: DeserializeOwned>(&self, kind: fn(Name) -> Slot) -> Result<BTreeMap<Name, T>, Broken> {
-        let rows = self.slots.iter().filter_map(|(slot, version)| {
+        self.each(kind).collect()
+    }
+
+    /// The same for notes and scans, less any that make no sense. Many devices may add those to a sale, and none
+    /// must be able to break it.
+    pub fn readable<T: DeserializeOwned>(&self, kind: fn(Name) -> Slot) -> BTreeMap<Name, T> {
+        self.each(kind).flatten().collect()
+    }
+
+    fn each<T: DeserializeOwned>(
+        &self,
+        kind: fn(Name) -> Slot,
+    ) -> impl Iterator<Item = Result<(Name, T), Broken>> {
+        self.slots.iter().filter_map(move |(slot, version)| {
             let id = slot.id().filter(|&id| kind(id.clone()) == *slot)?;
             Some(self.decode(&version.value).map(|row| (id.clone(), row)))
-        });
-        rows.collect()
+        })
     }
 
     /// The basket's lines, then those that upgrades added.
@@ -100,6 +112,16 @@ impl Page {
     fn broken(&self, reason: &str) -> Broken {
         Broken { sale: self.sale.clone(), reason: reason.to_owned() }
     }
+}
+
+/// The version of a row that counts. If its device has written a sale's own row again in another run, that is the one
+/// by the run that stamped the sale.
+fn original<'a>(entry: &'a Entry, sale: &SaleName, slot: &Slot) -> Option<&'a Version> {
+    let versions = &entry.row.versions;
+    let is_contested = versions.len() > 1 && *slot == Slot::Sale;
+    let by_seller =
+        versions.iter().find(|version| is_contested && sale.id.was_stamped_by(version.dot.writer));
+    by_seller.or(versions.first())
 }
 
 #[cfg(test)]

@@ -144,6 +144,11 @@ impl RawSession<ToServer> {
 }
 
 impl<Sent> RawSession<Sent> {
+    /// The first answer that is wanted, or why there will be none.
+    pub async fn answer(&mut self, is_wanted: impl Fn(&ToDevice) -> bool) -> Result<ToDevice, Goodbye> {
+        in_time("an answer", self.until(is_wanted)).await
+    }
+
     pub async fn goodbye(&mut self) -> Goodbye {
         in_time("a goodbye", self.until(|_| false)).await.unwrap_err()
     }

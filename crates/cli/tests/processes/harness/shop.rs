@@ -14,11 +14,11 @@ use tokio::process::Child;
 use tokio::time::sleep;
 
 use super::cluster::free_addresses;
-use super::{Cluster, in_time, north};
+use super::{Cluster, SHIPPED_ROLES, in_time, north};
 
 const BEARER_TOKEN: &str = "a-token-that-is-long-enough-for-the-gateway";
 
-/// The device `web`. Besides the books, it follows the prefix `account/`.
+/// The device `web`, under the shipped role. Besides the books, it follows the prefix `account/`.
 pub struct Gateway {
     address: SocketAddr,
     process: Child,
@@ -45,6 +45,10 @@ pub struct Events {
 
 impl Gateway {
     pub async fn start(cluster: &Cluster) -> (Self, Shop) {
+        let roles =
+            SHIPPED_ROLES.replacen(r#""@home:gateway/","#, r#""@home:gateway/", "@home:account/","#, 1);
+        fs::write(cluster.path("roles.toml"), roles).unwrap();
+        cluster.order("set-roles roles.toml").await;
         fs::write(cluster.path("bearers"), BEARER_TOKEN).unwrap();
         let [address, _] = free_addresses();
         let shop = Shop { address, client: Client::builder().no_proxy().build().unwrap() };
@@ -66,7 +70,7 @@ impl Gateway {
     }
 
     async fn start_at(cluster: &Cluster, address: SocketAddr) -> Self {
-        let (token, proxy) = (cluster.token("web", north()).await, cluster.proxy_for("web"));
+        let (token, proxy) = (cluster.token_as("web", north(), "gateway").await, cluster.proxy_for("web"));
         let device = format!("--data web --witness web.witness --token {token} --proxy {proxy}");
         let arguments = format!("{device} --listen {address} --bearer-tokens bearers --follow account/");
         let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();

@@ -41,8 +41,16 @@ impl Driver {
         let (venue, index) = (Arc::clone(&self.venue), self.index);
         let making = move || {
             let device = &venue.world.fleet[index];
-            let is_operator = matches!(device.job, Job::Office { .. });
-            venue.cluster.token(&device.name, &venue.world.fleet[device.site].name, is_operator)
+            let role = match device.job {
+                Job::Office { .. } => "operator",
+                _ if !venue.world.workload.fleet.shipped_roles => "member",
+                // Every till here also refunds and upgrades.
+                Job::Till { .. } => "supervisor",
+                Job::Gate { .. } if device.is_auditor => "inspector",
+                Job::Gate { .. } => "gate",
+                Job::Loader => "member",
+            };
+            venue.cluster.token(&device.name, &venue.world.fleet[device.site].name, role)
         };
         tokio::task::spawn_blocking(making).await?
     }

@@ -104,7 +104,7 @@ impl<'a> Crowd<'a> {
 
 impl Worker {
     async fn hire(cluster: Cluster, site: usize, home: Scope, job: Job) -> Result<Self> {
-        let token = spawn_blocking(move || cluster.token("saturate", home.as_str(), false)).await??;
+        let token = spawn_blocking(move || cluster.token("saturate", home.as_str(), "member")).await??;
         let client = Client::enrol(&token.parse()?).await?;
         let (orders, inbox) = mpsc::channel(1);
         Ok(Self { site, orders, _task: AbortOnDropHandle::new(tokio::spawn(job.run(client, inbox))) })
