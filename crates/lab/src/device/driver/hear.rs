@@ -74,7 +74,9 @@ impl Driver {
         }
         let answer = match (output.ok, output.error) {
             (Some(ok), None) => Ok(ok),
-            (None, Some(failure)) if failure.code != "bad_request" => Err(failure),
+            (None, Some(failure)) if failure.code != "bad_request" || matches!(purpose, Purpose::Dialect) => {
+                Err(failure)
+            }
             _ => bail!("the device and the lab disagree about JSON lines"),
         };
         let explain = |Failure { code, message }| anyhow!("{code}: {message}");
@@ -86,7 +88,8 @@ impl Driver {
             (Purpose::Call(reply), answer) => {
                 drop(reply.send(answer.map(ToOwned::to_owned).map_err(explain)))
             }
-            (Purpose::StartUp, Ok(_)) => {}
+            (Purpose::Dialect, Err(failure)) => self.dialect.learn(&failure),
+            (Purpose::StartUp | Purpose::Dialect, Ok(_)) => {}
             (Purpose::StartUp, Err(failure)) => {
                 // After a restart in mid-run a server may well be out of reach. At the first start, it is not.
                 if let Some(reply) = self.awaiting_idle.take() {

@@ -61,6 +61,9 @@ impl Driver {
             run.is_ready = true;
         }
         self.admission.on_ready();
+        if let Some(question) = self.dialect.question() {
+            self.send(question, Purpose::Dialect, false);
+        }
         self.trader.forget_sales();
         for watch in self.trader.watches(&self.venue.world) {
             self.send(watch, Purpose::StartUp, self.device().is_watch_recorded);

@@ -1,6 +1,7 @@
 //! The task that owns one device: its loop, its orders, and what it sends.
 
 mod admission;
+mod dialect;
 mod hear;
 mod life;
 mod stock;
@@ -16,6 +17,7 @@ use serde_json::{Value, json};
 use tokio::sync::{mpsc, oneshot};
 
 use self::admission::Admission;
+use self::dialect::Dialect;
 use super::Order;
 use super::receipts::Receipts;
 use super::terminal::Terminal;
@@ -34,6 +36,7 @@ pub(super) struct Driver {
     index: DeviceIndex,
     supervisor: Supervisor,
     admission: Admission,
+    dialect: Dialect,
     run: Option<Run>,
     last_request: u64,
     awaiting_idle: Option<oneshot::Sender<Result<()>>>,
@@ -72,6 +75,8 @@ enum Purpose {
     },
     /// One of the requests that the app makes whenever it starts.
     StartUp,
+    /// Finding out which fields its build knows.
+    Dialect,
     /// A request whose answer changes nothing.
     Unheeded,
     /// Finding out what became of the sale with this number.
@@ -92,6 +97,7 @@ impl Driver {
             venue,
             index,
             admission: Admission::default(),
+            dialect: Dialect::default(),
             run: None,
             last_request: 0,
             awaiting_idle: None,
@@ -211,6 +217,7 @@ impl Driver {
             return;
         };
         self.last_request += 1;
+        self.dialect.translate(&mut request);
         request["id"] = self.last_request.into();
         let mut line = serde_json::to_vec(&request).expect("a JSON value can be written");
         line.push(b'\n');
