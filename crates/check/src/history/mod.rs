@@ -49,6 +49,8 @@ pub struct History {
     pub two_disks_lost: bool,
     /// For each line that any ledger credited more than once, the most payments that did.
     pub repeated_credits: HashMap<Fact, usize>,
+    /// Whether any ledger listed its payments. A build whose ledgers don't promises one credit for a line, and no more.
+    pub lists_payments: bool,
     /// Each file's clock uncertainty.
     pub uncertainty_us: HashMap<u32, u32>,
 }

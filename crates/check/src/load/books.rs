@@ -142,13 +142,21 @@ fn imbalance(order: &Order, ledger: &Ledger) -> Option<String> {
     });
     let balances = rows_are_right
         && i128::from(ledger.sale) == sum(|line| line.replaces.is_none())
-        && payments_add_up(ledger);
+        && ledger
+            .payments
+            .as_ref()
+            .map_or_else(|| rows_add_up(ledger), |payments| payments_add_up(ledger, payments));
     (!balances).then(|| format!("valid lines worth {}, but {ledger:?}", sum(|line| !line.ended)))
 }
 
+fn rows_add_up(ledger: &Ledger) -> bool {
+    let rows = ledger.added.values().chain(ledger.ended.values()).chain([&ledger.sale]);
+    i128::from(ledger.balance) == rows.map(|&row| i128::from(row)).sum()
+}
+
 /// Each line is charged by one payment. It is credited by one for each group that ended it, which may be several.
-fn payments_add_up(ledger: &Ledger) -> bool {
-    let Some((first, later)) = ledger.payments.split_first() else { return false };
+fn payments_add_up(ledger: &Ledger, payments: &[Payment]) -> bool {
+    let Some((first, later)) = payments.split_first() else { return false };
     let is_its_lines = |payment: &Payment| {
         let entries = payment.added.values().chain(payment.ended.values());
         i128::from(payment.amount) == entries.map(|&entry| i128::from(entry)).sum()
@@ -160,9 +168,8 @@ fn payments_add_up(ledger: &Ledger) -> bool {
         && later.iter().all(is_its_lines)
         && charges.into_iter().eq(&ledger.added)
         && credits.into_iter().eq(&ledger.ended)
-        && repeated(&ledger.payments, |payment| &payment.group).is_none()
-        && i128::from(ledger.balance)
-            == ledger.payments.iter().map(|payment| i128::from(payment.amount)).sum()
+        && repeated(payments, |payment| &payment.group).is_none()
+        && i128::from(ledger.balance) == payments.iter().map(|payment| i128::from(payment.amount)).sum()
 }
 
 fn wrong_flags(gate: &Gate) -> Option<String> {

@@ -228,8 +228,10 @@ impl Loader {
 
     fn count_credits(&mut self, parts: &Parts) {
         let Some(ledger) = &parts.ledger else { return };
+        let Some(payments) = &ledger.payments else { return };
+        self.history.lists_payments = true;
         for line in ledger.ended.keys() {
-            let credits = ledger.payments.iter().filter(|payment| payment.ended.contains_key(line)).count();
+            let credits = payments.iter().filter(|payment| payment.ended.contains_key(line)).count();
             if credits > 1 {
                 let fact = Fact { sale: self.sale(&parts.sale), change: Change::Ended(self.name(line)) };
                 let most = self.history.repeated_credits.entry(fact).or_default();

@@ -263,8 +263,8 @@ pub struct Ledger {
     pub sale: i64,
     pub added: BTreeMap<String, i64>,
     pub ended: BTreeMap<String, i64>,
-    /// The sale's own comes first.
-    pub payments: Vec<Payment>,
+    /// The sale's own comes first. Builds that credit a line only once, however many tills refund it, list none.
+    pub payments: Option<Vec<Payment>>,
 }
 
 #[derive(Debug, Default, Deserialize)]

@@ -21,8 +21,8 @@ pub fn judge(history: &History, ending: &Ending, sale: SaleId, findings: &mut Fi
 
             let credits = history.repeated_credits.get(&fact).copied().unwrap_or(1);
             let promised = told().filter(|other| other.is_promised()).count();
-            let holds =
-                credits <= history.authors(fact).count() && (credits >= promised || !ending.has(fact));
+            let owed = if history.lists_payments { promised } else { promised.min(1) };
+            let holds = credits <= history.authors(fact).count() && (credits >= owed || !ending.has(fact));
             findings.require(Rule::LedgerBalances, holds, Subject::Sale(sale), || {
                 because(
                     format!("the ledger has {credits} payments for {}", history.describe(fact)),

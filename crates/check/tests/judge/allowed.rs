@@ -101,6 +101,15 @@ fn a_wiped_gate_starts_from_nothing() {
 }
 
 #[test]
+fn a_ledger_that_lists_no_payments_need_only_be_the_sum_of_its_rows() {
+    let mut story = clean();
+    *story.at("final audit", "/ok/sales/0/ledger/payments") = Value::Null;
+    story.assert_passes();
+    *story.at("final audit", "/ok/sales/0/ledger/balance") = json!(1);
+    story.assert_breaks(&[Rule::LedgerBalances]);
+}
+
+#[test]
 fn two_tills_may_refund_one_line_if_the_ledger_has_both_payments() {
     let mut story = clean();
     story.before("refund?").ask(
