@@ -35,8 +35,10 @@ class Workload:
         offers = offers or list({offer["item"]: offer for offer in (self.offer(client.home) for _ in range(self.draw.choice([1, 1, 2])))}.values())
         return {"sale": f"{client.home}/{DAY}/{client.name}/{next(self.numbers)}", "lines": offers, "wait_ms": self.draw.choice([0, 300, 1000])}
 
-    def remember(self, sale, answer):
+    def remember(self, answer):
+        """Under its whole name, as on the customer's barcode."""
         if answer and answer.get("outcome") == "confirmed":
+            sale = answer["sale"]
             lines = [line["line"] for line in answer["lines"] if not line["item"].startswith("last")]
             self.recent[sale.partition("/")[0]].append((sale, lines))
 
@@ -59,12 +61,11 @@ class Workload:
         [op] = self.draw.choices(["sell", "refund", "upgrade", "note", "scan", "hold"], [50, 10, 12, 4, 100 if client.is_gate else 4, 2])
         sale, lines = self.pick(client, may_be_foreign=op != "scan")
         if op == "sell":
-            request = self.sale(client)
-            self.remember(request["sale"], client.call(op, **request, pending=self.draw.random() < 0.1))
+            self.remember(client.call(op, **self.sale(client), pending=self.draw.random() < 0.1))
         elif op == "refund" and lines:
             client.call(op, sale=sale, lines=lines)
         elif op == "upgrade" and lines:
-            self.remember(sale, client.call(op, sale=sale, line=lines[0], to=self.offer(client.home), wait_ms=300))
+            self.remember(client.call(op, sale=sale, line=lines[0], to=self.offer(client.home), wait_ms=300))
         elif op == "note" and sale:
             client.call(op, sale=sale, text="note", note=str(next(self.numbers)))
         elif op == "scan" and sale:
@@ -95,7 +96,7 @@ class Workload:
             time.sleep(0.2)
         if status in (200, 202):
             self.posts[gateway].append((post, status, disk))
-            self.remember(body["sale"], answer)
+            self.remember(answer)
 
     def add_bulk(self, writer):
         """One writer goes round `BULK_ROWS` rows, so every true state is a run of consecutive numbers."""

@@ -27,7 +27,7 @@ fun shown(entry: Entry): Fields {
     return mapOf("key" to entry.key, "value" to value)
 }
 
-fun sold(receipt: Receipt) = saved() + mapOf("outcome" to "confirmed", "total" to receipt.total, "lines" to receipt.sold.map(::shown))
+fun sold(receipt: Receipt) = saved() + mapOf("outcome" to "confirmed", "sale" to receipt.sale, "total" to receipt.total, "lines" to receipt.sold.map(::shown))
 
 fun shown(answer: Answer): Fields = when (answer) {
     is Answer.Confirmed -> sold(answer.receipt)
@@ -64,7 +64,7 @@ class Driver(val device: Device, val tasks: CoroutineScope) {
     }
 
     suspend fun settle() = when (val settled = till.settle()) {
-        is Settled.Confirmed -> sold(settled.receipt) + ("sale" to settled.receipt.sale)
+        is Settled.Confirmed -> sold(settled.receipt)
         is Settled.Declined -> mapOf("sale" to settled.sale, "outcome" to "declined", "reason" to settled.reason.name.lowercase())
     }
 
