@@ -1,7 +1,7 @@
 //! Stock, a page of items at a time. The sums are those of a device's stock report.
 //!
 //! The console adds one distinction. Units are *stranded* if no recall can reach their holder now: its device is not
-//! connected, or is barred, or has begun a new life. They may have been sold, so nothing frees them.
+//! connected, or is barred, or has begun a new life. They may have been sold, so only an operator frees them.
 
 use std::sync::Arc;
 

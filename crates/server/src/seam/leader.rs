@@ -189,6 +189,7 @@ impl Leader {
                 requests.early_refunds.insert(key);
             }
         }
+        draft.leave_half();
         requests.review_recalls(now, &mut draft);
         for _ in 0..REQUESTS_PER_DECISION_MAX {
             let Some((sender, request)) = requests.next(now, &draft) else { break };

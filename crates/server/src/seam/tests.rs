@@ -426,3 +426,15 @@ fn a_leader_that_can_commit_nothing_does_not_deny_an_item_and_says_that_it_is_st
     assert_eq!(answers.answers, [(Docket(0), Answer::Refused(Refusal::UnknownItem))]);
     assert_eq!(fleet.leader.stalled_for(fleet.now()), Duration::ZERO);
 }
+
+#[test]
+fn returns_that_fill_a_decision_leave_room_for_claims() {
+    let mut fleet = Fleet::with(Supply::Count(1 << 21), DESKS);
+    fleet.claim(Want::Count(1 << 20), false);
+    fleet.run(300);
+    fleet.post_return(0, |units| units.iter().step_by(2).collect(), false);
+    let (claimant, claim) = claim_of(1, Want::Count(1), false);
+    fleet.leader.take_request(fleet.now(), (ServerId(0), Docket(0)), Request::Claim(claimant, claim));
+    fleet.leader.decide(fleet.now(), &fleet.rows).unwrap();
+    assert_eq!(fleet.leader.due_at(), None);
+}

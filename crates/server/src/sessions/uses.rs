@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::SCATTER_MAX;
-use seamline_core::rights::{RETURN_PREFIX, Return, Right};
+use seamline_core::rights::{REFUND_PREFIX, RETURN_PREFIX, Return, Right};
 use seamline_core::{Edit, Identity, Op, Permit, Units, codec};
 
 use super::Trouble;
@@ -34,12 +34,15 @@ impl Uses {
                 Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
                     return Err(format!("one group uses {key} twice").into());
                 }
+                Op::Spend(units) | Op::HandBack(units) if units.is_empty() => {
+                    return Err(format!("a use of {key} names no units").into());
+                }
                 Op::Spend(units) | Op::HandBack(units) => self.check_use(key, units, identity, context)?,
                 Op::Write { value, .. }
-                    if context.topology.incarnation.is_restored() && key.starts_with(RETURN_PREFIX) =>
+                    if key.starts_with(RETURN_PREFIX) && !key.starts_with(REFUND_PREFIX) =>
                 {
                     let returned = codec::decode(value).map_err(|error| error.to_string())?;
-                    check_return_after_restore(&returned, identity, context)?;
+                    check_return(&returned, identity, context)?;
                 }
                 _ => {}
             }
@@ -89,25 +92,23 @@ fn may_be_gone(key: &str, identity: &Identity, context: &Context) -> DiskResult<
         || context.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
 }
 
-/// A restore loses rights, so no server can check a sale from before it. But it can hold the device to its own name,
-/// and to items that it could sell out anyway.
-fn check_return_after_restore(
-    returned: &Return,
-    identity: &Identity,
-    context: &Context,
-) -> Result<(), Trouble> {
-    let (Return { grant, sold, .. }, topology) = (returned, context.topology);
-    if !topology.scopes.contains_key(&grant.scope) {
-        return Err(format!("the cluster has no scope named {}", grant.scope).into());
+/// Every return is work for a seam, so it must come with a use, or tell of a sale from before a restore. No server can
+/// check such a sale, whose right is lost. But it can hold the device to its own name, and to items that it could sell
+/// out anyway.
+fn check_return(returned: &Return, identity: &Identity, context: &Context) -> Result<(), Trouble> {
+    let (Return { grant, units, closes, sold }, topology) = (returned, context.topology);
+    if sold.is_empty() {
+        return if *closes || !units.is_empty() { Ok(()) } else { Err("a return says nothing".into()) };
     }
+    let key = grant.right_key();
     let may_sell =
         |permissions| Permit { permissions, ..topology.permit(identity) }.may_sell(grant.scope, &grant.item);
-    let could_have_sold = || {
-        grant.right_key().starts_with(&Right::prefix_of_device(identity.device))
-            && topology.roles.editions(identity.role).iter().any(may_sell)
-    };
-    if !sold.is_empty() && !could_have_sold() {
-        return Err("this device cannot have sold those units before the restore".into());
+    let could_have_sold = may_be_lost(&key, topology.incarnation)
+        && key.starts_with(&Right::prefix_of_device(identity.device))
+        && topology.roles.editions(identity.role).iter().any(may_sell);
+    if could_have_sold {
+        Ok(())
+    } else {
+        Err("this device cannot have sold those units before a restore".into())
     }
-    Ok(())
 }

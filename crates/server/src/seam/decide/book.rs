@@ -135,6 +135,11 @@ impl Draft<'_> {
         self.bytes >= DECISION_BYTES_MAX / 2
     }
 
+    /// Leaves half its room for what comes next, however much work has gone into it so far.
+    pub(crate) fn leave_half(&mut self) {
+        self.bytes = self.bytes.min(DECISION_BYTES_MAX / 2);
+    }
+
     /// Has the decision committed even if it changes nothing, which proves that no later leader has replaced this one.
     pub(crate) fn prove_leadership(&mut self) {
         self.is_needed = true;
