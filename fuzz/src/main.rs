@@ -20,7 +20,10 @@ use crate::targets::{TARGETS, Target};
 
 /// libFuzzer's `-malloc_limit_mb` sees nothing without a sanitizer, so the allocator keeps the limit instead.
 #[global_allocator]
-static ALLOCATOR: Cap<System> = Cap::new(System, 128 << 20);
+static ALLOCATOR: Cap<System> = Cap::new(System, HEAP_BYTES);
+/// The limit is linear in the input: an empty list takes one byte on the wire and 24 in memory, in a vector that doubles.
+const HEAP_BYTES: usize = 128 << 20;
+const HEAP_BYTES_PER_INPUT_BYTE: usize = 64;
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let name = env::var("SEAMLINE_FUZZ_TARGET").expect("scripts/fuzz sets SEAMLINE_FUZZ_TARGET");
@@ -35,4 +38,7 @@ fn write_seeds() {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: write_seeds(), |input: &[u8]| (TARGET.run)(input));
+libfuzzer_sys::fuzz_target!(init: write_seeds(), |input: &[u8]| {
+    ALLOCATOR.set_limit(HEAP_BYTES + HEAP_BYTES_PER_INPUT_BYTE * input.len()).expect("no input leaves much behind");
+    (TARGET.run)(input)
+});

@@ -186,6 +186,7 @@ fn waits(presence: &Presence) -> Vec<String> {
     let waits = [
         presence.is_ahead.then(|| "its server to catch up".to_owned()),
         presence.is_catching_up.then(|| "rows that it watches".to_owned()),
+        presence.is_slowed.then(|| "its budget, which it is over".to_owned()),
         counted("receipts", presence.unreceived_groups),
         counted("rights", presence.claims),
         counted("reads", presence.reads),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{GROUP_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::limits::{GROUP_BYTES_MAX, GROUP_DOTS_MAX, GROUP_EDITS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::rights::{REFUND_PREFIX, RIGHT_PREFIX, Return};
 use crate::{Dot, Scope, Topology, Units, codec, key};
 
@@ -66,6 +66,10 @@ pub enum Op {
 pub enum InvalidGroup {
     #[error("the group takes {0} bytes, over the limit of {GROUP_BYTES_MAX}: split it")]
     TooLarge(usize),
+    #[error("the group has {0} edits, over the limit of {GROUP_EDITS_MAX}: split it")]
+    TooManyEdits(usize),
+    #[error("the group replaces {0} versions, over the limit of {GROUP_DOTS_MAX}: split it")]
+    TooManyDots(usize),
     #[error("a key has {0} bytes: it must have 1 to {KEY_BYTES_MAX}")]
     KeyLength(usize),
     #[error("the value for {0:?} is over the limit of {VALUE_BYTES_MAX} bytes: spread it over several rows")]
@@ -77,10 +81,14 @@ pub enum InvalidGroup {
 }
 
 impl Edit {
-    /// The encoded size of the dots that it names.
+    /// The dots that it names.
+    pub fn replaces(&self) -> &[Dot] {
+        if let Op::Write { replaces, .. } | Op::Remove { replaces } = &self.op { replaces } else { &[] }
+    }
+
+    /// The encoded size of those.
     pub fn metadata_bytes(&self) -> u64 {
-        let (Op::Write { replaces, .. } | Op::Remove { replaces }) = &self.op else { return 0 };
-        replaces.iter().map(|dot| codec::encoded_len(dot) as u64).sum()
+        self.replaces().iter().map(|dot| codec::encoded_len(dot) as u64).sum()
     }
 }
 
@@ -107,6 +115,13 @@ impl Group {
 /// The device runs this before it saves, and the server runs it again on upload. Because it is the same
 /// function, an honest device never saves a group that is refused later.
 pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<usize, InvalidGroup> {
+    if edits.len() > GROUP_EDITS_MAX {
+        return Err(InvalidGroup::TooManyEdits(edits.len()));
+    }
+    let dots = edits.iter().map(|edit| edit.replaces().len()).sum();
+    if dots > GROUP_DOTS_MAX {
+        return Err(InvalidGroup::TooManyDots(dots));
+    }
     for (index, edit) in edits.iter().enumerate() {
         if !(1..=KEY_BYTES_MAX).contains(&edit.key.len()) {
             return Err(InvalidGroup::KeyLength(edit.key.len()));

@@ -5,6 +5,7 @@
 //! to each other.
 
 mod area;
+mod bounds;
 pub mod codec;
 mod group;
 mod id;
@@ -22,6 +23,7 @@ mod topology;
 mod units;
 
 pub use area::{Area, InvalidArea};
+pub use bounds::{OverLimit, check_nesting};
 pub use bytes::Bytes;
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
 pub use id::{

@@ -8,6 +8,14 @@ pub const KEY_BYTES_MAX: usize = 512;
 pub const VALUE_BYTES_MAX: usize = 128 << 10;
 /// The largest group that a device may commit, as encoded.
 pub const GROUP_BYTES_MAX: usize = 512 << 10;
+/// How many edits a group may have. Each costs every host a lookup and a write, however few bytes it takes.
+pub const GROUP_EDITS_MAX: usize = 1024;
+/// How many versions a group's edits may replace between them. Each may cost as much as an edit.
+pub const GROUP_DOTS_MAX: usize = 4096;
+/// How many of a register's concurrent versions are shown at once. Servers keep them all.
+pub const ROW_VERSIONS_SHOWN_MAX: usize = 1024;
+/// No more are shown once their values take this much.
+pub const ROW_BYTES_SHOWN_MAX: usize = 1 << 20;
 /// The largest frame that a device may send.
 pub const UPLOAD_FRAME_BYTES_MAX: usize = 2 << 20;
 /// The largest frame that a server may send.
@@ -22,6 +30,8 @@ pub const UPLOAD_WINDOW_BYTES: usize = 1 << 20;
 pub const CUT_WINDOW: u64 = 8;
 /// How many shapes a device may watch, its own rights included.
 pub const SHAPES_MAX: usize = 256;
+/// How many of those may cover one key. A changed row is kept and sent once for each.
+pub const SHAPES_NESTED_MAX: usize = 8;
 /// How many runs a device may upload on one connection. With more in its outbox, it reconnects.
 pub const RUNS_MAX: usize = 1024;
 /// How many detached reads a device may have under way.

@@ -15,7 +15,8 @@ use crate::{Dot, Op, Units};
 /// by side, and it is the device library that keeps an app from mixing them knowingly.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
-    /// As a register: every write that nothing has replaced, the winner first.
+    /// As a register: every write that nothing has replaced, the winner first. A server shows only the greatest,
+    /// if they are past [`crate::limits::ROW_VERSIONS_SHOWN_MAX`] or [`crate::limits::ROW_BYTES_SHOWN_MAX`].
     pub versions: Vec<Version>,
     /// As a counter: the sum of all additions. It wraps, since saturating would depend on the order.
     pub count: i64,

@@ -15,6 +15,7 @@
 
 mod access;
 mod backup;
+mod budget;
 mod calls;
 mod cuts;
 pub mod disk;
@@ -49,6 +50,7 @@ pub use access::{
     Rulings, Unsold,
 };
 pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
+pub use budget::SlowedDevice;
 pub use calls::{DiskReport, OperatorAnswer, OperatorCall};
 pub use event::{Action, EnrolError, Event, SessionId};
 pub use inquiry::{Finding, Inquiry, SEARCH_ROWS_MAX, Search, Sieve};

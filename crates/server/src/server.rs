@@ -157,6 +157,8 @@ impl Server {
             self.output.probe.enter(Phase::Upkeep);
             self.tick(now)?;
         }
+        self.output.probe.enter(Phase::Devices);
+        let held_at = self.sessions.release_held(&mut self.seams, context!(self, now))?;
         self.output.probe.enter(Phase::Cuts);
         let cuts_at = self.sessions.poll(|peer| self.lanes.is_present(peer, now), context!(self, now))?;
         self.output.probe.enter(Phase::Seams);
@@ -175,7 +177,8 @@ impl Server {
         self.output.probe.enter(Phase::Send);
         let actions = std::mem::take(&mut self.output.actions);
         self.sessions.on_sent(&actions, now);
-        let wishes = [stepped.then_some(now), keeping_at, cuts_at, Some(seams_at), lanes_at, self.seal_at()];
+        let wishes =
+            [stepped.then_some(now), keeping_at, held_at, cuts_at, Some(seams_at), lanes_at, self.seal_at()];
         Ok((actions, wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now)))
     }
 
@@ -373,6 +376,7 @@ impl Server {
             floor: self.keeping.floor().edition.number,
             lanes: self.state.frontier().positions().count(),
             sessions: self.sessions.len(),
+            slowed: self.sessions.slowed(),
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),
             seams: self.seams.status(now),

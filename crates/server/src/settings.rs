@@ -35,6 +35,10 @@ pub struct Tuning {
     pub causes_bytes: usize,
     /// Backlogs wait while their scope is taking in more than this. Its gates must be able to keep up with it.
     pub backlog_groups_per_s: u32,
+    /// How much of this server's time one device may take, in milliseconds a second. Past that it is slowed.
+    pub device_time_ms_per_s: u32,
+    /// The same for the bytes that it uploads and fetches.
+    pub device_bytes_per_s: u64,
     /// The least time between two cuts to one device, unless the second brings a right.
     #[serde(rename = "cut_interval_ms", deserialize_with = "milliseconds")]
     pub cut_interval: Duration,
@@ -77,6 +81,8 @@ impl Tuning {
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
             ("backlog_groups_per_s", self.backlog_groups_per_s.into(), 1 << 24),
+            ("device_time_ms_per_s", self.device_time_ms_per_s.into(), 1 << 20),
+            ("device_bytes_per_s", self.device_bytes_per_s, 1 << 40),
             ("page_bytes", self.page_bytes as u64, 1 << 20),
             ("tombstones", self.tombstones, 1 << 32),
             ("segment_bytes", self.segment_bytes, 1 << 30),
@@ -99,6 +105,8 @@ impl Default for Tuning {
             batch_bytes: 256 << 10,
             causes_bytes: 1 << 20,
             backlog_groups_per_s: 16_000,
+            device_time_ms_per_s: 200,
+            device_bytes_per_s: 8 << 20,
             cut_interval: Duration::from_millis(25),
             page_bytes: 256 << 10,
             recent_bytes: 16 << 20,

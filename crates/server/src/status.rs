@@ -5,7 +5,7 @@ use std::fmt;
 use seamline_core::{Identity, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::SeamStatus;
+use crate::{SeamStatus, SlowedDevice};
 
 /// How a server is doing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Status {
     pub lanes: usize,
     /// How many devices are connected.
     pub sessions: usize,
+    /// The devices that it has lately slowed for passing their budgets.
+    pub slowed: Vec<SlowedDevice>,
     /// The size of its lane log.
     pub log_bytes: u64,
     /// How it sees the other servers.
@@ -54,6 +56,7 @@ impl Status {
             floor: 0,
             lanes: 0,
             sessions: 0,
+            slowed: Vec::new(),
             log_bytes: 0,
             peers: Vec::new(),
             seams: Vec::new(),
@@ -139,6 +142,8 @@ pub struct Counters {
     pub claims: u64,
     /// Those that were refused for their device's role or rate.
     pub screened_claims: u64,
+    /// Messages that had to wait because their device was over its budget.
+    pub held_messages: u64,
     /// Groups that only an earlier edition of their device's role allowed.
     pub outdated_groups: u64,
     /// Groups that created a key which existed, under a role that may not change it. Each is an alarm.

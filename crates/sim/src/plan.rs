@@ -209,6 +209,9 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     tuning.checkpoint_interval = dice.millis(100..=15_000);
     // Derived and not drawn, so that every seed goes on naming the same run.
     tuning.scrub_pause = tuning.checkpoint_interval;
+    if tuning.tombstones % 4 == 1 {
+        tuning.device_time_ms_per_s = 4;
+    }
     tuning.backlog_groups_per_s = (tuning.copy_bytes_per_s / 100) as u32;
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning

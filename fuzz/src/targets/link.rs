@@ -8,8 +8,8 @@ use seamline_core::limits::FRAME_BYTES_MAX;
 use seamline_core::protocol::ToServer;
 use seamline_core::{Incarnation, Role, ServerId};
 use seamline_link::{
-    Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, Proxy,
-    ServerIdentity, Token, enrol,
+    Acceptor, Application, Authority, Credentials, DeviceKey, Dialer, Enrolled, Proxy, ServerIdentity, Token,
+    enrol,
 };
 use serde::ser::{Serialize, SerializeTuple, Serializer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, sink};

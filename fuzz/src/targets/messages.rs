@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use seamline_core::protocol::{ToDevice, ToServer};
-use seamline_core::{Moment, ServerId};
+use seamline_core::limits::{
+    GROUP_DOTS_MAX, GROUP_EDITS_MAX, READ_TARGETS_MAX, UPLOAD_FRAME_BYTES_MAX, VALUE_BYTES_MAX,
+};
+use seamline_core::protocol::{Bookmark, Hello, Read, RequestId, ToDevice, ToServer, Upload};
+use seamline_core::{Dot, Edit, LaneId, Moment, Op, Position, RunId, ServerId, WriterId};
 use seamline_server::{Action, Event, PeerDecoder, PeerEncoder};
 
 use super::Target;
@@ -12,14 +15,44 @@ use crate::handheld::Handheld;
 use crate::input::{decode_all, encode_all, join, split};
 use crate::memory::{Memory, Volumes};
 
-pub const TO_SERVER: Target =
-    Target { name: "to_server", seeds: || prefixes(&after_visit().2.to_server), run: to_server };
+pub const TO_SERVER: Target = Target { name: "to_server", seeds: to_server_seeds, run: to_server };
 pub const TO_DEVICE: Target =
     Target { name: "to_device", seeds: || prefixes(&after_visit().2.to_device), run: to_device };
 pub const PEERS: Target = Target { name: "peers", seeds: peer_seeds, run: peers };
 
 fn prefixes<T: serde::Serialize>(messages: &[T]) -> Vec<Vec<u8>> {
     (1..=messages.len()).map(|count| encode_all(&messages[..count])).collect()
+}
+
+/// A real visit, and messages at their limits, which mutation alone would hardly ever build.
+fn to_server_seeds() -> Vec<Vec<u8>> {
+    let visit = after_visit().2.to_server;
+    let Some(ToServer::Hello(hello)) = visit.first().cloned() else {
+        panic!("a visit begins with a greeting")
+    };
+    let (scope, runs) = (hello.shapes[0].shape.scope, Vec::from_iter((0..8).map(RunId)));
+    let edit = |key: usize, op| Edit { scope, key: key.to_string(), op };
+    let write = |key, bytes| edit(key, Op::Write { replaces: Vec::new(), value: vec![7; bytes].into() });
+    let from_each_run = |edits: Vec<Edit>| {
+        let upload = |&run| ToServer::Upload(Upload { run, first: 1, groups: vec![edits.clone()] });
+        Vec::from_iter(runs.iter().map(upload))
+    };
+    let replaces = vec![Dot { writer: WriterId([1; 10]), sequence: 1 }; GROUP_DOTS_MAX];
+    let read = Read { scope, keys: vec!["0".into(); READ_TARGETS_MAX], prefixes: Vec::new(), after: None };
+    let uploads = [
+        vec![write(0, VALUE_BYTES_MAX)],
+        (0..GROUP_EDITS_MAX).map(|key| write(key, 1)).collect(),
+        vec![write(0, 3000), edit(0, Op::Remove { replaces })],
+    ];
+    let greeting = ToServer::Hello(Hello { runs: runs.clone(), ..hello.clone() });
+    let large = uploads.map(|edits| {
+        let read = ToServer::Read(RequestId(1), read.clone());
+        encode_all(&[vec![greeting.clone()], from_each_run(edits), vec![read]].concat())
+    });
+    let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number: 0 };
+    let shown = Some(Bookmark { position, includes: vec![position; UPLOAD_FRAME_BYTES_MAX / 11] });
+    let swollen = encode_all(&[ToServer::Hello(Hello { shown, ..hello })]);
+    prefixes(&visit).into_iter().chain(large).chain([swollen]).collect()
 }
 
 /// A device is not trusted, so here even an error is a failure: it would stop the server.

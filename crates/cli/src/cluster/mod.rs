@@ -12,7 +12,7 @@ mod view;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use seamline_core::{Scope, ServerId, ServerInfo};
 use seamline_link::Proxy;
 use seamline_server::{Order, OrderRefusal};
@@ -109,6 +109,8 @@ enum Change {
         #[arg(long)]
         accept_selling_twice: bool,
     },
+    /// Remove every version of a register, however many and large, without reading it. This cannot be undone
+    RemoveRow { scope: Scope, key: String },
     #[command(flatten)]
     Devices(devices::Command),
 }
@@ -168,6 +170,13 @@ async fn agree(
             let epoch = charter.with_context(|| format!("the cluster has no scope named {scope}"))?.epoch;
             operator.turn_to_host_of(scope);
             Order::ForceSeam(scope, epoch)
+        }
+        Change::RemoveRow { scope, key } => {
+            let is_known = operator.overview().placement.topology.scopes.contains_key(&scope);
+            ensure!(is_known, "the cluster has no scope named {scope}");
+            operator.until_removed(scope, &key).await?;
+            println!("No version of {key:?} is left.");
+            return Ok(None);
         }
         Change::Devices(command) => match devices::order_for(command, operator).await? {
             Some(order) => order,

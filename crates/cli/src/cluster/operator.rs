@@ -81,7 +81,7 @@ impl<'a> Operator<'a> {
     pub async fn ask_every_home(&mut self, call: DeviceCall) -> Result<Vec<DeviceAnswer>> {
         let mut answers = Vec::new();
         for home in self.served_homes() {
-            answers.push(self.ask_home(home, call).await?);
+            answers.push(self.ask_home(home, call.clone()).await?);
         }
         Ok(answers)
     }
@@ -112,6 +112,16 @@ impl<'a> Operator<'a> {
     pub async fn until_accepted(&mut self, home: Scope, through: Dot) -> Result<()> {
         while self.ask_home(home, DeviceCall::Accept(through)).await?
             != DeviceAnswer::Accept(Progress::Agreed)
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Has every version of a register removed, some thousands at a time.
+    pub async fn until_removed(&mut self, scope: Scope, key: &str) -> Result<()> {
+        while self.ask_home(scope, DeviceCall::RemoveRow(key.to_owned())).await?
+            != DeviceAnswer::RemoveRow(Progress::Agreed)
         {
             sleep(POLL_INTERVAL).await;
         }

@@ -12,6 +12,7 @@ mod faults;
 mod gateway;
 mod gateway_changes;
 mod harness;
+mod hostile;
 mod identity;
 mod placement;
 mod races;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rand::Rng;
-use seamline_core::limits::{READ_TARGETS_MAX, STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::limits::{CLAIMS_MAX, STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Bar, Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{Moment, Scope, Topology, codec, key};
@@ -90,13 +90,7 @@ impl<S: Storage> Replica<S> {
         if !self.topology.scopes.contains_key(&read.scope) {
             return Err(ReadError::UnknownScope(read.scope).into());
         }
-        if read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX
-            || codec::encoded_len(&read) > MESSAGE_BYTES_MAX
-        {
-            let reason =
-                format!("a detached read takes at most {READ_TARGETS_MAX} keys and prefixes: split it");
-            return Err(Error::InvalidArgument(reason));
-        }
+        read.check().map_err(|error| Error::InvalidArgument(error.to_string()))?;
         self.check_not_barred()?;
         self.permit().check_read(&read)?;
         let id = RequestId(self.random.random());
@@ -338,7 +332,7 @@ impl<S: Storage> Replica<S> {
         }
         let claims = self.till.take_claims(now);
         let largest_bytes = claims.iter().map(codec::encoded_len).max().unwrap_or(1);
-        for frame in claims.chunks(MESSAGE_BYTES_MAX / largest_bytes) {
+        for frame in claims.chunks(CLAIMS_MAX.min(MESSAGE_BYTES_MAX / largest_bytes)) {
             self.send(now, ToServer::Claims(frame.to_vec()));
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use seamline_core::limits::{KEY_BYTES_MAX, SHAPES_MAX};
 use seamline_core::protocol::{Cut, Stage};
 use seamline_core::rights::{ITEM_PREFIX, Right};
-use seamline_core::{Moment, Row, Shape, key};
+use seamline_core::{Moment, Row, Shape, check_nesting, key};
 
 use super::outbox::{Outbox, Queued};
 use super::{GroupNumber, Replica, Signal};
@@ -45,6 +45,9 @@ impl<S: Storage> Replica<S> {
         if watched.is_none() && self.shapes.iter().len() >= SHAPES_MAX {
             return Err(Error::TooManyShapes);
         }
+        let others = self.shapes.iter().map(|(_, stack)| &stack.shape).filter(|other| **other != shape);
+        check_nesting(others.chain([&shape]))
+            .map_err(|error| Error::InvalidArgument(format!("{error}: unwatch one")))?;
         self.change_shapes(|shapes, batch| shapes.add(shape, interval, batch))
     }
 

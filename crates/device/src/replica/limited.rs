@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::limits::GROUP_BYTES_MAX;
+use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX};
 use seamline_core::protocol::Cut;
 use seamline_core::rights::{ClaimId, Refusal, Right, Want};
 use seamline_core::{Edit, Moment, Scope, codec};
@@ -209,11 +209,11 @@ impl<S: Storage> Replica<S> {
 
     /// Commits the return of these rights' unreserved units, in as few groups as will hold them.
     fn hand_back_rights(&mut self, now: Moment, keys: &[String]) -> Result<Committed<()>, Error> {
-        let mut groups = vec![Vec::new()];
+        let mut groups = vec![Vec::<Edit>::new()];
         let mut bytes = 0;
         for pair in keys.iter().filter_map(|key| self.till.holdings.hand_back_edits(self.identity.home, key))
         {
-            if bytes > GROUP_BYTES_MAX / 4 {
+            if bytes > GROUP_BYTES_MAX / 4 || groups.last().is_some_and(|it| it.len() > GROUP_EDITS_MAX / 2) {
                 groups.push(Vec::new());
                 bytes = 0;
             }

@@ -2,8 +2,9 @@
 
 use std::ops::ControlFlow;
 
+use seamline_core::limits::GROUP_DOTS_MAX;
 use seamline_core::rights::Enrolment;
-use seamline_core::{DeviceId, Dot, Group, Identity, Scope, codec};
+use seamline_core::{DeviceId, Dot, Edit, Group, Identity, Op, Scope, codec, key};
 use serde::{Deserialize, Serialize};
 
 use super::{Clerk, QuarantinedRun, Ruling, Unsold, quarantine, release};
@@ -15,7 +16,7 @@ use crate::event::Context;
 const PAGE_BYTES: usize = 512 << 10;
 
 /// A question about one home's devices, or an order that needs no agreement.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeviceCall {
     /// Which have enrolled?
     Roster,
@@ -29,6 +30,8 @@ pub enum DeviceCall {
     Unsold(DeviceId),
     /// Put that back on sale, if the device is revoked. Repeat it until it is [`Progress::Agreed`].
     Release(DeviceId),
+    /// Remove every version of a register, without reading any. Repeat it until it is [`Progress::Agreed`].
+    RemoveRow(String),
 }
 
 /// The answer to the [`DeviceCall`] of the same name.
@@ -41,6 +44,7 @@ pub enum DeviceAnswer {
     Accept(Progress),
     Unsold(Vec<Unsold>),
     Release(Progress),
+    RemoveRow(Progress),
     /// To any call.
     Refused(DeviceRefusal),
 }
@@ -59,6 +63,8 @@ pub enum DeviceRefusal {
     NotRevoked(DeviceId),
     #[error("device {0} has groups in quarantine, which may be sales: accept or discard those first")]
     HasQuarantine(DeviceId),
+    #[error("keys that start with '$' belong to Seamline, and cannot be removed")]
+    SystemKey,
 }
 
 impl DeviceCall {
@@ -72,6 +78,7 @@ impl DeviceCall {
             Self::Accept(through) => accept(home, through, clerk, context)?,
             Self::Unsold(device) => DeviceAnswer::Unsold(release::unsold(home, device, context)?),
             Self::Release(device) => release::release(home, device, clerk, context)?,
+            Self::RemoveRow(key) => remove_row(home, key, clerk, context)?,
         })
     }
 }
@@ -84,6 +91,19 @@ fn roster(home: Scope, context: &Context) -> Result<Vec<Identity>> {
         Ok(ControlFlow::Continue(()))
     })?;
     Ok(identities)
+}
+
+/// Removes some versions as a device would that had seen them, so hosts converge and concurrent writes survive.
+fn remove_row(scope: Scope, key: String, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+    if key::is_system(&key) {
+        return Ok(DeviceAnswer::Refused(DeviceRefusal::SystemKey));
+    }
+    let replaces = context.state.dots(scope, &key, GROUP_DOTS_MAX)?;
+    if replaces.is_empty() {
+        return Ok(DeviceAnswer::RemoveRow(Progress::Agreed));
+    }
+    clerk.note.get_or_insert(Edit { scope, key, op: Op::Remove { replaces } });
+    Ok(DeviceAnswer::RemoveRow(Progress::Submitted))
 }
 
 fn accept(home: Scope, through: Dot, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {

@@ -7,12 +7,25 @@ use super::Report;
 use crate::shell::Meters;
 use crate::{SeamCondition, SeamStatus};
 
-pub(super) fn render(Report { serving, status, disk, traffic }: &Report, meters: &Meters) -> Result<String> {
+pub(super) fn render(
+    Report { serving, status, disk, traffic, longest_turn_cpu_us }: &Report,
+    meters: &Meters,
+) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("seamline".to_owned()), None)?);
     metrics.gauge("serving", "Whether it takes devices", *serving)?;
     metrics.gauge("repaired", "Whether it holds again all that it ever acknowledged", status.repaired)?;
     metrics.gauge("disk_in_trouble", "Whether its disk keeps it from running", disk.trouble.is_some())?;
     metrics.gauge("sessions", "Connected devices", status.sessions as f64)?;
+    metrics.gauge(
+        "slowed_devices",
+        "Devices lately slowed for passing their budgets",
+        status.slowed.len() as f64,
+    )?;
+    metrics.gauge(
+        "longest_turn_cpu_seconds",
+        "Its dearest recent turn",
+        *longest_turn_cpu_us as f64 / 1e6,
+    )?;
     metrics.gauge("lanes", "How many lanes its cut lists, live or dead", status.lanes as f64)?;
     metrics.gauge("log_bytes", "The size of its lane log", status.log_bytes as f64)?;
     metrics.gauge("placement_version", "The placement that it knows", status.placement as f64)?;

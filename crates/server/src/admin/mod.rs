@@ -63,6 +63,8 @@ pub struct Report {
     pub disk: DiskReport,
     /// What it has sent to its peers since it started.
     pub traffic: Traffic,
+    /// The most processor time that one turn has taken in the last second or two. Every device waits for a turn.
+    pub longest_turn_cpu_us: u64,
 }
 
 type Failure = (StatusCode, String);

@@ -41,6 +41,7 @@ struct Slot {
 /// Some of a shape's changes.
 pub(super) struct Recent {
     pub rows: Vec<KeyedRow>,
+    pub bytes: usize,
     /// If there were too many, the cut at which they stop.
     pub stopped_at: Option<Stamp>,
 }
@@ -109,17 +110,17 @@ impl Changes {
     pub fn since(&self, since: Stamp, bytes_max: usize) -> Recent {
         assert!(self.reaches(since), "a cut with changes missing would show part of a group");
         if self.latest_stamp().is_none_or(|latest| latest <= since) {
-            return Recent { rows: Vec::new(), stopped_at: None };
+            return Recent { rows: Vec::new(), bytes: 0, stopped_at: None };
         }
         let (mut rows, mut bytes, mut through) = (Vec::new(), 0, since);
         for slot in self.slots.range(self.slots.partition_point(|slot| slot.stamp <= since)..) {
             if bytes > bytes_max && slot.stamp > through {
-                return Recent { rows, stopped_at: Some(through) };
+                return Recent { rows, bytes, stopped_at: Some(through) };
             }
             rows.extend(slot.row.clone());
             (bytes, through) = (bytes + slot.bytes, slot.stamp);
         }
-        Recent { rows, stopped_at: None }
+        Recent { rows, bytes, stopped_at: None }
     }
 
     /// The index of a key's slot.

@@ -12,6 +12,10 @@ use crate::disk::Result;
 use crate::event::Context;
 use crate::{SessionId, Wait};
 
+/// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,
+/// a shape at a time, so that every message fits a frame.
+const CUT_BYTES_MAX: usize = 4 << 20;
+
 pub(super) struct Feed {
     session: SessionId,
     pub home: Scope,
@@ -31,6 +35,8 @@ pub(super) struct Feed {
     /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
     pub due_at: Option<Moment>,
     pub is_scanning: bool,
+    /// How many rows its shapes have taken from the wake.
+    pub reached_back_rows: usize,
 }
 
 /// Why a feed stopped.
@@ -57,6 +63,7 @@ impl Feed {
             news_at: None,
             due_at: None,
             is_scanning: false,
+            reached_back_rows: 0,
         }
     }
 
@@ -81,8 +88,19 @@ impl Feed {
     ) -> Served {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
+        let mut room_bytes = CUT_BYTES_MAX;
         for (&id, follower) in &mut self.followers {
-            match follower.next(watches.get(&follower.shape), context.state, latest, page_bytes) {
+            if room_bytes == 0 {
+                is_whole = false;
+                break;
+            }
+            match follower.next(
+                watches.get(&follower.shape),
+                context.state,
+                latest,
+                page_bytes,
+                &mut room_bytes,
+            ) {
                 Next::Ready(rows) => {
                     ready.push((id, rows));
                     continue;

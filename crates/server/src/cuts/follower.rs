@@ -90,14 +90,23 @@ impl Follower {
         self.pass.is_some()
     }
 
-    /// What the device needs next, short of a scan.
-    pub fn next(&mut self, watch: &Watch, state: &State, latest: &Age, bytes_max: usize) -> Next {
+    /// What the device needs next, short of a scan. It takes from `room_bytes`, and rows that use that up are staged.
+    pub fn next(
+        &mut self,
+        watch: &Watch,
+        state: &State,
+        latest: &Age,
+        bytes_max: usize,
+        room_bytes: &mut usize,
+    ) -> Next {
         let needs_scan = self.needs_scan(watch);
         let Some(since) = self.since.as_mut().filter(|_| !needs_scan) else { return Next::Scan };
         let is_long = since.stamp.0 + RECENT_STAMPS < latest.stamp.0;
         let bytes_max = if is_long { bytes_max / STAGED_PAGE_DIVISOR } else { bytes_max };
         let recent = watch.changes.since(since.stamp, bytes_max);
-        let Some(stamp) = recent.stopped_at else { return Next::Ready(recent.rows) };
+        *room_bytes = room_bytes.saturating_sub(recent.bytes);
+        let stopped_at = recent.stopped_at.or((*room_bytes == 0).then_some(latest.stamp));
+        let Some(stamp) = stopped_at else { return Next::Ready(recent.rows) };
         // What this cut includes of other hosts' is no longer known. So a device that is cut off again and again
         // resumes on each host from where that one had brought it.
         *since = Age { stamp, bookmark: Arc::new(state.advance_bookmark(&since.bookmark, stamp)) };

@@ -19,10 +19,10 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 pub(crate) use reads::{ReadMessage, Reads, read_page};
-use seamline_core::limits::{KEY_BYTES_MAX, SHAPES_MAX};
+use seamline_core::limits::SHAPES_MAX;
 use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
 use seamline_core::rights::RIGHT_PREFIX;
-use seamline_core::{Moment, Scope, WriterId};
+use seamline_core::{Moment, OverLimit, Scope, Shape, WriterId, check_nesting};
 
 use self::feed::Feed;
 use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
@@ -41,6 +41,8 @@ const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 const SCAN_PAGES_PER_POLL: usize = 2;
 /// However little a scan finds, it counts as this fraction of a page.
 const SHORT_SCANS_PER_PAGE: usize = 16;
+/// Once a greeting has taken this many rows from the wake, its other shapes are scanned, a page at a time.
+const REACHED_BACK_ROWS_MAX: usize = 1 << 16;
 
 pub(crate) struct Cuts {
     feeds: BTreeMap<SessionId, Feed>,
@@ -74,9 +76,11 @@ impl Cuts {
         &mut self,
         session: SessionId,
         home: Scope,
-        writers: Vec<WriterId>,
+        mut writers: Vec<WriterId>,
         context: &Context,
     ) -> Result<()> {
+        writers.sort_unstable();
+        writers.dedup();
         let mut feed = Feed::new(session, home, writers, context.now);
         for &writer in &feed.writers {
             self.listeners.entry(writer).or_default().push(session);
@@ -115,7 +119,7 @@ impl Cuts {
         let overlaps = |prefix: &&str| shape.covers(shape.scope, prefix) || shape.prefix.starts_with(prefix);
         if !context.topology.can_watch(feed.home, shape.scope) {
             return Err(format!("a device of {} cannot watch scope {}", feed.home, shape.scope));
-        } else if shape.prefix.len() > KEY_BYTES_MAX || UNWATCHABLE_PREFIXES.iter().any(overlaps) {
+        } else if UNWATCHABLE_PREFIXES.iter().any(overlaps) {
             return Err("that prefix cannot be watched".into());
         } else if feed
             .followers
@@ -132,11 +136,25 @@ impl Cuts {
             feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
         if let Some(since) =
             follower.since().filter(|&since| context.state.horizon(follower.shape.scope) <= since)
+            && feed.reached_back_rows < REACHED_BACK_ROWS_MAX
         {
-            self.watches.reach_back(&follower.shape, since, &self.wake);
+            let rows = self.watches.reach_back(&follower.shape, since, &self.wake);
+            feed.reached_back_rows += rows;
+            context.state.meter.count(rows, 0);
         }
         self.serve_by(session, context.now);
         Ok(())
+    }
+
+    /// Checks that a feed's shapes would not be nested too deep with one more.
+    pub fn check_nesting(
+        &self,
+        session: SessionId,
+        id: ShapeId,
+        shape: &Shape,
+    ) -> std::result::Result<(), OverLimit> {
+        let others = self.feeds[&session].followers.iter().filter(|(other, _)| **other != id);
+        check_nesting(others.map(|(_, follower)| &follower.shape).chain([shape]))
     }
 
     pub fn unwatch(&mut self, session: SessionId, id: ShapeId, now: Moment) {
@@ -190,7 +208,12 @@ impl Cuts {
         for row in &applied.rows {
             watches.record(row, stamp, &mut notify);
         }
-        self.wake.push(stamp, applied.rows.clone(), self.tuning.recent_bytes);
+        if applied.unread.is_empty() {
+            self.wake.push(stamp, applied.rows.clone(), self.tuning.recent_bytes);
+        } else {
+            applied.unread.iter().for_each(|row| watches.forget_row(row.scope, &row.key, stamp, &mut notify));
+            self.wake = Wake::default();
+        }
         for dot in &applied.marks {
             for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
                 let feed = feeds.get_mut(&session).expect("listeners have feeds");

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
-use seamline_core::{Dot, Moment, Position, ServerId, WriterId, codec};
+use seamline_core::{Dot, Moment, Position, Row, ServerId, WriterId, key};
 use serde::{Deserialize, Serialize};
 
 use super::Cuts;
@@ -23,6 +23,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(600);
 const ATTEMPTS_MAX: usize = 6;
 /// How many other servers' reads may wait here for a cut.
 const GUESTS_MAX: usize = 4096;
+/// How many pages' worth of those is answered in one poll. Live traffic goes in between.
+const GUEST_PAGES_PER_POLL: usize = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ReadMessage {
@@ -122,18 +124,22 @@ impl Reads {
     }
 
     /// Moves every read along as far as it can go. Hosts that are present get asked first.
+    /// Returns whether it left some for the next poll.
     pub fn poll(
         &mut self,
         is_present: impl Fn(ServerId) -> bool,
         cuts: &mut Cuts,
         context: &mut Context,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (now, state) = (context.now, context.state);
         self.guests.retain(|guest| now < guest.until && state.hosts(guest.read.scope));
+        let (read_bytes, bytes_max) = (state.meter.start(), GUEST_PAGES_PER_POLL * self.page_bytes);
         if let Some(at) = state.position() {
-            let ready: Vec<_> =
-                self.guests.extract_if(.., |guest| context.await_position(guest.id.after)).collect();
-            for Guest { from, id, read, writers, .. } in ready {
+            while read_bytes() < bytes_max
+                && let Some(ready) =
+                    self.guests.iter().position(|guest| context.await_position(guest.id.after))
+            {
+                let Guest { from, id, read, writers, .. } = self.guests.remove(ready);
                 let page = read_marked_page(&read, &writers, state, self.page_bytes)?;
                 context.tell_peer(from, ReadMessage::Answer { id, page, at }.into());
             }
@@ -163,12 +169,13 @@ impl Reads {
             (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
             true
         });
-        Ok(())
+        Ok(read_bytes() >= bytes_max)
     }
 }
 
 /// A page that says how much it has of the asking device's own groups.
 fn read_marked_page(read: &Read, writers: &[WriterId], state: &State, page_bytes: usize) -> Result<Page> {
+    state.meter.count(writers.len(), 0);
     let mark = |&writer| Ok(Dot { writer, sequence: state.last_merged(read.scope, writer)? });
     Ok(Page {
         marks: writers.iter().map(mark).collect::<Result<_>>()?,
@@ -178,30 +185,28 @@ fn read_marked_page(read: &Read, writers: &[WriterId], state: &State, page_bytes
 
 /// Reads in key order until the page is full, so that the next page can start where this one stops.
 pub(crate) fn read_page(read: &Read, state: &State, page_bytes: usize) -> Result<Page> {
-    let keys = read.keys.iter().map(|key| (key.as_str(), false));
-    let mut targets: Vec<_> =
-        keys.chain(read.prefixes.iter().map(|prefix| (prefix.as_str(), true))).collect();
-    targets.sort_unstable();
-
-    // Targets may overlap, so the page ends at the lowest key at which any of them was cut short.
+    // The system keys lie in the midst of the empty prefix, so the page ends at the lowest key at which any target
+    // was cut short.
     let mut rows = BTreeMap::new();
     let mut limit: Option<String> = None;
-    let mut bytes = 0;
-    for (target, is_prefix) in targets {
+    let read_bytes = state.meter.start();
+    for (target, kind) in distinct_targets(read) {
         if limit.as_deref().is_some_and(|limit| target > limit) {
             break;
         }
-        let mut add = |key: &str, row: seamline_core::Row| {
-            bytes += key.len() + codec::encoded_len(&row);
+        let mut add = |key: &str, row: Row| {
             if !row.is_empty() {
                 rows.insert(key.to_owned(), row);
             }
-            if bytes >= page_bytes && limit.as_deref().is_none_or(|limit| key < limit) {
+            if read_bytes() < page_bytes {
+                return ControlFlow::Continue(());
+            }
+            if limit.as_deref().is_none_or(|limit| key < limit) {
                 limit = Some(key.to_owned());
             }
-            if bytes >= page_bytes { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            ControlFlow::Break(())
         };
-        if is_prefix {
+        if kind == Kind::Prefix {
             state.scan(read.scope, target, read.after.as_deref(), |stored| {
                 Ok(add(stored.key, stored.decode()?))
             })?;
@@ -211,4 +216,47 @@ pub(crate) fn read_page(read: &Read, state: &State, page_bytes: usize) -> Result
     }
     let rows = rows.into_iter().take_while(|(key, _)| limit.as_ref().is_none_or(|limit| key <= limit));
     Ok(Page { rows: rows.map(Arc::new).collect(), stopped_at: limit, marks: Vec::new() })
+}
+
+/// A prefix sorts before the key that it equals, which it covers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Prefix,
+    Key,
+}
+
+/// A read's keys and prefixes in order, less those that another covers, so that no row is read twice.
+fn distinct_targets(read: &Read) -> Vec<(&str, Kind)> {
+    let keys = read.keys.iter().map(|key| (key.as_str(), Kind::Key));
+    let mut targets: Vec<_> =
+        keys.chain(read.prefixes.iter().map(|prefix| (prefix.as_str(), Kind::Prefix))).collect();
+    targets.sort_unstable();
+    targets.dedup();
+    let mut around: Vec<&str> = Vec::new();
+    targets.retain(|&(target, kind)| {
+        around.retain(|prefix| target.starts_with(prefix));
+        let is_covered = around.iter().any(|prefix| key::has_prefix(target, prefix));
+        if !is_covered && kind == Kind::Prefix {
+            around.push(target);
+        }
+        !is_covered
+    });
+    targets
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_row_is_in_two_targets() {
+        let targets = |keys: &[&str], prefixes: &[&str]| {
+            let strings = |all: &[&str]| all.iter().map(|&it| it.to_owned()).collect();
+            let scope = "north".parse().unwrap();
+            let read = Read { scope, keys: strings(keys), prefixes: strings(prefixes), after: None };
+            distinct_targets(&read).into_iter().map(|(target, _)| target).collect::<Vec<_>>().join(" ")
+        };
+        assert_eq!(targets(&["b", "b", "a/1", "a/"], &["a/", "a/", "a/1", "ba"]), "a/ b ba");
+        assert_eq!(targets(&["!", "$item/a", "$open/a", "z"], &["", "$item/", "y"]), " $item/ $open/a");
+    }
 }

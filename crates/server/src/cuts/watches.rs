@@ -97,13 +97,15 @@ impl Watches {
     }
 
     /// Makes a shape's changes reach back to a cut, if the wake still has those before the ones that it kept.
-    pub fn reach_back(&mut self, shape: &Shape, since: Stamp, wake: &Wake) {
-        let changes = &mut self.get_mut(shape).changes;
+    /// Returns how many rows it went through.
+    pub fn reach_back(&mut self, shape: &Shape, since: Stamp, wake: &Wake) -> usize {
+        let (changes, mut rows) = (&mut self.get_mut(shape).changes, 0);
         if !changes.reaches(since)
             && let Some(older) = wake.changes(shape, since)
         {
-            changes.reach_back(since, older);
+            changes.reach_back(since, older.inspect(|_| rows += 1));
         }
+        rows
     }
 
     /// Whether to look back for a shape's changes after a cut. A lone watcher is better off with a pass, which it can
@@ -149,8 +151,23 @@ impl Watches {
         for watch in
             self.scopes.get_mut(&scope).into_iter().flat_map(|watches| watches.by_prefix.values_mut())
         {
-            (watch.changes, watch.look_back) = (Changes::new(stamp), None);
-            watch.watchers.keys().for_each(|&(session, _)| notify(session, Duration::ZERO));
+            watch.forget(stamp, notify);
+        }
+    }
+
+    /// The same, for just the shapes that cover a row whose change cannot be recorded.
+    pub fn forget_row(
+        &mut self,
+        scope: Scope,
+        key: &str,
+        stamp: Stamp,
+        notify: &mut impl FnMut(SessionId, Duration),
+    ) {
+        let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(&scope) else { return };
+        for prefix in prefixes_of(key, lengths) {
+            if let Some(watch) = by_prefix.get_mut(prefix).filter(|it| it.changes.complete_since() < stamp) {
+                watch.forget(stamp, notify);
+            }
         }
     }
 
@@ -164,8 +181,7 @@ impl Watches {
     ) {
         let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(scope) else { return };
         let key = &row.0;
-        let prefixes = lengths.keys().filter_map(|&length| key.get(..length));
-        for prefix in prefixes.filter(|prefix| key::has_prefix(key, prefix)) {
+        for prefix in prefixes_of(key, lengths) {
             let Some(watch) = by_prefix.get_mut(prefix) else { continue };
             let is_urgent = is_awaited(key, &row.1);
             if is_urgent || watch.changes.latest_stamp() < Some(stamp) {
@@ -180,6 +196,12 @@ impl Watches {
 }
 
 impl Watch {
+    fn forget(&mut self, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
+        self.changes = Changes::new(stamp);
+        self.look_back = None;
+        self.watchers.keys().for_each(|&(session, _)| notify(session, Duration::ZERO));
+    }
+
     fn look_back(
         &mut self,
         shape: &Shape,
@@ -220,6 +242,12 @@ impl Watch {
             self.overflowed_at = self.overflowed_at.max(self.changes.complete_since());
         }
     }
+}
+
+/// The prefixes that select a key, of those lengths that any shape has.
+fn prefixes_of<'a>(key: &'a str, lengths: &BTreeMap<usize, usize>) -> impl Iterator<Item = &'a str> {
+    let prefixes = lengths.range(..=key.len()).filter_map(|(&length, _)| key.get(..length));
+    prefixes.filter(|prefix| key::has_prefix(key, prefix))
 }
 
 /// A customer may be waiting for a new right, here, or for a recalled one, elsewhere.

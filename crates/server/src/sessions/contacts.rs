@@ -33,6 +33,8 @@ pub struct Presence {
     pub is_ahead: bool,
     /// Whether it is being caught up on a shape, a page at a time.
     pub is_catching_up: bool,
+    /// Whether its messages are being held, because it is over its budget.
+    pub is_slowed: bool,
     /// The groups that it has uploaded, and has no receipt for.
     pub unreceived_groups: usize,
     /// Its claims that no seam has answered.
@@ -75,6 +77,7 @@ impl Sessions {
             holder,
             is_ahead: matches!(session.phase, Phase::Waiting(_)),
             is_catching_up: self.cuts.is_catching_up(id),
+            is_slowed: self.budgets.is_holding(id),
             unreceived_groups: self.uploads.unreceived_groups(id),
             claims: holder.map_or(0, |holder| seams.open_claims(holder)),
             reads: self.reads.under_way(id) + self.cuts.waiting_answers(id),

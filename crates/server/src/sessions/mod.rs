@@ -8,15 +8,14 @@ mod admission;
 mod backlogs;
 mod contacts;
 mod forgers;
+mod pacing;
 mod uploads;
 mod uses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::limits::{
-    DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READ_TARGETS_MAX, READS_MAX, RUNS_MAX,
-};
+use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec};
 
@@ -24,6 +23,7 @@ use self::contacts::Departures;
 pub use self::contacts::{Contact, Presence};
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
+use crate::budget::{Budgets, Cost};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
 use crate::event::{Context, TICK_INTERVAL};
@@ -42,6 +42,7 @@ pub(crate) struct Sessions {
     cuts: Cuts,
     reads: Reads,
     allowances: Allowances,
+    budgets: Budgets,
     departures: Departures,
     reassured_at: Moment,
 }
@@ -102,6 +103,7 @@ impl Sessions {
             waiting: BTreeSet::new(),
             uploads: Uploads::new(Clerk::new(lane), tuning),
             allowances: Allowances::default(),
+            budgets: Budgets::new(tuning),
             departures: Departures::default(),
             reassured_at: Moment::default(),
             cuts: Cuts::new(tuning.clone()),
@@ -156,6 +158,7 @@ impl Sessions {
             self.departures.note(&session);
         }
         self.waiting.remove(&id);
+        self.budgets.close(id);
         self.uploads.close(id);
         self.cuts.close(id);
     }
@@ -193,17 +196,6 @@ impl Sessions {
         }
     }
 
-    pub fn on_message(
-        &mut self,
-        id: SessionId,
-        message: ToServer,
-        seams: &mut Seams,
-        context: &mut Context,
-    ) -> disk::Result<()> {
-        let outcome = self.dispatch(id, message, seams, context);
-        self.settle(id, outcome, context)
-    }
-
     fn settle(
         &mut self,
         id: SessionId,
@@ -229,7 +221,6 @@ impl Sessions {
         context: &mut Context,
     ) -> Result<(), Trouble> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        session.heard_at = context.now;
         match (&session.phase, message) {
             (_, ToServer::Heartbeat) => {}
             (Phase::Connected, ToServer::Hello(hello))
@@ -253,6 +244,7 @@ impl Sessions {
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
                 context.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
+                self.cuts.check_nesting(id, shape_id, &shape).map_err(|error| error.to_string())?;
                 let watched = Watched { id: shape_id, shape, interval, held: false, staged: None };
                 self.cuts.watch(id, watched, None, context)?;
             }
@@ -287,8 +279,8 @@ impl Sessions {
         context: &mut Context,
     ) -> Result<(), Trouble> {
         let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
-        if under_way >= READS_MAX || read.keys.len() + read.prefixes.len() > READ_TARGETS_MAX {
-            return Err("too many detached reads, or too many keys in one".into());
+        if under_way >= READS_MAX {
+            return Err("too many detached reads".into());
         }
         match context.topology.permit(&self.sessions[&id].identity).check_read(&read) {
             Ok(()) => self.reads.start((id, request), read, &mut self.cuts, context)?,
@@ -312,9 +304,6 @@ impl Sessions {
         let open = Phase::Open(HolderId::of_life(session.identity.device, hello.life));
         let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, open) else { unreachable!() };
         self.waiting.remove(&id);
-        if hello.runs.len() > RUNS_MAX {
-            return Err(format!("a device may upload {RUNS_MAX} runs on one connection").into());
-        }
         if hello.late_runs > 0 && !context.topology.incarnation.is_restored() {
             return Err("no run is late in a cluster that was never restored".into());
         }
@@ -358,14 +347,14 @@ impl Sessions {
         self.uploads.on_cut(context);
         self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);
+        self.budgets.surcharge(&applied.surcharges, context.now);
         self.cuts.on_cut(applied, context);
         self.open_waiting(context)
     }
 
     fn open_waiting(&mut self, context: &mut Context) -> disk::Result<()> {
         for id in self.waiting.clone() {
-            let outcome = self.try_to_open(id, context);
-            self.settle(id, outcome, context)?;
+            self.charged(id, context, |sessions, context| sessions.try_to_open(id, context))?;
         }
         Ok(())
     }
@@ -376,17 +365,25 @@ impl Sessions {
         is_present: impl Fn(ServerId) -> bool,
         context: &mut Context,
     ) -> disk::Result<Option<Moment>> {
-        self.reads.poll(is_present, &mut self.cuts, context)?;
-        self.cuts.poll(context)
+        let has_more = self.reads.poll(is_present, &mut self.cuts, context)?;
+        let cuts_at = self.cuts.poll(context)?;
+        Ok(if has_more { Some(context.now) } else { cuts_at })
     }
 
-    /// Notes what is going out, since any message does for a heartbeat.
+    /// Notes what is going out, since any message does for a heartbeat, and a device pays for what it fetches.
     pub fn on_sent(&mut self, actions: &[Action], now: Moment) {
         for action in actions {
             if let Action::Device(id, message) = action
                 && let Some(session) = self.sessions.get_mut(id)
             {
                 session.told_at = now;
+                if let ToDevice::Read(_, Ok(page)) = message {
+                    self.budgets.charge(
+                        session.identity.device,
+                        Cost::of_bytes(codec::encoded_len(page)),
+                        now,
+                    );
+                }
                 if let (ToDevice::Refused(refused), Phase::Open(holder)) = (message, &session.phase) {
                     self.allowances.on_refused(session.identity.device, *holder, refused);
                 }
@@ -414,6 +411,8 @@ impl Sessions {
         }
         self.cuts.tick(context);
         self.allowances.tick(now);
+        self.budgets.tick(now);
+        self.reassure_held(context);
         self.open_waiting(context)
     }
 }

@@ -11,6 +11,7 @@ use seamline_link::EnrolRefusal;
 
 use super::inbox::{Input, Inputs};
 use super::recovery::{self, Recovery};
+use super::turns::Turns;
 use super::{Meters, OperatorAnswer, OperatorCall};
 use crate::admin::Report;
 use crate::disk::{Result, Volume};
@@ -42,6 +43,7 @@ pub(super) struct Driver<'a> {
     pub recovery: &'a mut Recovery,
     pub peers: &'a mut PeerLinks,
     pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
+    pub turns: Turns,
     pub replies: HashMap<SessionId, Reply>,
 }
 
@@ -67,8 +69,9 @@ impl Driver<'_> {
             }
             let took = self.clock.now() - began_at;
             self.meters.turns.observe(took.as_secs_f64());
+            let cpu = self.turns.end(began_at);
             if took > SLOW_TURN {
-                tracing::warn!(?took, "a slow turn kept every device waiting");
+                tracing::warn!(?took, ?cpu, "a slow turn kept every device waiting");
             }
             self.server.probe().enter(Phase::Inbox);
             let turn = inputs.take(wake_at - self.clock.now());
@@ -167,6 +170,7 @@ impl Driver<'_> {
     fn report(&self) -> Report {
         let status = self.server.status(self.clock.now());
         let (disk, traffic) = (self.recovery.report().clone(), self.peers.traffic());
-        Report { serving: status.condition == Condition::Serving, status, disk, traffic }
+        let longest_turn_cpu_us = self.turns.longest_cpu().as_micros() as u64;
+        Report { serving: status.condition == Condition::Serving, status, disk, traffic, longest_turn_cpu_us }
     }
 }

@@ -13,6 +13,7 @@ mod driver;
 mod inbox;
 mod meters;
 mod recovery;
+mod turns;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -162,7 +163,16 @@ fn keep_running(
                     |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, inbox, meters)?));
                 let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
                 let (recovery, peers, replies) = (&mut recovery, &mut peers, Default::default());
-                let driver = Driver { server, clock, meters, recovery, peers, syncs, replies };
+                let driver = Driver {
+                    server,
+                    clock,
+                    meters,
+                    turns: turns::Turns::start(),
+                    recovery,
+                    peers,
+                    syncs,
+                    replies,
+                };
                 io::Result::Ok(driver.run(inputs, &mut on_serving))
             })?,
             Err(failure) => Err(failure),

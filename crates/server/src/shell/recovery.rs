@@ -127,7 +127,15 @@ impl Recovery {
             Input::Opened(_, reply, _) => send_away(&reply),
             Input::Report(reply) => {
                 let (status, disk) = (Status::without_a_disk(self.settings.id), self.report.clone());
-                reply.send(Report { serving: false, status, disk, traffic: Traffic::default() }).ok();
+                reply
+                    .send(Report {
+                        serving: false,
+                        status,
+                        disk,
+                        traffic: Traffic::default(),
+                        longest_turn_cpu_us: 0,
+                    })
+                    .ok();
             }
             Input::Operator(_, OperatorCall::Health, reply) => {
                 let status = Status::without_a_disk(self.settings.id);

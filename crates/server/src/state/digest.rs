@@ -23,21 +23,33 @@ pub(crate) struct Sum {
 }
 
 impl Sum {
+    fn of(key: &[u8], value: &[u8]) -> Self {
+        Self { hash: xxh3_64_with_seed(value, xxh3_64(key)), bytes: (key.len() + value.len()) as u64 }
+    }
+
     pub fn add(&mut self, key: &[u8], value: &[u8]) {
-        self.hash = self.hash.wrapping_add(xxh3_64_with_seed(value, xxh3_64(key)));
-        self.bytes = self.bytes.wrapping_add((key.len() + value.len()) as u64);
+        self.add_sum(Self::of(key, value));
     }
 
     pub fn subtract(&mut self, key: &[u8], value: &[u8]) {
-        self.hash = self.hash.wrapping_sub(xxh3_64_with_seed(value, xxh3_64(key)));
-        self.bytes = self.bytes.wrapping_sub((key.len() + value.len()) as u64);
+        self.subtract_sum(Self::of(key, value));
+    }
+
+    pub fn add_sum(&mut self, other: Self) {
+        self.hash = self.hash.wrapping_add(other.hash);
+        self.bytes = self.bytes.wrapping_add(other.bytes);
+    }
+
+    pub fn subtract_sum(&mut self, other: Self) {
+        self.hash = self.hash.wrapping_sub(other.hash);
+        self.bytes = self.bytes.wrapping_sub(other.bytes);
     }
 }
 
 impl Digest {
     /// The sum that a key of the store counts in.
     pub(super) fn sum_for(&mut self, scope: Scope, stored: &[u8]) -> &mut Sum {
-        if layout::is_row(scope, stored) { &mut self.rows } else { &mut self.marks }
+        if layout::is_mark(scope, stored) { &mut self.marks } else { &mut self.rows }
     }
 
     /// The size of the scope's live data, before compression.

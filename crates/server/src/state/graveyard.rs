@@ -4,12 +4,12 @@
 //! device what was removed. So each scope keeps a fixed number, in a ring: a new one pushes the oldest out, with
 //! no scan, no clock, and no waiting for an absent device. One that missed more gets its shapes afresh.
 
-use seamline_core::{Row, Scope, codec};
+use seamline_core::{Scope, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Stamp;
 use super::layout::{self, Changes};
-use crate::disk::{Result, Snapshot};
+use crate::disk::{Result, Snapshot, Volume};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Graveyard {
@@ -36,7 +36,9 @@ impl Graveyard {
             let slot = layout::grave(scope, self.buried % capacity);
             if let Some((removed_at, old_key)) = layout::load::<(Stamp, String)>(store, &slot)? {
                 let row = layout::row(scope, &old_key);
-                if layout::load::<(Stamp, Row)>(store, &row)?.is_some_and(|(at, _)| at == removed_at) {
+                let stamp_of = |value: Vec<u8>| codec::decode_front(&value).map(|(stamp, _)| stamp);
+                let changed_at = store.get(&row)?.map(stamp_of).transpose();
+                if changed_at.map_err(Volume::State.damaged())? == Some(removed_at) {
                     self.horizon = self.horizon.max(removed_at);
                     changes.push((row, None));
                 }

@@ -72,7 +72,7 @@ impl ScopeSnapshot {
         let from = [after, &[0]].concat().max(first);
         let (mut entries, mut bytes, mut through, mut outcome) = (Entries::new(), 0, None, Ok(()));
         self.store.scan(&from, &end, &mut |key, value| {
-            match portable(self.scope, key, value) {
+            match portable(&*self.store, self.scope, key, value) {
                 Ok(value) => entries.extend(value.map(|value| (key.to_vec().into(), value.to_vec().into()))),
                 Err(error) => outcome = Err(error),
             }
@@ -115,12 +115,17 @@ impl Recount {
 }
 
 /// A stored value without its stamp; nothing for a tombstone.
-fn portable<'a>(scope: Scope, key: &'a [u8], value: &'a [u8]) -> Result<Option<&'a [u8]>> {
+fn portable<'a>(
+    store: &'a dyn Snapshot,
+    scope: Scope,
+    key: &'a [u8],
+    value: &'a [u8],
+) -> Result<Option<&'a [u8]>> {
     if !layout::is_row(scope, key) {
         return Ok(Some(value));
     }
-    let stored = StoredRow::parse(layout::row_key(scope, key), value)?;
-    Ok((!stored.decode()?.is_empty()).then_some(stored.encoded))
+    let stored = StoredRow::parse(store, scope, layout::row_key(scope, key), value)?;
+    Ok((!stored.is_tombstone()?).then_some(stored.encoded))
 }
 
 impl State {

@@ -9,6 +9,7 @@
 //! | `kept/<scope>` | how far a scope is from being hosted: see [`super::kept`] |
 //! | `/<scope>/r<key>` | a row, and the stamp of its last change |
 //! | `/<scope>/m<writer>` | a mark |
+//! | `/<scope>/o<key>…`, `p<key>…`, `q<key>…` | the three [`Part`]s of a version that has [spilled](super::spill) |
 //! | `/<scope>/t<slot>` | a tombstone that waits to be collected |
 //! | `/<scope>/u<key in the store>` | a mark or row of a [spare](super::spare) |
 
@@ -48,6 +49,26 @@ pub(super) fn rows_end(scope: Scope, prefix: &str) -> Vec<u8> {
     end
 }
 
+/// The entries of a spilled version.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(super) enum Part {
+    Stub = b'o',
+    Place = b'p',
+    Value = b'q',
+}
+
+/// No byte of a row's key is `0xff`, so no row's parts lie among another's.
+pub(super) fn part(scope: Scope, part: Part, key: &str, name: &[u8]) -> Vec<u8> {
+    [b"/", scope.as_str().as_bytes(), &[b'/', part as u8], key.as_bytes(), &[0xff, 0], name].concat()
+}
+
+/// The range of a row's [`Part::Place`]s.
+pub(super) fn places(scope: Scope, key: &str) -> (Vec<u8>, Vec<u8>) {
+    let end = [key.as_bytes(), &[0xff, 1]].concat();
+    (part(scope, Part::Place, key, &[]), in_scope(scope, Part::Place as u8, &end))
+}
+
 pub(super) fn mark(scope: Scope, writer: WriterId) -> Vec<u8> {
     in_scope(scope, b'm', &writer.0)
 }
@@ -69,9 +90,14 @@ pub(super) fn is_row(scope: Scope, stored: &[u8]) -> bool {
     stored[scope.as_str().len() + 2] == b'r'
 }
 
+pub(super) fn is_mark(scope: Scope, stored: &[u8]) -> bool {
+    stored[scope.as_str().len() + 2] == b'm'
+}
+
+/// A row's parts count too.
 pub(super) fn is_mark_or_row(scope: Scope, stored: &[u8]) -> bool {
     let rest = stored.strip_prefix(b"/").and_then(|rest| rest.strip_prefix(scope.as_str().as_bytes()));
-    matches!(rest, Some([b'/', b'm' | b'r', ..]))
+    matches!(rest, Some([b'/', b'm' | b'o'..=b'r', ..]))
 }
 
 /// The range of keys that a copy of a scope consists of.

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use seamline_core::protocol::KeyedRow;
 use seamline_core::rights::TWICE_PREFIX;
-use seamline_core::{Dot, Edit, Group, Row, Scope, WriterId, codec};
+use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec};
 
+use super::large::{Surcharge, Unread};
 use super::layout::{self, Changes};
 use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, late, uses};
 use crate::disk::Result;
@@ -23,6 +24,9 @@ const CACHED_MARKS_MAX: usize = 1 << 18;
 pub(crate) struct Applied {
     /// The rows' new values, in order of scope and key.
     pub rows: Vec<(Scope, KeyedRow)>,
+    /// The rows that changed too, but were too large to be among those. None is a system row.
+    pub unread: Vec<Unread>,
+    pub surcharges: Vec<Surcharge>,
     /// The marks that advanced in their writers' homes.
     pub marks: Vec<Dot>,
     /// The scopes whose devices must be sent their shapes afresh.
@@ -58,6 +62,7 @@ impl State {
                 applied.double_spends += u64::from(self.merge_edit(dot, edit, &mut rows)?);
             }
         }
+        let spilled = self.settle_spills(&mut rows, &mut applied)?;
         applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
 
         let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
@@ -68,6 +73,7 @@ impl State {
                 applied.mended.push(rows[0].0);
             }
         }
+        changes.extend(spilled);
         self.change_marks(marks, &mut changes);
         Ok((applied, changes))
     }
@@ -118,13 +124,29 @@ impl State {
 
     /// Returns whether the edit used a unit of a right for a second time, or says that one is out on two rights.
     fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
-        let may_be_lost = uses::may_be_lost(&edit.key, self.incarnation);
-        let is_list = edit.key.starts_with(TWICE_PREFIX);
-        let row = self.changing_row(edit.scope, edit.key, rows)?;
-        let is_out_twice = is_list && uses::lists_more_twice(row, &edit.op);
-        let twice = uses::merge(row, dot, &edit.op, may_be_lost);
+        let is_twice;
+        match rows.entry((edit.scope, edit.key)) {
+            Entry::Occupied(mut entry) => {
+                let mut row = std::mem::take(entry.get_mut());
+                is_twice = self.merge_op(entry.key(), &mut row, dot, &edit.op)?;
+                entry.insert(row);
+            }
+            Entry::Vacant(entry) => {
+                let mut row = self.take_out_row(edit.scope, &entry.key().1)?;
+                is_twice = self.merge_op(entry.key(), &mut row, dot, &edit.op)?;
+                entry.insert(row);
+            }
+        }
+        Ok(is_twice)
+    }
+
+    fn merge_op(&mut self, place: &(Scope, String), row: &mut Row, dot: Dot, op: &Op) -> Result<bool> {
+        let (scope, key) = place;
+        let is_out_twice = key.starts_with(TWICE_PREFIX) && uses::lists_more_twice(row, op);
+        let twice = uses::merge(row, dot, op, uses::may_be_lost(key, self.incarnation));
+        self.merge_spilled(place, row, dot, op)?;
         if twice {
-            tracing::error!(%dot, scope = %edit.scope, "alarm: a right was used twice; both uses are kept");
+            tracing::error!(%dot, %scope, "alarm: a right was used twice; both uses are kept");
         }
         Ok(twice || is_out_twice)
     }
@@ -149,10 +171,14 @@ impl State {
     fn take_out_row(&mut self, scope: Scope, key: &str) -> Result<Row> {
         let stored_key = layout::row(scope, key);
         let Some(value) = self.store.get(&stored_key)? else { return Ok(Row::default()) };
-        let stored = StoredRow::parse(key.as_bytes(), &value)?;
-        let row = stored.decode()?;
-        if !row.is_empty() {
-            self.kept_mut(scope).digest.rows.subtract(&stored_key, stored.encoded);
+        let stored = StoredRow::parse(&*self.store, scope, key.as_bytes(), &value)?;
+        let (row, tally) = stored.head()?;
+        if !row.is_empty() || tally.is_some() {
+            let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
+            kept.digest.rows.subtract(&stored_key, stored.encoded);
+        }
+        if let Some(tally) = tally {
+            self.open_spill(scope, key, tally);
         }
         Ok(row)
     }

@@ -6,12 +6,16 @@ mod digest;
 mod graveyard;
 mod history;
 mod kept;
+mod large;
 mod late;
 mod layout;
 mod merge;
+mod meter;
 mod namesakes;
 mod orphans;
 mod spare;
+mod spill;
+mod stored;
 mod uses;
 
 use std::collections::BTreeMap;
@@ -21,15 +25,19 @@ pub(crate) use digest::Digest;
 use foldhash::HashMap;
 pub(crate) use history::Stamp;
 pub(crate) use kept::{Entries, Readiness, Recount, ScopeSnapshot};
+pub(crate) use large::Surcharge;
 pub(crate) use late::late_marker;
 pub(crate) use merge::Applied;
+pub(crate) use meter::Meter;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
 use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
+pub(crate) use stored::StoredRow;
 pub(crate) use uses::may_be_lost;
 
 use self::history::History;
 use self::kept::Kept;
+use self::large::Spills;
 use self::namesakes::Namesakes;
 use crate::disk::{DiskError, Result, Store, Volume};
 use crate::frontier::Frontier;
@@ -55,6 +63,7 @@ pub(crate) struct Step {
 
 pub(crate) struct State {
     store: Box<dyn Store>,
+    pub meter: Meter,
     scopes: BTreeMap<Scope, Kept>,
     spares: BTreeMap<Scope, Kept>,
     history: History,
@@ -63,6 +72,8 @@ pub(crate) struct State {
     position: Option<Position>,
     cached_marks: HashMap<(Scope, WriterId), u64>,
     namesakes: Namesakes,
+    /// Empty between merges.
+    spills: Spills,
     tombstones: u64,
     incarnation: Incarnation,
 }
@@ -91,6 +102,7 @@ impl State {
             .ok_or_else(|| DiskError::Damaged(Volume::State, "a scope's record is malformed".into()))?;
         let mut state = Self {
             store,
+            meter: Meter::default(),
             scopes,
             spares: BTreeMap::new(),
             history,
@@ -98,6 +110,7 @@ impl State {
             position: None,
             cached_marks: HashMap::default(),
             namesakes: Namesakes::default(),
+            spills: Spills::new(),
             tombstones,
             incarnation: Incarnation::FIRST,
         };
@@ -115,9 +128,10 @@ impl State {
         self.frontier.extend(step.causes.into_iter().chain([step.position]));
         self.position = Some(step.position);
         let hosted: Vec<Scope> = self.scopes().collect();
-        let (applied, mut changes) = self.merge(step.groups, &hosted)?;
+        let (mut applied, mut changes) = self.merge(step.groups, &hosted)?;
         changes.push((layout::CUT.into(), Some(codec::encode(&self.history))));
         self.store.write(changes)?;
+        self.read_large_rows(&mut applied)?;
         Ok(applied)
     }
 
@@ -185,10 +199,12 @@ impl State {
         }
     }
 
-    /// A row; an empty one if there is none.
+    /// A row as it is shown; an empty one if there is none.
     pub fn row(&self, scope: Scope, key: &str) -> Result<Row> {
-        let stored = layout::load::<(Stamp, Row)>(&*self.store, &layout::row(scope, key))?;
-        Ok(stored.map(|(_, row)| row).unwrap_or_default())
+        let Some(value) = self.store.get(&layout::row(scope, key))? else { return Ok(Row::default()) };
+        let stored = StoredRow::parse(&*self.store, scope, key.as_bytes(), &value)?;
+        self.meter.count(1, stored.bytes());
+        stored.decode()
     }
 
     /// Visits the rows with a prefix that come after the key `after`, in order, tombstones included.
@@ -211,40 +227,20 @@ impl State {
         } else {
             vec![(from, to)]
         };
+        let mut visit = |stored: StoredRow| {
+            self.meter.count(1, stored.bytes());
+            visit(stored)
+        };
         let mut outcome = Ok(ControlFlow::Continue(()));
         for (from, to) in ranges.into_iter().filter(|(from, to)| from < to) {
             if outcome == Ok(ControlFlow::Continue(())) {
                 self.store.scan(&from, &to, &mut |key, value| {
-                    outcome = StoredRow::parse(layout::row_key(scope, key), value).and_then(&mut visit);
+                    outcome = StoredRow::parse(&*self.store, scope, layout::row_key(scope, key), value)
+                        .and_then(&mut visit);
                     *outcome.as_ref().unwrap_or(&ControlFlow::Break(()))
                 })?;
             }
         }
         outcome.map(drop)
-    }
-}
-
-/// A row met by a scan, not yet decoded.
-pub(crate) struct StoredRow<'a> {
-    pub key: &'a str,
-    /// The cut that last changed it.
-    pub stamp: Stamp,
-    encoded: &'a [u8],
-}
-
-impl<'a> StoredRow<'a> {
-    fn parse(key: &'a [u8], value: &'a [u8]) -> Result<Self> {
-        let key =
-            str::from_utf8(key).map_err(|error| DiskError::Damaged(Volume::State, error.to_string()))?;
-        let (stamp, encoded) = codec::decode_front(value).map_err(Volume::State.damaged())?;
-        Ok(Self { key, stamp, encoded })
-    }
-
-    pub fn decode(&self) -> Result<Row> {
-        codec::decode(self.encoded).map_err(Volume::State.damaged())
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.key.len() + self.encoded.len()
     }
 }

@@ -18,7 +18,7 @@ use crate::disk::{Result, Snapshot, Visit};
 /// Nearly all keys fit in the tree's own nodes, so a search follows no other pointers.
 type Key = SmallVec<[u8; 56]>;
 /// What a key costs in the table and the tree, which are each about half full.
-const KEY_OVERHEAD_BYTES: usize = 176;
+const KEY_OVERHEAD_BYTES: usize = 208;
 /// The size at which a layer is full.
 const BYTES_MAX: usize = 64 << 20;
 /// Reserved at once, with room for the write that fills the layer, since moving it holds up the writer for a tenth of
@@ -39,18 +39,18 @@ pub(super) struct Layer {
 /// Where a key is in the heap. Its value follows it.
 struct Change {
     hash: u64,
-    start: u32,
-    key_bytes: u32,
-    value_bytes: Option<u32>,
+    start: usize,
+    key_bytes: usize,
+    value_bytes: Option<usize>,
 }
 
 impl Change {
     fn key<'a>(&self, heap: &'a [u8]) -> &'a [u8] {
-        &heap[self.start as usize..][..self.key_bytes as usize]
+        &heap[self.start..][..self.key_bytes]
     }
 
     fn value<'a>(&self, heap: &'a [u8]) -> Option<&'a [u8]> {
-        Some(&heap[(self.start + self.key_bytes) as usize..][..self.value_bytes? as usize])
+        Some(&heap[self.start + self.key_bytes..][..self.value_bytes?])
     }
 }
 
@@ -63,13 +63,12 @@ impl Default for Layer {
 
 impl Layer {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("a layer is far smaller than 4 GiB");
         let hash = self.hasher.hash_one(key);
         let change = Change {
             hash,
-            start: length(&self.heap),
-            key_bytes: length(key),
-            value_bytes: value.map(length),
+            start: self.heap.len(),
+            key_bytes: key.len(),
+            value_bytes: value.map(<[u8]>::len),
         };
         self.heap.extend_from_slice(key);
         self.heap.extend_from_slice(value.unwrap_or_default());

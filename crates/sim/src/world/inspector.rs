@@ -27,8 +27,10 @@ impl World {
     }
 
     fn read_page(&mut self, id: ServerId, read: Read) -> Verdict<Page> {
-        let identity =
-            Identity { device: DeviceId(0), name: "inspector".into(), home: read.scope, role: Role::Member };
+        // No time passes, so one device would run out of its budget.
+        self.inspections += 1;
+        let device = DeviceId(u64::MAX - self.inspections);
+        let identity = Identity { device, name: "inspector".into(), home: read.scope, role: Role::Member };
         let hello = Hello {
             shown: None,
             shapes: Vec::new(),

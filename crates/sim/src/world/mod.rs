@@ -108,6 +108,7 @@ pub(crate) struct World {
     casualty: Option<ServerId>,
     /// Whether [`Fault::Ambush`] waits for the next receipt.
     pub is_ambush_set: bool,
+    inspections: u64,
     agenda: Agenda<Happening>,
     /// Of every happening's time, and every byte sent.
     trace: DefaultHasher,
@@ -129,6 +130,7 @@ impl World {
             wires: Vec::new(),
             casualty: None,
             is_ambush_set: false,
+            inspections: 0,
             agenda: Agenda::new(),
             trace: DefaultHasher::new(),
             plan,

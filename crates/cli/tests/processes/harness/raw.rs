@@ -1,11 +1,14 @@
 //! An enrolled device without the library, which can say what the library never would.
 
+use std::ops::Range;
+
+use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, ToServer, Upload};
-use seamline_core::{DeviceId, Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId};
+use seamline_core::{DeviceId, Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId, WriterId, codec};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
 
-use super::{Cluster, in_time};
+use super::{Cluster, eventually, in_time};
 
 const RUN: RunId = RunId(1);
 
@@ -22,6 +25,24 @@ pub struct RawSession<Sent> {
 
 pub fn add(scope: Scope, key: &str) -> Edit {
     Edit { scope, key: key.to_owned(), op: Op::Add(1) }
+}
+
+/// The greeting of a device that has seen nothing.
+pub fn hello(runs: Vec<RunId>) -> Hello {
+    Hello {
+        shown: None,
+        shapes: Vec::new(),
+        runs,
+        late_runs: 0,
+        life: LifeId(1),
+        incarnation: Incarnation::FIRST,
+        topology_version: 1,
+    }
+}
+
+/// A write that has seen nothing.
+pub fn blind_write(scope: Scope, key: &str, value: Vec<u8>) -> Edit {
+    Edit { scope, key: key.to_owned(), op: Op::Write { replaces: Vec::new(), value: value.into() } }
 }
 
 impl RawDevice {
@@ -64,15 +85,16 @@ impl RawDevice {
 
     /// The same, or one in which it may only upload.
     pub async fn greeted(&self, cluster: &Cluster, server: u16) -> (RawSession<ToServer>, Option<Bar>) {
-        let mut hello = Hello {
-            shown: None,
-            shapes: Vec::new(),
-            runs: vec![RUN],
-            late_runs: 0,
-            life: LifeId(1),
-            incarnation: Incarnation::FIRST,
-            topology_version: 1,
-        };
+        self.greeted_with(cluster, server, &hello(vec![RUN])).await
+    }
+
+    pub async fn greeted_with(
+        &self,
+        cluster: &Cluster,
+        server: u16,
+        hello: &Hello,
+    ) -> (RawSession<ToServer>, Option<Bar>) {
+        let mut hello = hello.clone();
         in_time("a welcome", async {
             loop {
                 let mut session = self.connect(cluster, server).await;
@@ -120,6 +142,36 @@ impl RawDevice {
         .await
     }
 
+    /// Uploads a group from each of these runs, so that all are concurrent, and waits for their receipts.
+    pub async fn upload_from_runs(
+        &self,
+        cluster: &Cluster,
+        runs: Range<u64>,
+        edits: impl Fn(u64) -> Vec<Edit>,
+    ) {
+        let window =
+            (UPLOAD_WINDOW_BYTES / codec::encoded_len(&edits(runs.end - 1))).min(UPLOAD_WINDOW_GROUPS);
+        for runs in Vec::from_iter(runs.map(RunId)).chunks(window) {
+            let last = WriterId::of_run(self.id, runs[runs.len() - 1]);
+            let is_received = async || {
+                let (mut session, _) = self.greeted_with(cluster, 1, &hello(runs.to_vec())).await;
+                for &run in runs {
+                    session.sender.queue(&ToServer::Upload(Upload {
+                        run,
+                        first: 1,
+                        groups: vec![edits(run.0)],
+                    }));
+                }
+                session.sender.flush().await.is_ok()
+                    && session
+                        .until(|it| matches!(it, ToDevice::Receipt(dot) if dot.writer == last))
+                        .await
+                        .is_ok()
+            };
+            eventually("receipts", is_received).await;
+        }
+    }
+
     /// Sends one frame on a new connection, and returns why the server rejected it.
     pub async fn rejection_of(&self, cluster: &Cluster, frame: &impl Serialize) -> String {
         in_time("a rejection", async {
@@ -153,7 +205,7 @@ impl<Sent> RawSession<Sent> {
         in_time("a goodbye", self.until(|_| false)).await.unwrap_err()
     }
 
-    async fn until(&mut self, is_wanted: impl Fn(&ToDevice) -> bool) -> Result<ToDevice, Goodbye> {
+    pub async fn until(&mut self, is_wanted: impl Fn(&ToDevice) -> bool) -> Result<ToDevice, Goodbye> {
         loop {
             match self.receiver.receive().await.expect("a server says why before it hangs up") {
                 ToDevice::Goodbye(reason) => return Err(reason),

@@ -1,0 +1,104 @@
+//! The sizes that no honest device's message exceeds. A server checks them before it does anything else with one.
+//!
+//! A frame's limit is not enough, since some parts of a message multiply others: a bookmark is kept for every shape,
+//! and a changed row is sent for every shape that covers it. A group has [checks of its own](crate::check_edits).
+
+use crate::Shape;
+use crate::limits::{
+    CLAIMS_MAX, KEY_BYTES_MAX, READ_TARGETS_MAX, RUNS_MAX, SHAPES_MAX, SHAPES_NESTED_MAX,
+    UPLOAD_WINDOW_GROUPS,
+};
+use crate::protocol::{Bookmark, Hello, Read, ToServer};
+
+/// A message with too much of something.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("{count} {what} are over the limit of {count_max}")]
+pub struct OverLimit {
+    what: &'static str,
+    count: usize,
+    count_max: usize,
+}
+
+fn at_most(count_max: usize, what: &'static str, count: usize) -> Result<(), OverLimit> {
+    if count <= count_max { Ok(()) } else { Err(OverLimit { what, count, count_max }) }
+}
+
+fn check_key(key: &str) -> Result<(), OverLimit> {
+    at_most(KEY_BYTES_MAX, "bytes in a key or prefix", key.len())
+}
+
+/// Checks that no key is in too many of a device's shapes. A shape that is listed twice counts twice.
+pub fn check_nesting<'a>(shapes: impl IntoIterator<Item = &'a Shape>) -> Result<(), OverLimit> {
+    let mut shapes = Vec::from_iter(shapes);
+    shapes.sort_unstable();
+    let mut around: Vec<&Shape> = Vec::new();
+    shapes.into_iter().try_for_each(|shape| {
+        around.retain(|outer| outer.scope == shape.scope && shape.prefix.starts_with(&outer.prefix));
+        around.push(shape);
+        at_most(SHAPES_NESTED_MAX, "shapes inside one another", around.len())
+    })
+}
+
+impl ToServer {
+    /// Checks the message's sizes.
+    pub fn check(&self) -> Result<(), OverLimit> {
+        match self {
+            Self::Hello(hello) => hello.check(),
+            Self::Upload(upload) => at_most(UPLOAD_WINDOW_GROUPS, "groups in an upload", upload.groups.len()),
+            Self::Watch(_, shape, _) => check_key(&shape.prefix),
+            Self::Read(_, read) => read.check(),
+            Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
+            // A seam answers a stock request that is too large.
+            Self::Stock(_) | Self::Unwatch(_) | Self::Applied(_) | Self::Heartbeat | Self::Cancel(..) => {
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Read {
+    /// Checks the read's sizes.
+    pub fn check(&self) -> Result<(), OverLimit> {
+        at_most(READ_TARGETS_MAX, "keys and prefixes in a read", self.keys.len() + self.prefixes.len())?;
+        self.keys.iter().chain(&self.prefixes).chain(&self.after).try_for_each(|key| check_key(key))
+    }
+}
+
+impl Hello {
+    fn check(&self) -> Result<(), OverLimit> {
+        at_most(RUNS_MAX, "runs on a connection", self.runs.len())?;
+        at_most(SHAPES_MAX, "shapes", self.shapes.len())?;
+        for watched in &self.shapes {
+            check_key(&watched.shape.prefix)?;
+            watched.staged.iter().try_for_each(|progress| check_key(&progress.through))?;
+        }
+        check_nesting(self.shapes.iter().map(|watched| &watched.shape))
+    }
+
+    /// Leaves each bookmark one position for each of so many servers. That is always safe: the less a bookmark is
+    /// known to include, the more rows its device is sent.
+    pub fn trim_bookmarks(&mut self, servers: usize) {
+        let staged = self.shapes.iter_mut().filter_map(|watched| watched.staged.as_mut());
+        let staged = staged.flat_map(|progress| progress.since.iter_mut().chain([&mut progress.began]));
+        for Bookmark { includes, .. } in self.shown.iter_mut().chain(staged) {
+            includes.truncate(servers);
+            includes.shrink_to_fit();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_shapes_that_share_a_key_are_nested() {
+        let shapes = |prefix: fn(usize) -> String, count| {
+            Vec::from_iter((0..count).map(|index| Shape::new("north".parse().unwrap(), prefix(index))))
+        };
+        assert!(check_nesting(&shapes(|index| format!("gate/{index}/"), SHAPES_MAX)).is_ok());
+        assert!(check_nesting(&shapes(|index| "x".repeat(index), SHAPES_NESTED_MAX)).is_ok());
+        assert!(check_nesting(&shapes(|index| "x".repeat(index), SHAPES_NESTED_MAX + 1)).is_err());
+        assert!(check_nesting(&shapes(|_| "x".into(), SHAPES_NESTED_MAX + 1)).is_err());
+    }
+}

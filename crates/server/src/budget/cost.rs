@@ -1,0 +1,105 @@
+//! What a device's message is taken to cost.
+//!
+//! Costs are counted and not timed. So the simulator replays them, a busy machine blames no device, and a group can be
+//! charged for its merge before it enters a lane. `journal/device-budgets.md` compares the prices with real times.
+
+use std::ops::Add;
+use std::time::Duration;
+
+use seamline_core::protocol::ToServer;
+use seamline_core::rights::Want;
+use seamline_core::{Edit, Op, codec};
+
+use crate::state::Surcharge;
+
+/// To copy, hash, compress or decode one.
+const BYTE_NS: usize = 8;
+/// To look up a key, and perhaps write it: an edit, a dot, a run's mark, a claim or a key to read.
+const LOOKUP_NS: usize = 4_000;
+/// To begin a scan, for a prefix to read.
+const SCAN_NS: usize = 20_000;
+/// To start or stop following a shape.
+const SHAPE_NS: usize = 100_000;
+/// What a range of units or a seat's label counts as, since they are decoded and searched rather than copied.
+const UNIT_BYTES: usize = 16;
+
+/// The bytes that a server must keep or send for something, and the time that it takes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Cost {
+    pub bytes: usize,
+    pub time: Duration,
+}
+
+impl Cost {
+    /// Of any message, however empty.
+    pub const MESSAGE: Self = Self { bytes: 0, time: Duration::from_micros(2) };
+
+    /// Of as much as can be told from the message alone.
+    pub fn of_message(message: &ToServer) -> Self {
+        let content = match message {
+            ToServer::Upload(upload) => {
+                upload.groups.iter().map(|edits| Self::of_group(edits)).fold(Self::default(), Add::add)
+            }
+            ToServer::Hello(hello) => {
+                Self::of_time(hello.runs.len() * LOOKUP_NS + (hello.shapes.len() + 1) * SHAPE_NS)
+                    + Self::of_bytes(codec::encoded_len(hello))
+            }
+            ToServer::Watch(..) | ToServer::Unwatch(_) => Self::of_time(SHAPE_NS),
+            ToServer::Read(_, read) => {
+                Self::of_time(read.keys.len() * LOOKUP_NS + read.prefixes.len() * SCAN_NS)
+                    + Self::of_bytes(codec::encoded_len(read))
+            }
+            ToServer::Claims(claims) => {
+                let seats = |want: &Want| if let Want::Seats(labels) = want { labels.len() } else { 0 };
+                let seats: usize = claims.iter().map(|claim| seats(&claim.want)).sum();
+                Self::of_time(claims.len() * LOOKUP_NS)
+                    + Self::of_bytes(codec::encoded_len(claims) + seats * UNIT_BYTES)
+            }
+            ToServer::Stock(request) => {
+                Self::of_time(request.changes.len() * LOOKUP_NS) + Self::of_bytes(codec::encoded_len(request))
+            }
+            ToServer::Applied(_) | ToServer::Heartbeat | ToServer::Cancel(..) => Self::default(),
+        };
+        content + Self::MESSAGE
+    }
+
+    pub fn of_group(edits: &[Edit]) -> Self {
+        let (mut lookups, mut bytes) = (1, 0);
+        for edit in edits {
+            lookups += 1 + edit.replaces().len();
+            bytes += edit.key.len() + size_of_val(edit.replaces());
+            bytes += match &edit.op {
+                Op::Write { value, .. } => value.len(),
+                Op::Add(_) | Op::Remove { .. } => 0,
+                other => codec::encoded_len(other),
+            };
+        }
+        Self::of_time(lookups * LOOKUP_NS) + Self::of_bytes(bytes)
+    }
+
+    pub fn of_surcharge(surcharge: &Surcharge) -> Self {
+        Self::of_time(surcharge.entries * LOOKUP_NS) + Self::of_bytes(surcharge.bytes)
+    }
+
+    /// Of keeping or sending so many bytes.
+    pub fn of_bytes(bytes: usize) -> Self {
+        Self { bytes, ..Self::of_reading(bytes) }
+    }
+
+    /// Of reading so much of the state, by its [meter](crate::state::Meter).
+    pub fn of_reading(bytes: usize) -> Self {
+        Self::of_time(bytes * BYTE_NS)
+    }
+
+    fn of_time(nanoseconds: usize) -> Self {
+        Self { bytes: 0, time: Duration::from_nanos(nanoseconds as u64) }
+    }
+}
+
+impl Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, time: self.time + other.time }
+    }
+}
