@@ -29,7 +29,7 @@ pub(crate) fn check_creations(
 ) -> disk::Result<Result<(), Forbidden>> {
     let mut created_twice = None;
     for Edit { scope, key, .. } in creations.iter().filter(|edit| context.state.hosts(edit.scope)) {
-        let versions = context.state.row(*scope, key)?.dots();
+        let versions = context.state.dots(*scope, key, VERSIONS_MAX)?;
         let is_replaced = |version: &Dot| version.writer == dot.writer && version.sequence < dot.sequence;
         if versions.len() >= VERSIONS_MAX || versions.iter().any(is_replaced) {
             return Ok(Err(Forbidden::Change(identity.role, *scope, key.clone())));
