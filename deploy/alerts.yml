@@ -10,7 +10,10 @@ groups:
         expr: max by (scope) (seamline_seam_stalled_seconds) > 10
         labels: { severity: page }
       - alert: DiskFailed
-        expr: seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
+        # The last line is for damage found at a start after a long stop, when there is no earlier sample to rise from.
+        expr: >
+          seamline_disk_in_trouble == 1 or increase(seamline_disk_failures_total[15m]) > 0
+          or (seamline_disk_failures_total > 0 unless seamline_disk_failures_total offset 15m)
         labels: { severity: page }
       - alert: DigestsDiverged
         expr: seamline_digests_differed_total > 0

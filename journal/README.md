@@ -43,6 +43,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Forcing a site whose old voters are still at work](forcing-a-site.md)
 - [One floor, by a majority of all members](one-floor.md)
 - [After a disk error, start afresh in the same process](disk-errors.md)
+- [A bad bit in every log](damaged-logs.md)
 - [Backup at one cut, and a restore that sells nothing twice](backup-and-restore.md)
 - [When every machine is slow](slow-everywhere.md)
 

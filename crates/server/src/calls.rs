@@ -45,7 +45,7 @@ pub enum OperatorAnswer {
 pub struct DiskReport {
     /// What keeps the server from running now, if anything.
     pub trouble: Option<String>,
-    /// How many errors there have been.
+    /// How many errors there have been, with the damage that a start has found in a log.
     pub failures: u64,
     /// The last of them.
     pub last_failure: Option<String>,

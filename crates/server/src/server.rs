@@ -5,7 +5,7 @@ use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
 
 use crate::backup::{self, Backups};
 use crate::cuts::read_page;
-use crate::disk::{Disk, Result, Volume};
+use crate::disk::{Disk, DiskError, Result, Volume};
 use crate::event::{Context, Output, TICK_INTERVAL};
 use crate::frontier::Frontier;
 use crate::keeping::{CopyMessage, Keeping};
@@ -41,6 +41,8 @@ pub struct Server {
     keeping: Keeping,
     placing: Placing,
     backups: Backups,
+    /// What the start found in the logs.
+    damage: Vec<DiskError>,
     output: Output,
     tick_at: Moment,
 }
@@ -81,6 +83,7 @@ impl Server {
             tick_at: now,
             keeping,
             backups: Backups::default(),
+            damage: Vec::new(),
             placing: Placing::new(seed, now),
             tuning,
         };
@@ -88,6 +91,7 @@ impl Server {
             server.state.expect_orphans(topology.incarnation);
             server.lanes.skip_to(&[backup::genesis(topology.incarnation)].into_iter().collect())?;
         }
+        server.damage = server.lanes.damage(&server.state).into_iter().chain(server.seams.damage()).collect();
         // A crash can come between a cut and the atlas that follows it, and no peer need know better.
         server.learn(None, now)?;
         server.keep(now)?;
@@ -97,6 +101,11 @@ impl Server {
     /// What it tells where its time goes. A shell may replace it, and tell it of its own phases.
     pub fn probe(&mut self) -> &mut Box<dyn Probe> {
         &mut self.output.probe
+    }
+
+    /// The damage that the start found in the logs. The server mends it as it runs, but the disk is not to be trusted.
+    pub fn damage(&self) -> &[DiskError] {
+        &self.damage
     }
 
     /// Takes in one event.
@@ -172,7 +181,7 @@ impl Server {
             let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
             self.sessions.on_sealed(position);
         }
-        let lanes_at = self.lanes.poll(context!(self, now));
+        let lanes_at = self.lanes.poll(context!(self, now))?;
 
         self.output.probe.enter(Phase::Send);
         let actions = std::mem::take(&mut self.output.actions);
@@ -337,6 +346,9 @@ impl Server {
 
     /// Why nobody can vouch for this disk, whatever its seams remember.
     fn unsoundness(&self) -> Option<Unsound> {
+        if !self.damage.is_empty() {
+            return Some(Unsound::Damaged);
+        }
         let is_whole = self.unfitness().is_none() && self.keeping.is_whole(self.id, &self.atlas);
         (!is_whole).then_some(Unsound::Recovering)
     }

@@ -164,6 +164,8 @@ pub struct Counters {
     pub digests_compared: u64,
     /// Times that the two differed, or that two groups had one dot. Each is an alarm: a device has forged a group, or there is a bug.
     pub digests_differed: u64,
+    /// Batches that its log skipped, since no log had them all any more and its state did.
+    pub lost_batches: u64,
     /// Scopes copied from another host.
     pub scopes_copied: u64,
     /// Times that the whole log and state were read through, and found intact.

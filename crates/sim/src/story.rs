@@ -31,7 +31,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{churn, forgery, ousting, revival, stranding, swindle};
+use crate::{churn, forgery, ousting, revival, rot, stranding, swindle};
 
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
@@ -92,6 +92,7 @@ fn tell(world: &mut World) -> Verdict {
     match world.plan.theme {
         Theme::Forgery => forgery::require_mending(world)?,
         Theme::Churn => churn::churn(world)?,
+        Theme::Outage => rot::rot(world)?,
         _ => {}
     }
     audit(world, false)?;

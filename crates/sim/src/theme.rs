@@ -32,7 +32,7 @@ pub enum Theme {
     Churn,
     /// Several servers come back with old or empty disks at once, while the others are paused.
     Revival,
-    /// Power cuts, a server that never comes back, and an operator who vouches for the others.
+    /// Power cuts, a server that never comes back, and an operator who vouches for the others. Then every log rots.
     Outage,
 }
 

@@ -102,8 +102,13 @@ fn no_edit_is_lost_when_several_old_disks_come_back_at_once() {
 }
 
 #[test]
-fn seams_go_on_at_a_vouch_after_power_cuts() {
-    let paths = ["change: vouched for a voter that was waiting", "change: server lost for good"];
+fn seams_go_on_at_a_vouch_after_power_cuts_and_rotten_logs_are_mended() {
+    let paths = [
+        "change: vouched for a voter that was waiting",
+        "change: server lost for good",
+        "fault: one bad bit in each log",
+        "server: went on from its state, past a lost batch",
+    ];
     assert_theme(Theme::Outage, 40, &paths);
 }
 

@@ -28,16 +28,27 @@ static SOUND: LazyLock<(Log, Log, Rows)> = LazyLock::new(|| {
     (lanes.contents(), seams.contents(), state.contents())
 });
 
-fn frame(body: &[u8]) -> Vec<u8> {
-    let length = (body.len() as u32).to_le_bytes();
-    [&length, &crc32c::crc32c_append(crc32c::crc32c(&length), body).to_le_bytes(), body].concat()
+const HEADER_BYTES: usize = 20;
+const FRAME_BYTES: usize = 12;
+
+/// File 1 of a log, with a sound header and these records.
+fn frame<'a>(bodies: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    let mut file = SOUND.0.values().next().expect("a log has a file")[..HEADER_BYTES].to_vec();
+    for body in bodies {
+        let facts = [body.len() as u32, crc32c::crc32c(body)].map(u32::to_le_bytes).concat();
+        let spot = [1, file.len() as u64].map(u64::to_le_bytes).concat();
+        let seal = crc32c::crc32c_append(crc32c::crc32c(&spot), &facts);
+        file.extend([&facts[..], &seal.to_le_bytes(), body].concat());
+    }
+    file
 }
 
-fn unframe(mut file: &[u8]) -> Vec<u8> {
+fn unframe(file: &[u8]) -> Vec<u8> {
+    let mut rest = &file[HEADER_BYTES..];
     join(std::iter::from_fn(|| {
-        let (length, rest) = file.split_first_chunk()?;
+        let length = u32::from_le_bytes(*rest.first_chunk()?);
         let body;
-        (body, file) = rest[size_of::<u32>()..].split_at(u32::from_le_bytes(*length) as usize);
+        (body, rest) = rest[FRAME_BYTES..].split_at(length as usize);
         Some(body.to_vec())
     }))
 }
@@ -54,7 +65,7 @@ fn log_seeds() -> Vec<Vec<u8>> {
 
 fn logs(input: &[u8]) {
     let file = |bytes: Vec<u8>| Log::from([(1, bytes)]);
-    let records = |bytes| file(split(bytes).flat_map(frame).collect());
+    let records = |bytes| file(frame(split(bytes)));
     let (lanes, seams) = match input {
         [LANE_FILE, bytes @ ..] => (file(bytes.to_vec()), SOUND.1.clone()),
         [SEAM_FILE, bytes @ ..] => (SOUND.0.clone(), file(bytes.to_vec())),

@@ -104,6 +104,67 @@ async fn bits_flipped_in_every_file_of_a_stopped_server_are_mended_from_its_peer
     }
 }
 
+/// Stops every server, harms each, and starts them. All must serve every sale again, and count the damage just once.
+///
+/// `harm` is told how many bytes of the lane log are surely in every server's checkpoint.
+async fn assert_all_recover_from(harm: impl Fn(&Cluster, u16, usize)) {
+    let mut cluster = Cluster::start_tuned(3, &format!("{WATCHFUL}checkpoint_interval_ms = 100")).await;
+    let author = cluster.device("author", north()).await;
+    for _ in 0..50 {
+        sell_for_receipts(&author, 4).await;
+    }
+    let before = until_report(&cluster, 1, "to answer", |_| true).await.status;
+    eventually("the floor to pass the sales", async || {
+        receipt(&bump(&author, north(), "pace").await).await;
+        cluster.report(1).await.is_some_and(|report| report.status.floor > before.floor + 1)
+    })
+    .await;
+    for (sales, is_harmed) in [(201, true), (202, false)] {
+        for server in 1..=3 {
+            cluster.stop(server).await;
+        }
+        (1..=3).filter(|_| is_harmed).for_each(|server| harm(&cluster, server, before.log_bytes as usize));
+        (1..=3).for_each(|server| cluster.restart(server));
+        sell_for_receipts(&author, 1).await;
+        assert_mended(&cluster, sales).await;
+        for server in 1..=3 {
+            let is_well = |report: &Report| report.status.repaired && report.status.counters.scrubs > 0;
+            let report = until_report(&cluster, server, "to be repaired", is_well).await;
+            assert_eq!(report.disk.failures > 0, is_harmed, "{report:?}");
+        }
+    }
+}
+
+/// Changes the bytes of a server's only file in a folder.
+fn rewrite(cluster: &Cluster, folder: &str, change: impl Fn(&mut [u8])) {
+    let [path] = &files(cluster, folder, "log")[..] else { panic!("{folder} has several files") };
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn logs_that_each_have_a_bad_bit_mend_each_other() {
+    assert_all_recover_from(|cluster, server, _| {
+        for log in ["lanes", "seams"] {
+            let flip = |bytes: &mut [u8]| bytes[bytes.len() * usize::from(server) / 5] ^= 0x10;
+            rewrite(cluster, &format!("data-{server}/{log}"), flip);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn servers_go_on_from_their_states_when_no_log_has_some_batches() {
+    assert_all_recover_from(|cluster, server, durable| {
+        rewrite(cluster, &format!("data-{server}/lanes"), |bytes| {
+            let third = durable / 3;
+            bytes[third..2 * third].fill(0);
+        });
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_scrub_finds_rot_that_nobody_reads() {
     let cluster = Cluster::start_tuned(3, &format!("{WATCHFUL}checkpoint_interval_ms = 100")).await;

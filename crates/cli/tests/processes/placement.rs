@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use nix::sys::signal::Signal;
 use seamline_core::{Scope, ServerId};
 use seamline_server::{Epoch, Overview, SeamCondition, Unsound};
 use tokio::process::Command;
@@ -207,6 +208,28 @@ async fn nobody_can_vouch_for_an_emptied_disk() {
     assert_fails(&mut order(&cluster, "vouch 2"), "emptied").await;
     let seams = cluster.report(2).await.unwrap().status.seams;
     assert!(seams.iter().any(|seam| seam.scope == tour() && seam.condition == SeamCondition::Starting));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_can_vouch_for_a_damaged_disk_even_after_another_restart() {
+    let mut cluster = Cluster::start(4).await;
+    // With server 3 away, server 2 must have voted or acknowledged.
+    cluster.signal(3, Signal::SIGSTOP);
+    change(&cluster, "replace-after 1000").await;
+    cluster.signal(3, Signal::SIGCONT);
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    let log = fs::read_dir(cluster.path("data-2/seams")).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    let mut bytes = fs::read(&log).unwrap();
+    *bytes.last_mut().unwrap() ^= 0x10;
+    fs::write(log, bytes).unwrap();
+    for _ in 0..2 {
+        cluster.restart(2);
+        cluster.until_all_serve().await;
+        until_waiting(&cluster, 2, Unsound::Damaged).await;
+        assert_fails(&mut order(&cluster, "vouch 2"), "damaged").await;
+        cluster.kill(2).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -27,8 +27,10 @@ pub(crate) enum LaneMessage {
     Pull(PullId, Frontier),
     /// Answers a pull, in causal order.
     Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
-    /// Answers a pull from further back than the sender's log. It has all that is beyond this floor.
+    /// Answers a pull from further back than the sender's log, and from below this floor.
     Pruned(PullId, Frontier),
+    /// Answers one from above the floor, if the sender's log has only what is beyond `base`. Its state has `applied`.
+    Lost { pull: PullId, base: Frontier, applied: Frontier },
     /// The server that has opened this lane asks what the receiver holds, synced or not.
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its atlas.
@@ -59,13 +61,11 @@ impl Lanes {
                 }
                 self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
-            LaneMessage::Pruned(_, base) if self.is_another_floor(&base) => {
-                tracing::warn!(peer = %from, "a peer has forgotten history by another floor than this server's");
+            LaneMessage::Pruned(pull, floor) => {
+                self.skip_if_safe((from, pull), &floor, floor.covers(&self.forgotten()), context)?;
             }
-            LaneMessage::Pruned(pull, base) => {
-                self.skip_to(&base)?;
-                self.append_early(context)?;
-                self.peers.on_supplied(from, pull, true, self.log.held(), context);
+            LaneMessage::Lost { pull, base, applied } => {
+                self.skip_if_safe((from, pull), &base, self.can_stand_in(from, &applied, context), context)?;
             }
             LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
                 let (lane, held, edition) = (self.own.id, self.log.held().clone(), context.atlas.edition());
@@ -81,17 +81,25 @@ impl Lanes {
         Ok(())
     }
 
-    /// The history that this server has forgotten, or may.
-    fn forgotten(&self) -> Frontier {
-        self.log.base().positions().chain(self.floor.positions()).collect()
-    }
-
-    /// A peer that is behind on the floor may seem to have another, and then some other peer will answer. But if a forced
-    /// root's old voters have gone on forgetting too, each side has what the other cannot replay. If both gave up their
-    /// scopes for that, nobody would have any.
-    fn is_another_floor(&self, base: &Frontier) -> bool {
-        let forgotten = self.forgotten();
-        !base.covers(&forgotten) && !forgotten.covers(base)
+    /// Ends a pull that the peer's log cannot answer, by skipping to `base`.
+    ///
+    /// If that is beyond the state, every scope here is given up, so it must be known that others have all that they do.
+    /// If not, the pull times out, and some other peer may do better.
+    fn skip_if_safe(
+        &mut self,
+        (from, pull): (ServerId, PullId),
+        base: &Frontier,
+        is_state_spare: bool,
+        context: &mut Context,
+    ) -> Result<()> {
+        if !is_state_spare && !context.state.frontier().covers(base) {
+            tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
+            return Ok(());
+        }
+        self.skip_to(base)?;
+        self.append_early(context)?;
+        self.peers.on_supplied(from, pull, true, self.log.held(), context);
+        Ok(())
     }
 
     fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
@@ -104,7 +112,7 @@ impl Lanes {
         Ok(())
     }
 
-    fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
+    pub(super) fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
         self.log.append(batch)?;
         self.own.add_cause(batch, is_news(batch, context.state));
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
@@ -121,7 +129,12 @@ impl Lanes {
     fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
         let Some(mut missing) = self.log.after(have) else {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
-            context.tell_peer(to, LaneMessage::Pruned(pull, self.forgotten()).into());
+            let answer = if have.covers(&self.floor) {
+                LaneMessage::Lost { pull, base: self.forgotten(), applied: context.state.frontier().clone() }
+            } else {
+                LaneMessage::Pruned(pull, self.floor.clone())
+            };
+            context.tell_peer(to, answer.into());
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);

@@ -14,8 +14,10 @@ mod log;
 mod own;
 mod peers;
 mod repair;
+mod salvage;
 mod slowdown;
 mod spread;
+mod stranded;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +38,7 @@ use self::log::{Entry, LaneLog};
 use self::own::OwnLane;
 use self::peers::Peers;
 use self::repair::Repair;
+use self::salvage::Refill;
 use self::slowdown::Lag;
 use self::spread::Spread;
 use crate::disk::{Files, Result, Volume};
@@ -62,6 +65,7 @@ pub(crate) struct Lanes {
     early: Early,
     peers: Peers,
     repair: Repair,
+    refill: Refill,
     lag: Lag,
     limp: Limp,
     spread: Spread,
@@ -99,7 +103,8 @@ impl Lanes {
                 held.advance(batch.position);
                 own.add_cause(batch, is_news(batch, state));
             }
-            Entry::Base(base) => {
+            Entry::Noted(_) => {}
+            Entry::Base(base) | Entry::Skip(base) => {
                 has_skipped |= own.skip_to(&base.beyond(&held).collect());
                 held.extend(base.positions());
             }
@@ -110,6 +115,7 @@ impl Lanes {
             early: Early::default(),
             peers: Peers::default(),
             repair: Repair::default(),
+            refill: (Frontier::default(), now),
             lag: Lag::new(now),
             limp: Limp::default(),
             spread: Spread::default(),
@@ -213,7 +219,8 @@ impl Lanes {
     }
 
     /// Syncs the log, sends what was held back and asks for overdue causes. Returns when it next wants to be called.
-    pub fn poll(&mut self, context: &mut Context) -> Option<Moment> {
+    pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
+        let has_more = self.append_stranded(context)?;
         if self.needs_sync
             && let Some(action) = self.log.start_sync()
         {
@@ -230,7 +237,7 @@ impl Lanes {
                 wake_at = Some(overdue_at.min(wake_at.unwrap_or(overdue_at)));
             }
         }
-        wake_at
+        Ok(if has_more { Some(context.now) } else { wake_at })
     }
 
     /// Gossips, and judges whether this server is fit to serve devices. The tick was due `delay` ago.
@@ -244,6 +251,7 @@ impl Lanes {
         self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
         self.floor.clone_from(&floor.frontier);
+        self.skip_lost_batches(context)?;
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let slowdown = self.lag.tick(context.now);
         self.peers.judge_slowdown(slowdown, context);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Moment, Scope, ServerId};
+use seamline_core::{Moment, Position, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
@@ -138,6 +138,13 @@ impl Peers {
 
     pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
         self.known.get(&peer).is_some_and(|peer| peer.is_present(self.slowdown, now))
+    }
+
+    /// Whether a peer is present, and its gossip does not include a batch that is beyond the floor.
+    pub fn is_seen_to_lack(&self, peer: ServerId, batch: Position, now: Moment) -> bool {
+        self.known
+            .get(&peer)
+            .is_some_and(|peer| peer.is_present(self.slowdown, now) && !peer.held.includes(batch))
     }
 
     /// Whether any peer has been heard from within the usual time, however slow they all were before.

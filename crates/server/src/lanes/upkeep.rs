@@ -3,6 +3,7 @@
 use seamline_core::{Group, Scope, codec};
 
 use super::Lanes;
+use crate::Condition;
 use crate::disk::{Result, Volume};
 use crate::frontier::Frontier;
 use crate::records::Unchecked;
@@ -42,6 +43,10 @@ impl Lanes {
 
     /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
     pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
+        // Until it has caught up, what is stranded in the oldest files may be the only copy.
+        if self.log.has_stranded() && self.condition != Condition::Serving {
+            return Ok(());
+        }
         self.log.prune(bound, self.tuning.log_bytes_min)
     }
 
@@ -55,11 +60,11 @@ impl Lanes {
         self.log.records().check(unchecked, bytes_max)
     }
 
-    /// Gives up on history that is below the floor. Whatever the log does have, it keeps: it may be a second copy.
+    /// Gives up on history that is below the floor, or lost. Whatever the log does have, it keeps: it may be a second copy.
     pub fn skip_to(&mut self, base: &Frontier) -> Result<()> {
         let missing: Frontier = base.beyond(self.log.held()).collect();
         if missing != Frontier::default() {
-            self.log.rebase(&missing)?;
+            self.log.skip_to(base)?;
             if self.own.skip_to(&missing) {
                 tracing::warn!("this server is below the floor");
                 self.has_skipped = true;

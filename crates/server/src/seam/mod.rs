@@ -47,7 +47,7 @@ use self::raft::{Memory, Recollection, StartId, TICK};
 pub(crate) use self::storage::with_rows;
 use self::storage::{GroupId, SeamLog};
 use self::voter::Voter;
-use crate::disk::{Files, Result};
+use crate::disk::{DiskError, Files, Result};
 use crate::event::Context;
 use crate::lanes::Slowdown;
 use crate::placement::Atlas;
@@ -96,6 +96,11 @@ impl Seams {
         let mut seams = Self { log, voters, dormant, found, desks, seed, tick_at: now, slowdown, post };
         seams.follow(settings.id, atlas);
         Ok(seams)
+    }
+
+    /// The damage that this start has found in the seam log, if any.
+    pub fn damage(&self) -> Option<DiskError> {
+        self.log.damage()
     }
 
     /// Votes in just those epochs that the atlas says this server should.

@@ -2,9 +2,12 @@
 //!
 //! Sharing the log lets one sync serve every seam. Little of it is live for long, so when it has grown, each
 //! voter's memory is written afresh to a new file and the older files are removed.
+//!
+//! Nothing says whose change a damaged record was. So every memory is marked as damaged, and takes only those later changes
+//! that are sure to fit. It is then no worse than an old disk, which the restart rule mends.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use seamline_core::{Row, Scope, Topology, codec};
@@ -33,17 +36,34 @@ impl SeamLog {
     /// Returns what each voter remembered.
     pub fn open(files: Box<dyn Files>, segment_bytes: u64) -> Result<(Self, BTreeMap<GroupId, Memory>)> {
         let mut memories = BTreeMap::<GroupId, Memory>::new();
-        let records = Records::open(Volume::Seams, files, |_, bytes| {
-            let (group, change) = codec::decode(bytes).map_err(Volume::Seams.damaged())?;
+        let mut in_doubt = BTreeSet::new();
+        let records = Records::open(Volume::Seams, files, |record| {
+            let (group, change) = codec::decode(record.body).map_err(Volume::Seams.damaged())?;
+            if record.is_after_loss {
+                in_doubt.extend(memories.keys().copied());
+            }
             // Changes from before a voter's first reset are left over from a rewrite, which follows them.
-            if (matches!(change, Change::Reset(_)) || memories.contains_key(&group))
-                && !memories.entry(group).or_default().apply(change)
-            {
+            if !matches!(change, Change::Reset(_)) && !memories.contains_key(&group) {
+                return Ok(());
+            }
+            let memory = memories.entry(group).or_default();
+            if in_doubt.contains(&group) {
+                if memory.salvage(change) {
+                    in_doubt.remove(&group);
+                }
+            } else if !memory.apply(change) {
                 return Err(DiskError::Damaged(Volume::Seams, "an entry is out of place".into()));
             }
             Ok(())
         })?;
-        Ok((Self { records, segment_bytes, rewrite_at_bytes: 0, rewriting: None }, memories))
+        let log = Self { records, segment_bytes, rewrite_at_bytes: 0, rewriting: None };
+        memories.values_mut().for_each(|memory| memory.is_damaged |= log.damage().is_some());
+        Ok((log, memories))
+    }
+
+    /// The damage that this start has found, if any. The first rewrite does away with it.
+    pub fn damage(&self) -> Option<DiskError> {
+        self.records.gaps().next().map(|gap| self.records.damage_at(gap))
     }
 
     /// Returns a number that [`Self::on_synced`] reaches once the change is durable.

@@ -7,7 +7,7 @@
 //! | error | before the next start |
 //! | --- | --- |
 //! | An I/O error: the disk is full, or failing. | Nothing is changed, since it may pass. Wait until a test write succeeds. |
-//! | Damage in a log. | Nothing. Every start cuts a log back to its first bad record, and peers refill it. |
+//! | Damage in a log. | Nothing. Every start steps over bad records, and peers supply what was in them. |
 //! | Damage in the state. | It is set aside, so the server starts with none and rebuilds it. |
 
 use std::ops::ControlFlow;
@@ -42,6 +42,8 @@ pub(super) struct Recovery {
     settings: Settings,
     clock: Clock,
     report: DiskReport,
+    /// Where the damage was that ended the last run. The next start finds it again.
+    damaged: Option<Volume>,
     started_at: Moment,
     pause: Duration,
 }
@@ -51,7 +53,7 @@ impl Recovery {
     pub fn new(directory: DataDirectory, settings: Settings, clock: Clock) -> Self {
         let report =
             DiskReport { has_state_set_aside: directory.has_state_set_aside(), ..Default::default() };
-        Self { directory, settings, clock, report, started_at: clock.now(), pause: PAUSE_MIN }
+        Self { directory, settings, clock, report, damaged: None, started_at: clock.now(), pause: PAUSE_MIN }
     }
 
     pub fn start(&mut self) -> Result<Run> {
@@ -65,6 +67,14 @@ impl Recovery {
         let server = Server::start(settings, disk, self.clock.now())?;
         self.settings.found = false;
         self.report.trouble = None;
+        let counted = self.damaged.take();
+        for damage in server.damage() {
+            tracing::error!(%damage, "going on from a damaged log");
+            if !matches!(damage, DiskError::Damaged(volume, _) if Some(*volume) == counted) {
+                self.report.failures += 1;
+                self.report.last_failure = Some(damage.to_string());
+            }
+        }
         Ok((server, syncers))
     }
 
@@ -88,6 +98,9 @@ impl Recovery {
             return Err(failure);
         }
         tracing::error!(%failure, "not serving until the disk is mended");
+        if let DiskError::Damaged(volume, _) = failure {
+            self.damaged = Some(volume);
+        }
         self.report.failures += 1;
         (self.report.trouble, self.report.last_failure) =
             (Some(failure.to_string()), Some(failure.to_string()));

@@ -65,6 +65,15 @@ impl Folder {
         }
     }
 
+    /// Flips one bit in the older half of the log.
+    pub fn flip_old_bit(&mut self, dice: &mut Dice) {
+        let half = self.contents().map(<[u8]>::len).sum::<usize>() / 2;
+        let at = dice.within(0..half.max(1));
+        if let Some(byte) = self.files.values_mut().flat_map(|file| &mut file.bytes).nth(at) {
+            *byte ^= 1 << dice.within(0..8);
+        }
+    }
+
     pub fn contents(&self) -> impl Iterator<Item = &[u8]> {
         self.files.values().map(|file| &file.bytes[..])
     }

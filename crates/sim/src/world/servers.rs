@@ -191,6 +191,7 @@ impl World {
         self.coverage.add("server: batches sealed", status.counters.sealed_batches);
         self.coverage.add("server: pulled missing batches", status.counters.pulls);
         self.coverage.add("server: seam decisions", status.counters.seam_entries);
+        self.coverage.add("server: went on from its state, past a lost batch", status.counters.lost_batches);
         self.coverage.add("server: copied a scope", status.counters.scopes_copied);
         self.coverage.add("access: quarantined", status.counters.quarantined_groups);
         self.coverage.add("access: taken under an earlier edition", status.counters.outdated_groups);

@@ -45,6 +45,8 @@ pub struct Memory {
     pub term: u64,
     /// Its log.
     pub log: Log,
+    /// Whether it was read from a damaged disk, and may lack something. The restart rule gives one that is whole again.
+    pub is_damaged: bool,
 }
 
 /// A change to a [`Memory`], as it is written to disk.
@@ -76,6 +78,13 @@ impl Log {
         (self.entries.back().map_or(self.base.term, |entry| entry.term), self.last_index())
     }
 
+    fn term_at(&self, index: u64) -> Option<u64> {
+        match index.checked_sub(self.base.index)? {
+            0 => Some(self.base.term),
+            place => self.entries.get(place as usize - 1).map(|entry| entry.term),
+        }
+    }
+
     /// The entries up to an index.
     pub fn through(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
         self.entries.iter().take(index.saturating_sub(self.base.index) as usize)
@@ -103,6 +112,22 @@ impl Log {
 }
 
 impl Memory {
+    /// Makes a change that comes after some lost ones, if that is safe. Returns whether the log is now known to be right.
+    ///
+    /// An append may fit by its index, and yet follow entries that a lost one replaced. But two entries of one term are
+    /// from one leader's log, so by Raft's log matching, all that comes before them is too.
+    pub fn salvage(&mut self, change: Change) -> bool {
+        if let Change::Append { first, entries, .. } = &change {
+            self.term = entries.last().map_or(self.term, |entry| entry.term.max(self.term));
+            let previous_term = first.checked_sub(1).and_then(|previous| self.log.term_at(previous));
+            if entries.first().is_none_or(|entry| Some(entry.term) != previous_term) {
+                return false;
+            }
+        }
+        let shows_the_log = !matches!(change, Change::Term(_));
+        self.apply(change) && shows_the_log
+    }
+
     /// Makes a change, and says whether it fitted. It doesn't if changes before it were lost.
     #[must_use]
     pub fn apply(&mut self, change: Change) -> bool {
@@ -119,5 +144,24 @@ impl Memory {
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn append(first: u64, term: u64) -> Change {
+        Change::Append { compacted: 0, first, entries: vec![Entry { term, data: Bytes::new() }] }
+    }
+
+    #[test]
+    fn after_a_lost_change_an_append_is_taken_only_from_the_leader_of_the_entry_before_it() {
+        let mut memory = Memory::default();
+        assert!(memory.apply(append(1, 1)) && memory.apply(append(2, 1)));
+        assert!(!memory.salvage(append(3, 2)), "the lost change may have replaced entry 2");
+        assert!(!memory.salvage(append(4, 1)));
+        assert_eq!((memory.term, memory.log.recency()), (2, (1, 2)));
+        assert!(memory.salvage(append(3, 1)));
     }
 }

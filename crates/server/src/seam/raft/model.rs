@@ -301,7 +301,7 @@ impl EntryTerms {
 fn recollection(term: u8, log: EntryTerms) -> Recollection {
     let entries = log.entries().iter().map(|&term| Entry { term: term.into(), data: Bytes::new() }).collect();
     Recollection {
-        memory: Some(Memory { term: term.into(), log: Log { entries, ..Log::default() } }),
+        memory: Some(Memory { term: term.into(), log: Log { entries, ..Log::default() }, is_damaged: false }),
         founding: false,
     }
 }

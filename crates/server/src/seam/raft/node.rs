@@ -241,7 +241,7 @@ impl Node {
         let term = self.raw.raft.term;
         if !ready.snapshot().is_empty() {
             let log = Log { base: wire::base_from_library(ready.snapshot()), entries: VecDeque::new() };
-            changes.push(Change::Reset(Memory { term, log }));
+            changes.push(Change::Reset(Memory { term, log, is_damaged: false }));
         } else if term != self.memory().term {
             changes.push(Change::Term(term));
         }

@@ -71,8 +71,12 @@ impl Restart {
 
     /// Why the voter's own memory cannot be vouched for, if it knows a reason.
     pub fn unsoundness(&self) -> Option<Unsound> {
-        // A voter that has lost its disk may have enlisted again, so a memory without an election counts for none.
-        self.own.memory.as_ref().is_none_or(|memory| memory.term == 0).then_some(Unsound::Empty)
+        match &self.own.memory {
+            Some(memory) if memory.is_damaged => Some(Unsound::Damaged),
+            // A voter that has lost its disk may have enlisted again, so a memory without an election counts for none.
+            None | Some(Memory { term: 0, .. }) => Some(Unsound::Empty),
+            Some(_) => None,
+        }
     }
 
     /// Takes an operator's word that the disk has all that was ever synced to it, unless the voter knows better.
@@ -123,6 +127,6 @@ impl Restart {
         if too_much_is_lost && !answers.iter().any(|answer| answer.founding) {
             return None;
         }
-        Some(Memory { term, log: log.cloned().unwrap_or_default() })
+        Some(Memory { term, log: log.cloned().unwrap_or_default(), is_damaged: false })
     }
 }

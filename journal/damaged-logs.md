@@ -1,0 +1,25 @@
+# A bad bit in every log
+
+**The problem.** Three servers were stopped cleanly, and each got one flipped bit, in a different record of its lane log. Each deleted all that followed: logs of 89,514 bytes became 17,702, 35,543 and 53,500.
+None ever served again, although every state was intact and every record was good on two disks. `disk.failures` stayed at 0. Now they serve again within four seconds of being stopped, and each counts one failure.
+
+**Finding the next record.** The old frame had one CRC, over the length and the body. Searching for the next record then costs a CRC of up to a whole body at each byte, and a device could hide a forged record
+in its own batch. The frame now has a CRC of its own, which covers where the record is. That costs four bytes a record. A bad body is stepped over, and only a bad frame starts a search.
+Correcting one bit from the CRC was only reasoned about: it does nothing for a lost sector.
+
+**What follows a gap.** The log's one rule is that a batch comes after its causes. Patching the file in place, or an index with holes, would each have broken that for every reader. Instead the later batches stay where they are,
+unindexed, and are appended again once their causes have come. The log is longer until it is pruned: 92,498 bytes became between 130,072 and 166,859.
+
+**When no log has a batch.** A server whose state includes it skips it, once all its peers are present and none has offered anything for three seconds. We first skipped one hole at a time, to keep as much as possible.
+With 300 bad bits a log, each hole took its own three seconds, and 8 of 150 seeds were still at it after 90. All holes now go at once.
+
+A server whose state lacks the batch has to copy. The floor's rule, that two hosts of every scope are above it, does not cover this. So it gives its scopes up only to a peer that hosts them all and has all that it has itself forgotten.
+
+**The seams' log** is shared by all voters, so nothing says whose record was lost. Later changes are kept if Raft's log matching shows that they fit. Every memory is marked as damaged, on disk, until the restart rule has
+run, so that a second restart cannot make the disk fit to [vouch for](vouching.md).
+
+**What is left.**
+
+- A power cut that garbles the middle of an unsynced tail looks like damage. It raises the alert, and rules out a vouch. In the simulator, whose power cuts often do that, 43 of 400 Outage seeds needed a force.
+- Damage to the same seam in the logs of two voters is two old disks at once, which the restart rule does not promise to survive. The seam goes on with the best log that is left.
+- If each of two states has a batch that no log has and the other lacks, both keep their data and neither catches up.
