@@ -13,6 +13,7 @@ mod open_files;
 mod password;
 mod release_frozen;
 mod restore;
+mod salvage;
 mod server;
 mod signals;
 mod status;
@@ -55,6 +56,8 @@ enum Command {
     Token(token::Arguments),
     /// Run a device, to type at or to drive with JSON lines
     Device(device::Arguments),
+    /// Upload what can still be read of a damaged device, and make it usable again
+    Salvage(salvage::Arguments),
     /// Serve HTTP and JSON to a web shop or a back office
     Gateway(gateway::Arguments),
     /// Write one cut of a scope as CSV or JSON lines
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
         Command::ReleaseFrozen(arguments) => release_frozen::run(&arguments),
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
+        Command::Salvage(arguments) => salvage::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Export(arguments) => export::run(arguments),
         Command::Import(arguments) => import::run(&arguments),

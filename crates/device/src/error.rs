@@ -56,6 +56,11 @@ pub enum Error {
          open them with the release that wrote them, and let it sync"
     )]
     UnknownFormat { found: u32, supported: u32 },
+    #[error(
+        "the damage has destroyed the device's key, so no server would take its groups: \
+         keep its files, revoke it, and enrol it afresh in a new directory"
+    )]
+    KeyLost,
     #[error("{} holds no enrolled device: give a token to enrol one", .0.display())]
     NotEnrolled(PathBuf),
     #[error("could not enrol: {0}")]

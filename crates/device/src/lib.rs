@@ -55,7 +55,7 @@ pub use seamline_core::{
 pub use seamline_link::{Proxy, Token};
 pub use shell::{
     Basket, Commit, Device, Fetched, HolderUnits, Index, ItemReport, LiveQuery, Options, Outcome, RowSource,
-    StockChanges, report_on_items,
+    Salvage, StockChanges, report_on_items,
 };
 pub use storage::{Record, Storage, StorageError, WriteBatch};
 pub use uplink::{ConnectionId, Reply};

@@ -42,7 +42,10 @@ pub enum StorageError {
     Full,
     #[error("the disk failed, or is full: {0}")]
     Failed(String),
-    #[error("the database is damaged: {0}")]
+    #[error(
+        "the device's files are damaged ({0}). Do not delete them: `seamline salvage`, or the library's `salvage`, \
+         uploads what can still be read"
+    )]
     Damaged(String),
 }
 

@@ -67,7 +67,7 @@ impl From<DeviceError> for SeamlineError {
             | E::InvalidArgument(_) => Self::InvalidArgument,
             E::Offline => Self::Offline,
             E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_)) => Self::Unavailable,
-            E::Storage(_) | E::InUse(_) | E::UnknownFormat { .. } => Self::Storage,
+            E::Storage(_) | E::InUse(_) | E::KeyLost | E::UnknownFormat { .. } => Self::Storage,
             E::Stopped(_) => Self::Stopped,
             E::NotEnrolled(_) | E::Enrolment(_) => Self::Enrolment,
             _ => Self::Rejected,

@@ -54,9 +54,13 @@ pub struct Opening {
 }
 
 impl Opening {
-    pub async fn open(self) -> Result<Device> {
+    pub fn options(self) -> Options {
         let Self { data, witness, token, proxy } = self;
-        Ok(Device::open(Options { directory: data, witness, token, proxy }).await?)
+        Options { directory: data, witness, token, proxy }
+    }
+
+    pub async fn open(self) -> Result<Device> {
+        Ok(Device::open(self.options()).await?)
     }
 }
 

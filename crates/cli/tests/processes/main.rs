@@ -22,6 +22,7 @@ mod replication;
 mod restoring;
 mod revocation;
 mod roles;
+mod salvage;
 mod selling;
 mod shipped_roles;
 mod strangers;

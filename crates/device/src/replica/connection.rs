@@ -299,15 +299,17 @@ impl<S: Storage> Replica<S> {
         let Some(session) = &mut self.session else { return Ok(()) };
         let last = session.last_named.map_or(self.durability.saved, |last| last.min(self.durability.saved));
         let mut uploads: Vec<Upload> = Vec::new();
-        while !session.is_window_full() {
+        let knows_marks = session.has_cut || session.bar.is_some();
+        'window: while !session.is_window_full() {
             let first = session.uploaded.max(self.outbox.covered).0 + 1;
             let groups = outbox::read(&self.storage, first..(first + UPLOAD_READ_GROUPS).min(last.0 + 1))?;
             if groups.is_empty() {
                 break;
             }
             for (number, group) in groups {
-                if !session.admit(now, number, group.dot, group.bytes()) {
-                    break;
+                let must_wait = group.is_stand_in() && !knows_marks;
+                if must_wait || !session.admit(now, number, group.dot, group.bytes()) {
+                    break 'window;
                 }
                 match uploads.last_mut().filter(|upload| upload.run == group.run) {
                     Some(upload) => upload.groups.push(group.edits),

@@ -14,6 +14,7 @@
 //! | `limited` | transactions that need rights, and getting and returning those |
 //! | `pending` | such transactions that could not be answered yet |
 //! | `permission` | keeping within its role, and being revoked or expired |
+//! | `salvage` | going on from what is left of damaged files |
 //! | `shift` | ending a shift with no right left on its way |
 //! | `status` | why it isn't synced |
 
@@ -28,6 +29,7 @@ mod outbox;
 mod output;
 mod pending;
 mod permission;
+pub(crate) mod salvage;
 mod shift;
 mod status;
 

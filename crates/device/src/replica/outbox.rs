@@ -55,6 +55,11 @@ impl Queued {
         codec::encoded_len(&self.edits)
     }
 
+    /// Whether it takes the place of a group that damage has destroyed: see [`super::salvage`].
+    pub fn is_stand_in(&self) -> bool {
+        self.edits.is_empty()
+    }
+
     /// Only rows that can be read need to be kept in memory.
     pub fn fold_into(&self, overlay: &mut Overlay, shapes: &Shapes) {
         let watched = self.edits.iter().filter(|edit| shapes.watches(edit.scope, &edit.key));

@@ -19,7 +19,7 @@ pub use device::{Commit, Device, Fetched};
 pub use index::Index;
 pub use limited::{Basket, Outcome};
 pub use live::LiveQuery;
-pub use open::Options;
+pub use open::{Options, Salvage};
 pub use report::{HolderUnits, ItemReport, report_on_items};
 pub use source::RowSource;
 pub use stock::StockChanges;

@@ -1,4 +1,4 @@
-//! Opening a device, and enrolling it the first time.
+//! Opening a device, enrolling it the first time, and salvaging it if it will not open.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::Device;
-use super::disk::{Disk, Store};
+use super::disk::{self, Disk, Store};
+use crate::replica::salvage;
 use crate::storage::{self, Table};
-use crate::{Error, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
+use crate::{Error, Record, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
 
 const ENROLMENT_TIME: Duration = Duration::from_secs(60);
 const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
@@ -29,6 +30,17 @@ pub struct Options {
     pub token: Option<Token>,
     /// Carries all its connections.
     pub proxy: Option<Proxy>,
+}
+
+/// What [`Device::salvage`] made of a damaged device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Salvage {
+    /// How many groups of its outbox could be read. They are uploaded as usual.
+    pub groups_kept: u64,
+    /// How many are known to be missing between those. More may be missing before or after them.
+    pub groups_lost: u64,
+    /// A copy of the damaged files. Nothing deletes it.
+    pub damaged_files: PathBuf,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,14 +65,18 @@ impl Options {
     pub fn witness(self, path: impl Into<PathBuf>) -> Self {
         Self { witness: Some(path.into()), ..self }
     }
+
+    fn witness_path(&self) -> PathBuf {
+        self.witness.clone().unwrap_or_else(|| self.directory.join("witness"))
+    }
 }
 
 impl Device {
     /// Opens a device, which then syncs by itself on the current tokio runtime until it is closed or dropped.
     /// Once it has enrolled, this needs no network.
     pub async fn open(options: Options) -> Result<Self, Error> {
-        let Options { directory, witness, token, proxy } = options;
-        let witness_path = witness.unwrap_or_else(|| directory.join("witness"));
+        let witness_path = options.witness_path();
+        let Options { directory, token, proxy, .. } = options;
         let path = directory.clone();
         let (mut store, disk, witness) = unblocked(move || Disk::open(&path, &witness_path)).await?;
 
@@ -95,6 +111,27 @@ impl Device {
         };
         let replica = unblocked(move || Replica::open(Moment::default(), store, setup)).await?;
         Ok(Self::start(replica, started, dialer, disk))
+    }
+
+    /// Makes a closed device usable again after [`StorageError::Damaged`]. Open it afterwards, and let it sync.
+    ///
+    /// It keeps the groups that can still be read, and a copy of the damaged files. It gives up all the device's rights,
+    /// since a lost group may have sold any of them, and fetches its rows afresh. It needs no network. If nothing is
+    /// damaged, it changes nothing and returns none.
+    pub async fn salvage(options: &Options) -> Result<Option<Salvage>, Error> {
+        let (directory, witness_path) = (options.directory.clone(), options.witness_path());
+        let rebuild = |records: Vec<Record>| {
+            if !records.iter().any(|(key, _)| *key == Table::Credentials.key()) {
+                return Err(Error::KeyLost);
+            }
+            Ok(salvage::rebuild(records)?)
+        };
+        let salvaged = unblocked(move || disk::salvage(&directory, &witness_path, rebuild)).await?;
+        Ok(salvaged.map(|(damaged_files, tally)| Salvage {
+            groups_kept: tally.kept,
+            groups_lost: tally.lost,
+            damaged_files,
+        }))
     }
 }
 

@@ -2,6 +2,10 @@
 //!
 //! Neighbours share most of their key, their writer, and the shape of their value, so a block is a fraction of their
 //! size. And new rows cost the disk about that much wherever they land, where in a B-tree they would cost several pages.
+//!
+//! Damage must never read as absence: a sale that is missing from the outbox would free its units. So the records have
+//! a checksum, and so has each block's [`Span`]. The spans cover all keys, with no gap, so whatever key is looked up,
+//! one block must answer for it. If SQLite finds another block or none, the database is damaged.
 
 use itertools::{EitherOrBoth, Itertools};
 use seamline_core::codec;
@@ -23,11 +27,33 @@ pub(super) type Pair<'a> = (&'a [u8], &'a [u8]);
 /// A block that has been decompressed.
 pub(super) struct Block(Vec<u8>);
 
+/// The keys that a block answers for: those from `from` through `last`. None before `first` has a record.
+#[derive(Clone, Copy)]
+pub(super) struct Span<'a> {
+    pub from: &'a [u8],
+    pub first: &'a [u8],
+    pub last: &'a [u8],
+}
+
 /// A block as it is stored, with the first and the last of its keys.
 pub(super) struct Packed<'a> {
     pub first: &'a [u8],
     pub last: &'a [u8],
     pub bytes: Vec<u8>,
+}
+
+impl Span<'_> {
+    pub fn checksum(self) -> u32 {
+        let add = |checksum, key: &[u8]| {
+            crc32c::crc32c_append(crc32c::crc32c_append(checksum, &(key.len() as u64).to_le_bytes()), key)
+        };
+        [self.from, self.first, self.last].into_iter().fold(0, add)
+    }
+}
+
+/// The very next key.
+pub(super) fn after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
 }
 
 impl Block {

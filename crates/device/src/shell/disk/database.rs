@@ -1,4 +1,4 @@
-//! The SQLite database: every record, in [blocks](super::block) that don't overlap, as of some point in the journal.
+//! The SQLite database: every record, in [blocks](super::block) that cover all keys, as of some point in the journal.
 //!
 //! SQLite lays a log over whatever file has the database's name. If a backup has taken that name since a kill, the
 //! result is old rows at a current point in the journal, which the witness would vouch for. So each filing draws a
@@ -11,13 +11,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{io, iter};
 
-use itertools::Itertools;
+use itertools::{Itertools, Position};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Row};
+use rusqlite::{Connection, ErrorCode, Row};
 use seamline_core::Bytes;
 use seamline_core::codec::FORMAT;
 
-use super::block::{self, Block};
+use super::block::{self, Block, Pair, Span};
 use super::open_private;
 use crate::{Error, Record, StorageError};
 
@@ -38,13 +38,16 @@ const SETTINGS: &str = "
     PRAGMA cache_size = -512;
 ";
 const SCHEMA: &str = "
-    CREATE TABLE blocks (last BLOB NOT NULL UNIQUE, first BLOB NOT NULL, records BLOB NOT NULL);
-    CREATE TABLE journal (next INTEGER NOT NULL, previous_tag INTEGER NOT NULL);
-    INSERT INTO journal VALUES (random(), 0);
+    CREATE TABLE blocks (last BLOB NOT NULL UNIQUE, first BLOB NOT NULL, start BLOB NOT NULL,
+        span_checksum INTEGER NOT NULL, records BLOB NOT NULL);
+    CREATE TABLE journal (next INTEGER NOT NULL, next_inverted INTEGER NOT NULL, previous_tag INTEGER NOT NULL);
 ";
+/// A record that is always there, after all others, so that some block answers for the highest keys.
+pub(super) const END_KEY: &[u8] = &[u8::MAX];
 
 /// The blocks from the one that has a key, or would have it, on.
-const BLOCKS_FROM: &str = "SELECT last, first, records FROM blocks WHERE last >= ? ORDER BY last";
+const BLOCKS_FROM: &str =
+    "SELECT last, first, start, span_checksum, records FROM blocks WHERE last >= ? ORDER BY last";
 
 /// What some batches come to: each key's new value, or none if it is deleted.
 pub(super) type Changes = BTreeMap<Bytes, Option<Bytes>>;
@@ -70,10 +73,7 @@ impl Database {
         let database = Self::connect(path)?;
         let version = database.0.pragma_query_value(None, "user_version", |row| row.get(0));
         match version.map_err(StorageError::from)? {
-            0 => {
-                let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;");
-                database.0.execute_batch(&create).map_err(StorageError::from)?;
-            }
+            0 => database.create()?,
             FORMAT if database.follows(tag)? => {}
             FORMAT => return Ok(database.without_log(path)?),
             found => return Err(Error::UnknownFormat { found, supported: FORMAT }),
@@ -86,6 +86,15 @@ impl Database {
         let connection = Connection::open(path)?;
         connection.execute_batch(SETTINGS)?;
         Ok(Self(connection))
+    }
+
+    fn create(&self) -> Result<(), StorageError> {
+        let transaction = self.0.unchecked_transaction()?;
+        transaction.execute_batch(SCHEMA)?;
+        transaction.execute("INSERT INTO journal VALUES (?1, ~?1, 0)", [rand::random::<i64>()])?;
+        insert_blocks(&transaction, &[(END_KEY, &[])], Vec::new(), END_KEY)?;
+        transaction.pragma_update(None, "user_version", FORMAT)?;
+        Ok(transaction.commit()?)
     }
 
     /// Whether what SQLite shows is the file with this tag, or the next filing after it.
@@ -105,7 +114,7 @@ impl Database {
 
     /// The number of the first journal record that it lacks.
     pub fn next(&self) -> Result<u64, StorageError> {
-        Ok(self.0.query_row("SELECT next FROM journal", [], |row| row.get(0)).map(i64::cast_unsigned)?)
+        next_of(&self.0)
     }
 
     /// Makes the changes of the records before `next`, all or none, and syncs.
@@ -116,7 +125,7 @@ impl Database {
         }
         let transaction = self.0.transaction()?;
         merge_into_blocks(&transaction, changes)?;
-        let advance = "UPDATE journal SET next = ?, previous_tag = (SELECT * FROM pragma_application_id)";
+        let advance = "UPDATE journal SET next = ?1, next_inverted = ~?1, previous_tag = (SELECT * FROM pragma_application_id)";
         transaction.execute(advance, [next.cast_signed()])?;
         transaction.pragma_update(None, "application_id", rand::random_range(1..=i32::MAX))?;
         Ok(transaction.commit()?)
@@ -131,7 +140,7 @@ impl Database {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        let record = self.scan(key..&[key, &[0]].concat(), |records| records.next().transpose())?;
+        let record = self.scan(key..&block::after(key), |records| records.next().transpose())?;
         Ok(record.map(|(_, value)| value))
     }
 
@@ -143,12 +152,17 @@ impl Database {
     ) -> Result<T, StorageError> {
         let mut select = self.0.prepare_cached(BLOCKS_FROM)?;
         let mut blocks = select.query([keys.start])?;
+        let mut wanted = keys.start.to_vec();
         let mut next_block = || {
-            let Some(row) = blocks.next()? else { return Ok(None) };
-            if blob(row, 1)? >= keys.end {
+            if *wanted >= *keys.end {
                 return Ok(None);
             }
-            let block = Block::unpack(blob(row, 2)?)?;
+            let (span, bytes) = block_for(&wanted, blocks.next()?)?;
+            if span.first >= keys.end {
+                return Ok(None);
+            }
+            wanted = block::after(span.last);
+            let block = Block::unpack(bytes)?;
             let in_range = block.pairs()?.into_iter().filter(|(key, _)| keys.contains(key));
             Ok(Some(in_range.map(|(key, value)| (key.to_vec(), value.to_vec())).collect_vec()))
         };
@@ -156,25 +170,65 @@ impl Database {
     }
 }
 
-/// Replaces each block that the changes fall in, or just before, with what it becomes.
+pub(super) fn next_of(connection: &Connection) -> Result<u64, StorageError> {
+    let select = "SELECT next, next_inverted FROM journal";
+    let (next, inverted): (i64, i64) = connection.query_row(select, [], |row| row.try_into())?;
+    if next == !inverted {
+        Ok(next.cast_unsigned())
+    } else {
+        Err(StorageError::Damaged("its place in the journal does not match its copy".into()))
+    }
+}
+
+/// The span and the bytes of the block that SQLite found for a key, if that block does answer for the key.
+fn block_for<'a>(key: &[u8], found: Option<&'a Row<'_>>) -> Result<(Span<'a>, &'a [u8]), StorageError> {
+    if let Some(row) = found {
+        let span = Span { last: blob(row, 0)?, first: blob(row, 1)?, from: blob(row, 2)? };
+        if row.get::<_, u32>(3)? == span.checksum() && (span.from..=span.last).contains(&key) {
+            return Ok((span, blob(row, 4)?));
+        }
+    }
+    Err(StorageError::Damaged("some records cannot be found".into()))
+}
+
+/// Replaces each block that the changes fall in with what it becomes.
 fn merge_into_blocks(connection: &Connection, changes: &Changes) -> Result<(), StorageError> {
     let mut select = connection.prepare(BLOCKS_FROM)?;
     let mut delete = connection.prepare("DELETE FROM blocks WHERE last = ?")?;
-    let mut insert = connection.prepare("INSERT INTO blocks VALUES (?, ?, ?)")?;
     let mut changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref())).peekable();
-    while let Some(&(key, _)) = changes.peek() {
-        let found: Option<(Vec<u8>, Vec<u8>)> =
-            select.query_row([key], |row| Ok((row.get(0)?, row.get(2)?))).optional()?;
-        let (last, block) = found.map(|(last, bytes)| (last, Block::unpack(&bytes))).unzip();
-        let block = block.transpose()?;
-        let old = block.as_ref().map_or(Ok(Vec::new()), Block::pairs)?;
-        let within =
-            changes.peeking_take_while(|(next, _)| last.as_ref().is_none_or(|last| *next <= key.max(last)));
-        let new = block::merge(old, within);
+    // The span of blocks that have just been emptied, as its first key and the key after it. The next block takes it.
+    let mut vacant: Option<(Vec<u8>, Vec<u8>)> = None;
+    while let Some(key) = vacant.as_ref().map(|(_, end)| &end[..]).or(changes.peek().map(|(key, _)| *key)) {
+        let mut found = select.query([key])?;
+        let (span, bytes) = block_for(key, found.next()?)?;
+        let (from, last, block) = (span.from.to_vec(), span.last.to_vec(), Block::unpack(bytes)?);
+        drop(found);
         delete.execute([&last])?;
-        for packed in block::pack(&new) {
-            insert.execute([packed.last, packed.first, &packed.bytes])?;
+
+        let from = vacant.take().map_or(from, |(from, _)| from);
+        let pairs = block::merge(block.pairs()?, changes.peeking_take_while(|(key, _)| **key <= *last));
+        if pairs.is_empty() {
+            vacant = Some((from, block::after(&last)));
+        } else {
+            insert_blocks(connection, &pairs, from, &last)?;
         }
+    }
+    Ok(())
+}
+
+/// Stores some records as blocks that together answer for the keys from `from` through `last`.
+fn insert_blocks(
+    connection: &Connection,
+    pairs: &[Pair<'_>],
+    mut from: Vec<u8>,
+    last: &[u8],
+) -> Result<(), StorageError> {
+    let mut insert = connection.prepare_cached("INSERT INTO blocks VALUES (?, ?, ?, ?, ?)")?;
+    for (position, packed) in block::pack(pairs).with_position() {
+        let is_final = matches!(position, Position::Last | Position::Only);
+        let span = Span { from: &from, first: packed.first, last: if is_final { last } else { packed.last } };
+        insert.execute((span.last, span.first, span.from, span.checksum(), &packed.bytes))?;
+        from = block::after(packed.last);
     }
     Ok(())
 }
@@ -198,7 +252,10 @@ impl From<rusqlite::Error> for StorageError {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
             Some(ErrorCode::DiskFull) => Self::Full,
-            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::Damaged(error.to_string()),
+            // Our statements never change, so a missing table or a value of the wrong type is damage too.
+            None | Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown) => {
+                Self::Damaged(error.to_string())
+            }
             _ => Self::Failed(error.to_string()),
         }
     }

@@ -3,10 +3,15 @@
 //! It is two files that take turns, and are overwritten from the start. Records are numbered, and the database says
 //! which number it needs next. So a record counts only if it is the very next one, wherever it is found, and nothing
 //! is ever erased. Each open starts counting from a random number, so no two histories of a device share one.
+//!
+//! A record that cannot be read is either torn, which is harmless because nobody was told that it was saved, or damaged.
+//! The two look alike, so the journal also notes how far it is *saved*: in every later record, and in a small file that
+//! is rewritten after each sync. Neither note is ever ahead of the truth, so a record missing below one is damage. That
+//! file is never synced, so damage to the very last records, just before a power cut, may still pass for a tear.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -15,8 +20,12 @@ use std::{iter, mem};
 use seamline_core::Bytes;
 
 use super::{open_private, witness};
+use crate::StorageError;
 
-const FILE_NAMES: [&str; 2] = ["device.journal-0", "device.journal-1"];
+pub(super) const FILE_NAMES: [&str; 2] = ["device.journal-0", "device.journal-1"];
+pub(super) const SAVED_FILE_NAME: &str = "device.saved";
+/// A record whose number is further on than this is of another history.
+pub(super) const RECORDS_MAX: u64 = 1 << 32;
 /// A frame begins with its body's length and checksum.
 pub(super) const HEADER_BYTES: usize = 8;
 
@@ -34,6 +43,7 @@ pub(super) struct Journal {
 #[derive(Debug)]
 pub(super) struct Files {
     files: [File; 2],
+    saved_file: File,
     unsynced: Mutex<Unsynced>,
 }
 
@@ -42,20 +52,29 @@ struct Unsynced {
     files: [bool; 2],
     /// The records that are durable nowhere, unless they are too many for the witness file.
     tail: Option<Vec<u8>>,
+    /// The number after the last record that was appended, and after the last that is saved.
+    next: u64,
+    saved: u64,
+}
+
+/// The records that can be read, from some number on. Each is known by its distance from that number.
+#[derive(Debug, Default)]
+pub(super) struct Found {
+    pub records: BTreeMap<u64, Bytes>,
+    /// How many are known to have been saved.
+    saved: u64,
 }
 
 impl Journal {
-    /// Opens the files, and returns what is in them. The database must have all of that before the first append.
-    pub fn open(directory: &Path, next: u64) -> io::Result<(Self, [Bytes; 2])> {
+    /// Opens the files. The database must have all that is in them before the first append.
+    pub fn open(directory: &Path, next: u64) -> io::Result<Self> {
         let [first, second] = FILE_NAMES.map(|name| open_private(&directory.join(name)));
-        let files = [first?, second?];
-        let read = |mut file: &File| {
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes).map(|_| Bytes::from(bytes))
+        let files = Files {
+            files: [first?, second?],
+            saved_file: open_private(&directory.join(SAVED_FILE_NAME))?,
+            unsynced: Mutex::new(Unsynced { next, saved: next, ..Unsynced::default() }),
         };
-        let contents = [read(&files[0])?, read(&files[1])?];
-        let files = Arc::new(Files { files, unsynced: Mutex::default() });
-        Ok((Self { files, turn: 0, bytes: 0, next }, contents))
+        Ok(Self { files: Arc::new(files), turn: 0, bytes: 0, next })
     }
 
     pub fn files(&self) -> Arc<Files> {
@@ -63,7 +82,8 @@ impl Journal {
     }
 
     pub fn append(&mut self, contents: &[u8]) -> io::Result<()> {
-        let mut record = [&[0; HEADER_BYTES][..], &self.next.to_le_bytes(), contents].concat();
+        let saved = self.files.unsynced().saved.to_le_bytes();
+        let mut record = [&[0; HEADER_BYTES][..], &self.next.to_le_bytes(), &saved, contents].concat();
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         header.copy_from_slice(&header_of(body, 0));
         self.files.files[self.turn].write_all_at(&record, self.bytes as u64)?;
@@ -71,6 +91,7 @@ impl Journal {
 
         let mut unsynced = self.files.unsynced();
         unsynced.files[self.turn] = true;
+        unsynced.next = self.next;
         unsynced.tail.take_if(|tail| tail.len() + record.len() > witness::TAIL_BYTES_MAX);
         unsynced.tail.iter_mut().for_each(|tail| tail.extend(&record));
         Ok(())
@@ -85,16 +106,37 @@ impl Journal {
 impl Files {
     /// Waits until every record that has been appended is on the disk.
     pub fn sync(&self) -> io::Result<()> {
-        let unsynced =
-            mem::replace(&mut *self.unsynced(), Unsynced { files: [false; 2], tail: Some(Vec::new()) });
-        iter::zip(&self.files, unsynced.files)
+        let (are_due, next) = {
+            let mut unsynced = self.unsynced();
+            unsynced.tail = Some(Vec::new());
+            (mem::take(&mut unsynced.files), unsynced.next)
+        };
+        iter::zip(&self.files, are_due)
             .filter(|(_, is_due)| *is_due)
-            .try_for_each(|(file, _)| file.sync_data())
+            .try_for_each(|(file, _)| file.sync_data())?;
+        self.note_saved(next);
+        Ok(())
     }
 
-    /// The records since the last call or sync, if they are few. The caller must make them durable, or else sync.
-    pub fn take_tail(&self) -> Option<Vec<u8>> {
-        self.unsynced().tail.as_mut().map(mem::take)
+    /// Has `save` make the records since the last call or sync durable elsewhere, if they are few. Returns whether
+    /// it did. If not, the caller must sync.
+    pub fn save_tail(&self, save: impl FnOnce(&[u8]) -> bool) -> bool {
+        let (tail, next) = {
+            let mut unsynced = self.unsynced();
+            (unsynced.tail.as_mut().map(mem::take), unsynced.next)
+        };
+        let is_saved = tail.is_some_and(|records| save(&records));
+        if is_saved {
+            self.note_saved(next);
+        }
+        is_saved
+    }
+
+    /// A note that cannot be written only leaves an earlier one, so that is no reason to fail a sale.
+    fn note_saved(&self, next: u64) {
+        self.unsynced().saved = next;
+        let body = next.to_le_bytes();
+        self.saved_file.write_all_at(&[header_of(&body, 0), body].concat(), 0).ok();
     }
 
     #[cfg(test)]
@@ -107,16 +149,76 @@ impl Files {
     }
 }
 
-/// The contents of the records from number `next` on, for as long as one of the `sources` has the next one.
-pub(super) fn recover(sources: &[Bytes], mut next: u64) -> Vec<Bytes> {
-    let mut numbered = BTreeMap::new();
-    for source in sources {
-        let records = frames(source, 0).map_while(<[u8]>::split_first_chunk);
-        numbered.extend(
-            records.map(|(number, contents)| (u64::from_le_bytes(*number), source.slice_ref(contents))),
-        );
+impl Found {
+    /// Reads a directory's journal from number `next` on. `witnessed` has more records, framed in the same way.
+    pub fn read(directory: &Path, witnessed: &Bytes, next: u64) -> io::Result<Self> {
+        let distance =
+            |number: u64| Some(number.wrapping_sub(next)).filter(|distance| *distance < RECORDS_MAX);
+        let mut found =
+            Self { saved: last_saved(directory)?.and_then(distance).unwrap_or(0), ..Self::default() };
+        // The witness is kept out of backups, so its records say nothing of what an old copy should have.
+        for (number, _, contents) in records(witnessed, next) {
+            found.records.insert(number, contents);
+        }
+        for name in FILE_NAMES {
+            for (number, saved, contents) in records(&read_if_there(&directory.join(name))?, next) {
+                found.records.insert(number, contents);
+                found.saved = found.saved.max(distance(saved).unwrap_or(0));
+            }
+        }
+        Ok(found)
     }
-    iter::from_fn(|| numbered.remove(&next).inspect(|_| next = next.wrapping_add(1))).collect()
+
+    /// How many saved records cannot be read.
+    pub fn lost(&self) -> u64 {
+        self.saved - self.records.range(..self.saved).count() as u64
+    }
+
+    /// The records up to the first that was torn, unless one that was saved is missing.
+    pub fn unbroken(mut self) -> Result<Vec<Bytes>, StorageError> {
+        match self.lost() {
+            0 => Ok((0..).map_while(|number| self.records.remove(&number)).collect()),
+            lost => Err(StorageError::Damaged(format!(
+                "its journal has lost {lost} of {} saved writes",
+                self.saved
+            ))),
+        }
+    }
+}
+
+/// The number after the last record that is known to have been saved.
+pub(super) fn last_saved(directory: &Path) -> io::Result<Option<u64>> {
+    let bytes = read_if_there(&directory.join(SAVED_FILE_NAME))?;
+    Ok(frames(&bytes, 0).next().and_then(|body| body.try_into().ok()).map(u64::from_le_bytes))
+}
+
+fn read_if_there(path: &Path) -> io::Result<Bytes> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
+        read => read.map(Bytes::from),
+    }
+}
+
+/// Every intact record from number `next` on, wherever it starts: its distance from `next`, the number that the journal
+/// was then saved up to, and its contents.
+fn records(source: &Bytes, next: u64) -> impl Iterator<Item = (u64, u64, Bytes)> {
+    let record_at = move |offset: usize| {
+        // The number comes first, since it rules out nearly every offset without the cost of a checksum.
+        let number = source.get(offset + HEADER_BYTES..)?.first_chunk()?;
+        let distance = Some(u64::from_le_bytes(*number).wrapping_sub(next)).filter(|it| *it < RECORDS_MAX)?;
+        let body = frames(&source[offset..], 0).next()?;
+        let (saved, contents) = body.get(number.len()..)?.split_first_chunk()?;
+        Some((
+            offset + HEADER_BYTES + body.len(),
+            (distance, u64::from_le_bytes(*saved), source.slice_ref(contents)),
+        ))
+    };
+    let mut offset = 0;
+    iter::from_fn(move || {
+        let record;
+        (offset, record) = (offset..source.len()).find_map(record_at)?;
+        Some(record)
+    })
 }
 
 /// What goes before a body to frame it. Only the same `salt` reads it back.

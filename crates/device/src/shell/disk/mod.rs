@@ -7,10 +7,13 @@
 //! | `database` | all earlier batches, filed by key in compressed `block`s | in the background, every few megabytes |
 //!
 //! So saving anything takes one sync, of about one page. `store` reads through all three as one ordered map.
+//!
+//! Damage to the journal or the database is an error, and is left as it was found. Only `salvage` goes on from it.
 
 mod block;
 mod database;
 mod journal;
+mod salvage;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -22,6 +25,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
+pub(super) use salvage::salvage;
 pub(super) use store::Store;
 
 use self::database::Database;
@@ -33,22 +37,17 @@ use crate::{Error, StorageError, SyncFailure, Witness};
 pub(super) struct Disk {
     journal: Arc<journal::Files>,
     witness: Mutex<WitnessFile>,
-    lock: File,
+    _lock: Lock,
 }
+
+/// Keeps others out of a device's directory.
+struct Lock(File);
 
 impl Disk {
     /// Opens or creates a device's files. Also returns what its witness says.
     pub fn open(directory: &Path, witness_path: &Path) -> Result<(Store, Self, Option<Witness>), Error> {
-        let failed = |path: &Path, error| StorageError::Failed(format!("{}: {error}", path.display()));
-        Database::check_format(&directory.join(DATABASE_NAME))?;
         create_private_directory(directory).map_err(|error| failed(directory, error))?;
-        let lock_path = directory.join("lock");
-        let lock = File::create(&lock_path).map_err(|error| failed(&lock_path, error))?;
-        match lock.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(Error::InUse(directory.to_owned())),
-            Err(TryLockError::Error(error)) => return Err(failed(&lock_path, error).into()),
-        }
+        let lock = Lock::take(directory)?;
         // No backup has the witness's directory, so a restored device lacks it just as a new one does.
         if let Some(parent) =
             witness_path.parent().filter(|parent| *parent != Path::new("") && !parent.exists())
@@ -58,14 +57,14 @@ impl Disk {
         let (witness, testimony) =
             WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
         let (store, journal) = Store::open(directory, testimony.records)?;
-        Ok((store, Self { journal, witness: Mutex::new(witness), lock }, testimony.witness))
+        Ok((store, Self { journal, witness: Mutex::new(witness), _lock: lock }, testimony.witness))
     }
 
     /// Waits until every write that has returned is durable, and then, or at the same instant, the witness.
     pub fn sync(&self, witness: Option<Witness>) -> Result<(), SyncFailure> {
         let mut file = self.witness.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(witness) = witness
-            && self.journal.take_tail().is_some_and(|records| file.append(witness, &records))
+            && self.journal.save_tail(|records| file.append(witness, records))
         {
             return Ok(());
         }
@@ -75,11 +74,31 @@ impl Disk {
     }
 }
 
-/// Closing the file is not enough: a child that the app is spawning just then shares the lock until it execs.
-impl Drop for Disk {
-    fn drop(&mut self) {
-        self.lock.unlock().ok();
+impl Lock {
+    /// Takes a directory, unless it is in use or has another release's files.
+    fn take(directory: &Path) -> Result<Self, Error> {
+        let path = directory.join("lock");
+        let file = File::create(&path).map_err(|error| failed(&path, error))?;
+        let lock = match file.try_lock() {
+            Ok(()) => Self(file),
+            Err(TryLockError::WouldBlock) => return Err(Error::InUse(directory.to_owned())),
+            Err(TryLockError::Error(error)) => return Err(failed(&path, error).into()),
+        };
+        // Only now, since closing any handle on a database drops the locks that SQLite has on it in this process.
+        Database::check_format(&directory.join(DATABASE_NAME))?;
+        Ok(lock)
     }
+}
+
+/// Closing the file is not enough: a child that the app is spawning just then shares the lock until it execs.
+impl Drop for Lock {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+fn failed(path: &Path, error: io::Error) -> StorageError {
+    StorageError::Failed(format!("{}: {error}", path.display()))
 }
 
 /// Creates a directory for its owner alone, unless it exists.

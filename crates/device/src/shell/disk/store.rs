@@ -16,7 +16,7 @@ use serde_bytes::Bytes as Blob;
 
 use super::block::{compress, decompress};
 use super::database::{Changes, Database};
-use super::journal::{self, Files, Journal};
+use super::journal::{Files, Found, Journal};
 use crate::{Error, Record, Storage, StorageError, WriteBatch};
 
 pub(super) const DATABASE_NAME: &str = "device.db";
@@ -58,12 +58,12 @@ impl Store {
     pub(super) fn open(directory: &Path, witnessed: Bytes) -> Result<(Self, Arc<Files>), Error> {
         let path = directory.join(DATABASE_NAME);
         let mut database = Database::open(&path)?;
-        let (journal, [first, second]) =
-            Journal::open(directory, rand::random()).map_err(StorageError::from)?;
+        let found = Found::read(directory, &witnessed, database.next()?).map_err(StorageError::from)?;
         let mut recovered = Changes::new();
-        for record in journal::recover(&[first, second, witnessed], database.next()?) {
+        for record in found.unbroken()? {
             take_in(&mut recovered, &decompress(&record)?.into())?;
         }
+        let journal = Journal::open(directory, rand::random()).map_err(StorageError::from)?;
         database.file(&recovered, journal.next)?;
         database.hold_snapshot(true)?;
         let (files, recent_bytes_max) =
@@ -128,7 +128,7 @@ impl Store {
 }
 
 /// Keys and values are not copied: they share the record's memory.
-fn take_in(changes: &mut Changes, record: &Bytes) -> Result<(), StorageError> {
+pub(super) fn take_in(changes: &mut Changes, record: &Bytes) -> Result<(), StorageError> {
     for (key, value) in codec::decode::<Vec<(&[u8], Option<&[u8]>)>>(record)? {
         changes.insert(record.slice_ref(key), value.map(|value| record.slice_ref(value)));
     }

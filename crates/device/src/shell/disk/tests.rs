@@ -182,6 +182,8 @@ fn a_torn_frame_takes_its_records_with_it_and_leaves_the_witness_before_it_or_no
     for (front, back, expected) in [(&old, &new, Some(witness(1, 1))), (&new, &old, None)] {
         let copy = bench.copy();
         fs::write(&journal_paths(copy.path())[0], &bench.synced[0]).unwrap();
+        // The sync that was torn never returned, so it was never noted.
+        fs::remove_file(copy.path().join(journal::SAVED_FILE_NAME)).unwrap();
         fs::write(copy.path().join("witness"), [&front[..tear], &back[tear..]].concat()).unwrap();
 
         let (bench, found) = Bench::open(copy);
@@ -253,4 +255,125 @@ fn a_filing_that_has_reached_only_the_log_is_kept() {
     fs::write(killed.path().join("device.db"), before).unwrap();
 
     assert_eq!(Bench::open(killed).0.records().len(), 2);
+}
+
+fn try_to_read(directory: &Path) -> Result<Vec<Record>, Error> {
+    let (store, ..) = Disk::open(directory, &directory.join("witness"))?;
+    Ok(store.scan(&[0]..&[40], usize::MAX)?)
+}
+
+fn is_damaged(outcome: &Result<Vec<Record>, Error>) -> bool {
+    matches!(outcome, Err(Error::Storage(StorageError::Damaged(_))))
+}
+
+fn save_each(keys: std::ops::Range<u8>) -> Bench {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    for key in keys {
+        put(&mut bench, key);
+        bench.sync(None);
+    }
+    bench
+}
+
+#[test]
+fn damage_anywhere_in_the_saved_journal_is_an_error_that_leaves_it_as_it_is() {
+    let mut bench = save_each(0..3);
+    let killed = bench.copy();
+    let [path, _] = journal_paths(killed.path());
+    let intact = fs::read(&path).unwrap();
+    for at in 0..intact.len() {
+        let flipped = [&intact[..at], &[intact[at] ^ 1], &intact[at + 1..]].concat();
+        for damaged in [&flipped, &intact[..at]] {
+            fs::write(&path, damaged).unwrap();
+            assert!(is_damaged(&try_to_read(killed.path())), "at {at}");
+            assert_eq!(fs::read(&path).unwrap(), damaged);
+        }
+    }
+    fs::write(&path, intact).unwrap();
+    assert_eq!(try_to_read(killed.path()).unwrap(), bench.records());
+}
+
+#[test]
+fn after_a_power_cut_a_hole_is_damage_only_if_it_was_saved() {
+    let mut bench = save_each(0..2);
+    (2..4).for_each(|key| put(&mut bench, key));
+    let read_with_hole = |bench: &mut Bench, record: usize| {
+        let copy = bench.copy();
+        fs::write(copy.path().join(journal::SAVED_FILE_NAME), []).unwrap();
+        let [path, _] = journal_paths(copy.path());
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[record * bench.synced[0].len() / 2] ^= 1;
+        fs::write(path, bytes).unwrap();
+        try_to_read(copy.path())
+    };
+    assert!(is_damaged(&read_with_hole(&mut bench, 1)));
+    assert_eq!(read_with_hole(&mut bench, 2).unwrap().len(), 2);
+}
+
+/// A closed device of many blocks, its database's bytes, and its records.
+fn filed() -> (TempDir, Vec<u8>, Vec<Record>) {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    let changes = (0..40).map(|key| (vec![key], Some(noise(key, 10)))).collect();
+    bench.store.write(&WriteBatch { changes }).unwrap();
+    let records = bench.records();
+    let directory = { bench }.directory;
+    let bytes = fs::read(directory.path().join(DATABASE_NAME)).unwrap();
+    (directory, bytes, records)
+}
+
+#[test]
+fn damage_anywhere_in_the_database_never_reads_as_other_records() {
+    let (directory, intact, records) = filed();
+    let path = directory.path().join(DATABASE_NAME);
+    let is_in_use = |at: &usize| intact[at.saturating_sub(2)..=*at].iter().any(|byte| *byte != 0);
+    for at in (0..intact.len()).filter(is_in_use) {
+        fs::write(&path, [&intact[..at], &[intact[at] ^ 1 << (at % 8)], &intact[at + 1..]].concat()).unwrap();
+        let Ok(database) = Database::connect(&path) else { continue };
+        let scanned = database.scan(&[0]..&[40], |found| found.collect::<Result<Vec<_>, _>>());
+        assert!(scanned.is_err() || scanned.as_ref() == Ok(&records), "at {at}");
+        for (key, value) in &records {
+            assert!(database.get(key).map_or(true, |found| found.as_ref() == Some(value)), "at {at}");
+        }
+    }
+}
+
+fn salvage_as_it_is(directory: &Path) -> Option<PathBuf> {
+    let keep_all = |records: Vec<Record>| {
+        Ok((WriteBatch { changes: records.into_iter().map(|(key, value)| (key, Some(value))).collect() }, ()))
+    };
+    salvage(directory, &directory.join("witness"), keep_all).unwrap().map(|(kept, ())| kept)
+}
+
+#[test]
+fn a_salvage_needs_neither_the_header_nor_the_index_and_keeps_the_damaged_file() {
+    let (directory, intact, records) = filed();
+    assert_eq!(salvage_as_it_is(directory.path()), None);
+    // Its pages are the header, the blocks, their index, and its place in the journal.
+    for page in [0, 2, 3] {
+        let mut damaged = intact.clone();
+        damaged[page * 4096..][..4096].fill(0);
+        fs::write(directory.path().join(DATABASE_NAME), &damaged).unwrap();
+        assert!(is_damaged(&try_to_read(directory.path())), "page {page}");
+
+        let kept = salvage_as_it_is(directory.path()).unwrap();
+        assert!(
+            fs::read(kept.join(DATABASE_NAME)).unwrap()[page * 4096..][..4096] == [0; 4096],
+            "page {page}"
+        );
+        assert_eq!(try_to_read(directory.path()).unwrap(), records);
+    }
+}
+
+#[test]
+fn a_salvage_steps_over_a_lost_page_of_blocks() {
+    let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
+    let changes = (0..40).map(|key| (vec![key], Some(noise(key, 1500)))).collect();
+    bench.store.write(&WriteBatch { changes }).unwrap();
+    let directory = { bench }.directory;
+    let mut bytes = fs::read(directory.path().join(DATABASE_NAME)).unwrap();
+    bytes[10 * 4096..][..4096].fill(0);
+    fs::write(directory.path().join(DATABASE_NAME), bytes).unwrap();
+
+    salvage_as_it_is(directory.path()).unwrap();
+    assert_eq!(try_to_read(directory.path()).unwrap().len(), 38);
 }

@@ -1,0 +1,101 @@
+//! A till whose files are damaged says so, sells nothing twice, and gives up what can still be read.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use seamline_device::{Basket, Device, Error, Need, Options, Outcome, StorageError};
+use serde_json::json;
+
+use crate::harness::*;
+
+const SALES: i64 = 400;
+
+/// A till that holds all 500 caps, has made 10 other groups that servers have, and has sold caps offline since.
+async fn sell_offline(cluster: &Cluster) -> Device {
+    let mut office = Staff::join(cluster, "office", north()).await;
+    office
+        .until(json!({ "op": "create_items", "items": [{ "item": "cap", "count": 500 }] }), json!({}))
+        .await;
+    let till = cluster.device("till", north()).await;
+    let hold =
+        async || till.hold(Need::count(north(), "cap", 500), Duration::from_secs(5)).await.unwrap().is_ok();
+    eventually("the caps", hold).await;
+    for _ in 0..10 {
+        bump(&till, north(), "visits").await;
+    }
+    in_time("a sync", till.sync()).await.unwrap();
+    cluster.let_reach(&till, &[]);
+    eventually("the till to be offline", async || till.status().unwrap().server.is_none()).await;
+    for _ in 0..SALES {
+        assert!(matches!(sell(&till).await, Outcome::Confirmed(_)));
+    }
+    till
+}
+
+async fn sell(till: &Device) -> Outcome {
+    let basket = Basket::new([Need::count(north(), "cap", 1)]);
+    till.spend(basket, |transaction, _| transaction.add(north(), "sold", 1)).await.unwrap()
+}
+
+fn flip(path: &Path, at: impl FnOnce(&[u8]) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = at(&bytes);
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Returns how many of the sales the servers have afterwards.
+async fn salvage(cluster: &Cluster, directory: &str) -> i64 {
+    let open = || Device::open(Options::new(cluster.path(directory)));
+    for _ in 0..2 {
+        assert!(matches!(open().await, Err(Error::Storage(StorageError::Damaged(_)))));
+    }
+    assert_fails(&mut cluster.command("device", &format!("--data {directory}")), "seamline salvage").await;
+
+    let said = output_of(&mut cluster.command("salvage", &format!("--data {directory}"))).await;
+    assert!(cluster.path(directory).join("damaged-1/device.db").exists());
+    let till = open().await.unwrap();
+    in_time("a sync", till.sync()).await.unwrap();
+    assert!(matches!(sell(&till).await, Outcome::Refused(_)), "a lost sale may have had any cap");
+    assert_eq!(count(&till, north(), "visits"), 10);
+
+    let sold = count(&till, north(), "sold");
+    assert!(said.contains(&format!("read: {sold}. Missing between them: {}.", SALES - sold)), "{said}");
+    let counters = cluster.report(1).await.unwrap().status.counters;
+    assert_eq!(counters.double_spends, 0);
+    sold
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_journal_costs_one_sale() {
+    let cluster = Cluster::start(3).await;
+    let till = sell_offline(&cluster).await;
+    // What a kill would leave, but without the witness, which has a copy of the latest sales.
+    fs::create_dir(cluster.path("killed")).unwrap();
+    for file in fs::read_dir(cluster.path("till")).unwrap().map(Result::unwrap) {
+        if file.file_name() != "witness" {
+            fs::copy(file.path(), cluster.path("killed").join(file.file_name())).unwrap();
+        }
+    }
+    till.close().await;
+    flip(&cluster.path("killed/device.journal-0"), |bytes| bytes.len() / 2);
+    assert_eq!(salvage(&cluster, "killed").await, SALES - 1);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_database_costs_at_most_one_block_of_sales() {
+    for (column, loses_sales) in [("last || first", false), ("substr(records, 1, 100)", true)] {
+        let cluster = Cluster::start(3).await;
+        sell_offline(&cluster).await.close().await;
+        let path = cluster.path("till/device.db");
+        let outbox = "substr(first, 1, 1) = x'6a' ORDER BY last LIMIT 1 OFFSET 1";
+        let select = format!("SELECT CAST({column} AS BLOB), length(last) FROM blocks WHERE {outbox}");
+        let (part, skipped): (Vec<u8>, u32) =
+            rusqlite::Connection::open(&path).unwrap().query_row(&select, [], |row| row.try_into()).unwrap();
+        flip(&path, |bytes| bytes.windows(part.len()).rposition(|it| it == part).unwrap() + skipped as usize);
+
+        let sold = salvage(&cluster, "till").await;
+        assert!(if loses_sales { (SALES / 2..SALES).contains(&sold) } else { sold == SALES }, "{sold}");
+    }
+}

@@ -1,0 +1,73 @@
+//! Making a sound device of the records that are left of a damaged one.
+//!
+//! Any record may be missing, so nothing is kept that could be wrong for lack of another. The rows go, and are fetched
+//! afresh. The life goes, and with it every right, since a lost group may have sold any of them.
+//!
+//! Servers take a run's groups only in order, so each lost group gets a *stand-in*: a group with no edits. A stand-in
+//! is uploaded only after a server has said how much of the run it has, so a lost group that had arrived stays as it is.
+
+use seamline_core::rights::RIGHT_PREFIX;
+use seamline_core::{Dot, RunId, codec};
+
+use super::GroupNumber;
+use super::outbox::Queued;
+use crate::rows::Shapes;
+use crate::storage::{Record, StorageError, Table, WriteBatch};
+
+/// What was found in a damaged outbox.
+#[derive(Debug, Default)]
+pub(crate) struct Tally {
+    pub kept: u64,
+    /// Only those between two that were kept can be counted.
+    pub lost: u64,
+}
+
+/// The whole contents of the new storage. `records` are in key order.
+pub(crate) fn rebuild(records: Vec<Record>) -> Result<(WriteBatch, Tally), StorageError> {
+    let (mut batch, mut groups, mut late_runs) = (WriteBatch::default(), Vec::new(), Vec::new());
+    for (key, value) in records {
+        let is_in = |table: Table| key.starts_with(&table.key());
+        if is_in(Table::Outbox) {
+            groups.push((Table::split(&key)?.0, codec::decode(&value)?));
+        } else if is_in(Table::Shapes) {
+            watch_afresh(&codec::decode(&value)?, &mut batch);
+        } else if !is_in(Table::Rows) && !is_in(Table::Life) {
+            if is_in(Table::LateRuns) {
+                late_runs = codec::decode(&value)?;
+            }
+            batch.changes.push((key, Some(value)));
+        }
+    }
+    let tally = mend_outbox(groups, &late_runs, &mut batch);
+    Ok((batch, tally))
+}
+
+fn watch_afresh(old: &Shapes, batch: &mut WriteBatch) {
+    let mut shapes = Shapes::default();
+    for (_, stack) in old.iter().filter(|(_, stack)| !stack.shape.prefix.starts_with(RIGHT_PREFIX)) {
+        shapes.add(stack.shape.clone(), stack.interval, batch);
+    }
+}
+
+fn mend_outbox(groups: Vec<(u64, Queued)>, late_runs: &[RunId], batch: &mut WriteBatch) -> Tally {
+    let span = groups.first().zip(groups.last()).map_or(0, |((first, _), (last, _))| last - first + 1);
+    let tally = Tally { kept: groups.len() as u64, lost: span - groups.len() as u64 };
+    let (mut number, mut previous) = (0, None::<Dot>);
+    for (_, group) in groups {
+        let first = match previous {
+            Some(previous) if previous.writer == group.dot.writer => previous.sequence + 1,
+            _ if late_runs.contains(&group.run) => group.dot.sequence,
+            // A run's earlier groups may have left the outbox or been lost. The server's mark will tell.
+            _ => 1,
+        };
+        for sequence in first..group.dot.sequence {
+            number += 1;
+            let stand_in = Queued { dot: Dot { sequence, ..group.dot }, edits: Vec::new(), ..group };
+            batch.put(Queued::key(GroupNumber(number)), &stand_in);
+        }
+        number += 1;
+        batch.put(Queued::key(GroupNumber(number)), &group);
+        previous = Some(group.dot);
+    }
+    tally
+}

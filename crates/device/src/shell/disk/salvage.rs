@@ -1,0 +1,145 @@
+//! Replacing a damaged device's files with new ones, made of what can still be read.
+//!
+//! The damaged files are first copied to a folder that is never deleted, and are read only from a second copy. The new
+//! database takes the old one's place in one rename, and has a place in the journal of its own, so the old journal means
+//! nothing to it. A salvage that is interrupted can therefore simply be run again.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+use seamline_core::Bytes;
+
+use super::block::{Block, decompress};
+use super::database::{self, Changes, Database, END_KEY};
+use super::journal::{self, Found};
+use super::store::{DATABASE_NAME, take_in};
+use super::witness::WitnessFile;
+use super::{Lock, Store, create_private_directory, failed, open_private, sync_directory_of};
+use crate::{Error, Record, Storage, StorageError, WriteBatch};
+
+const LOG_NAME: &str = "device.db-wal";
+const SCRATCH_NAME: &str = "salvaging";
+/// SQLite's page, which is also what a disk loses at a time.
+const PAGE_BYTES: usize = 4096;
+/// Where a database's header has its size in pages. With zero there, SQLite goes by the file.
+const PAGE_COUNT_OFFSET: u64 = 28;
+/// After so many row numbers that lead to damage, the rest of the table is taken to be out of reach.
+const FAILURES_MAX: usize = 100_000;
+
+/// If a device's files are damaged, replaces them with the batch that `rebuild` makes of their readable records.
+/// Returns where the damaged files are kept, and what else `rebuild` returned.
+pub(in crate::shell) fn salvage<T>(
+    directory: &Path,
+    witness_path: &Path,
+    rebuild: impl FnOnce(Vec<Record>) -> Result<(WriteBatch, T), Error>,
+) -> Result<Option<(PathBuf, T)>, Error> {
+    if !directory.join(DATABASE_NAME).exists() {
+        return Err(Error::NotEnrolled(directory.to_owned()));
+    }
+    let _lock = Lock::take(directory)?;
+    let witnessed =
+        WitnessFile::open(witness_path).map(|(_, testimony)| testimony.records).unwrap_or_default();
+    match read_through(directory, witnessed.clone()) {
+        Ok(()) => return Ok(None),
+        Err(full @ Error::Storage(StorageError::Full)) => return Err(full),
+        Err(_) => {}
+    }
+    let in_directory = |error| failed(directory, error);
+    let scratch = directory.join(SCRATCH_NAME);
+    fs::remove_dir_all(&scratch).ok();
+    let (copy, new) = (scratch.join("copy"), scratch.join("new"));
+    copy_files(directory, &copy).and_then(|()| create_private_directory(&new)).map_err(in_directory)?;
+
+    // A new database's first page has the same header and schema as the damaged one's had.
+    drop(Database::open(&new.join(DATABASE_NAME))?);
+    replace_first_page(&copy.join(DATABASE_NAME), &new.join(DATABASE_NAME)).map_err(in_directory)?;
+    let (batch, outcome) = rebuild(readable_records(&copy, &witnessed)?)?;
+    let changes =
+        batch.changes.into_iter().map(|(key, value)| (key.into(), value.map(Bytes::from))).collect();
+    Database::open(&new.join(DATABASE_NAME))?.file(&changes, rand::random())?;
+
+    let mut folders = (1..).map(|number| directory.join(format!("damaged-{number}")));
+    let kept = folders.find(|folder| !folder.exists()).expect("the numbers never end");
+    copy_files(directory, &kept).and_then(|()| install(&new, directory)).map_err(in_directory)?;
+    fs::remove_dir_all(&scratch).ok();
+    Ok(Some((kept, outcome)))
+}
+
+/// Fails unless every record can be read.
+fn read_through(directory: &Path, witnessed: Bytes) -> Result<(), Error> {
+    let (store, _) = Store::open(directory, witnessed)?;
+    Ok(store.scan(&[]..END_KEY, usize::MAX).map(drop)?)
+}
+
+/// Copies a device's data durably, with zeros for the pages that the disk cannot read.
+fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
+    create_private_directory(to)?;
+    for name in [DATABASE_NAME, LOG_NAME, journal::SAVED_FILE_NAME].into_iter().chain(journal::FILE_NAMES) {
+        if !from.join(name).exists() {
+            continue;
+        }
+        let (source, mut copy) = (File::open(from.join(name))?, open_private(&to.join(name))?);
+        let mut bytes = vec![0; source.metadata()?.len() as usize];
+        for (index, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
+            source.read_exact_at(page, (index * PAGE_BYTES) as u64).ok();
+        }
+        copy.write_all(&bytes)?;
+        copy.sync_all()?;
+    }
+    Ok(())
+}
+
+fn replace_first_page(damaged: &Path, new: &Path) -> io::Result<()> {
+    let (damaged, mut page) = (open_private(damaged)?, [0; PAGE_BYTES]);
+    File::open(new)?.read_exact_at(&mut page, 0)?;
+    damaged.write_all_at(&page, 0)?;
+    damaged.write_all_at(&[0; size_of::<u32>()], PAGE_COUNT_OFFSET)
+}
+
+fn install(new: &Path, directory: &Path) -> io::Result<()> {
+    // If this is as far as it gets, the old log is in the folder that is kept.
+    fs::remove_file(directory.join(LOG_NAME)).ok();
+    fs::rename(new.join(DATABASE_NAME), directory.join(DATABASE_NAME))?;
+    sync_directory_of(&directory.join(DATABASE_NAME))
+}
+
+/// The intact blocks' records, with the intact records of the journal laid over them.
+fn readable_records(directory: &Path, witnessed: &Bytes) -> Result<Vec<Record>, StorageError> {
+    let connection = Connection::open(directory.join(DATABASE_NAME))?;
+    let mut changes = readable_blocks(&connection);
+    // Without its place in the journal, take all that is left of the last history. The oldest of that may undo later
+    // changes, which brings back only groups that servers already have, and pending sales that are then declined.
+    let earliest = journal::last_saved(directory)?.map(|saved| saved.wrapping_sub(journal::RECORDS_MAX / 2));
+    if let Some(next) = database::next_of(&connection).ok().or(earliest) {
+        for record in Found::read(directory, witnessed, next)?.records.values() {
+            take_in(&mut changes, &decompress(record)?.into())?;
+        }
+    }
+    changes.remove(END_KEY);
+    Ok(changes.into_iter().filter_map(|(key, value)| Some((key.into(), value?.into()))).collect())
+}
+
+/// Walks the table itself, so that it needs neither the index nor the spans. At damage, it goes on from a later row.
+fn readable_blocks(connection: &Connection) -> Changes {
+    let (mut changes, mut from, mut failures) = (Changes::new(), 0_i64, 0);
+    let mut walk = |from: &mut i64| -> rusqlite::Result<()> {
+        let mut select = connection.prepare_cached("SELECT rowid, records FROM blocks WHERE rowid >= ?")?;
+        let mut rows = select.query([*from])?;
+        while let Some(row) = rows.next()? {
+            *from = row.get::<_, i64>(0)?.max(*from);
+            let bytes = row.get_ref(1)?.as_blob().unwrap_or_default();
+            for (key, value) in Block::unpack(bytes).iter().flat_map(Block::pairs).flatten() {
+                changes.insert(Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value)));
+            }
+        }
+        Ok(())
+    };
+    while walk(&mut from).is_err() && failures < FAILURES_MAX {
+        from = from.saturating_add(1);
+        failures += 1;
+    }
+    changes
+}
