@@ -49,5 +49,13 @@ async fn idle(number: usize, token: Token, turns: Arc<Semaphore>) -> Result<(), 
 
 fn hello(Topology { incarnation, version, .. }: Topology) -> Hello {
     let (shapes, runs) = Default::default();
-    Hello { shown: None, shapes, runs, late_runs: 0, life: LifeId(1), incarnation, topology_version: version }
+    Hello {
+        shown: None,
+        shapes,
+        runs,
+        late_runs: Vec::new(),
+        life: LifeId(1),
+        incarnation,
+        topology_version: version,
+    }
 }

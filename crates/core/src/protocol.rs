@@ -15,6 +15,7 @@
 //! server, so uploads carry no position at all. For that to hold, a device must ignore whatever still
 //! arrives from an earlier connection once it has said `Hello` on a new one.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,8 +109,9 @@ pub struct Hello {
     pub shapes: Vec<Watched>,
     /// The runs that it will upload on this connection. Cuts report their marks.
     pub runs: Vec<RunId>,
-    /// How many of those, from the first, began before the cluster was last restored. Only they may skip groups.
-    pub late_runs: usize,
+    /// The first of those runs began before the cluster was last restored, and only they may skip groups. For each of
+    /// them, these are the sequence numbers that are in the outbox.
+    pub late_runs: Vec<Range<u64>>,
     /// Names the holder that its claims are for.
     pub life: LifeId,
     /// The incarnation of the cluster that all the above is about. Only a server of that one welcomes it.

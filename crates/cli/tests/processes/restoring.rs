@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_core::rights::{ClaimId, Grant, Return};
 use seamline_core::{DeviceId, Edit, HolderId, LifeId, Scope};
-use seamline_device::Error;
+use seamline_device::{Device, Error, Options};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -397,4 +397,43 @@ async fn frozen_stock_is_released_in_bulk_after_a_warning() {
             &[line("1B", 10), json!({ "scope": "tour", "item": "shirt", "count": 10, "price": 5 })],
         )
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_copy_of_a_device_drops_no_group_that_the_restored_cluster_lacks() {
+    let mut cluster = Cluster::start(3).await;
+    let mut device = cluster.device("till", north()).await;
+    back_up(&cluster).await;
+    cluster.let_reach(&device, &[]);
+    eventually("the till to be offline", async || device.status().unwrap().server.is_none()).await;
+    // Two runs, each of more groups than are uploaded or looked up at a time.
+    for _ in 0..2 {
+        device.close().await;
+        let proxy = Some(cluster.proxy_for("till").parse().unwrap());
+        device = Device::open(Options { proxy, ..Options::new(cluster.path("till")) }).await.unwrap();
+        for _ in 0..1499 {
+            device.commit(|tx| tx.add(north(), "sold", 1)).unwrap();
+        }
+        bump(&device, north(), "sold").await;
+    }
+    fs::create_dir(cluster.path("copy")).unwrap();
+    for file in fs::read_dir(cluster.path("till")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), cluster.path("copy").join(file.file_name())).unwrap();
+    }
+    cluster.let_reach(&device, &[1]);
+    in_time("a sync", device.sync()).await.unwrap();
+    cluster.let_reach(&device, &[]);
+    eventually("the till to be offline", async || device.status().unwrap().server.is_none()).await;
+    bump(&device, north(), "sold").await;
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    cluster.let_reach(&device, &[1]);
+    in_time("a sync", device.sync()).await.unwrap();
+    assert_eq!(count(&device, north(), "sold"), 1);
+    device.close().await;
+
+    let copy = Device::open(Options::new(cluster.path("copy"))).await.unwrap();
+    in_time("a sync", copy.sync()).await.unwrap();
+    assert_eq!(count(&copy, north(), "sold"), 3001);
 }

@@ -34,10 +34,12 @@ impl<S: Storage> Replica<S> {
         let runs;
         (runs, session.last_named) = self.outbox.runs_for_hello(self.run);
         session.announced = self.shapes.iter().map(|(id, stack)| (id, stack.interval)).collect();
+        let late_runs =
+            self.outbox.sequences().take(runs.len()).take_while(|(run, _)| self.late_runs.contains(run));
         let hello = Hello {
             shown: self.shown.clone(),
             shapes: self.shapes.for_hello(),
-            late_runs: runs.iter().take_while(|run| self.late_runs.contains(run)).count(),
+            late_runs: late_runs.map(|(_, sequences)| sequences).collect(),
             runs,
             life: self.life.id,
             incarnation: self.topology.incarnation,

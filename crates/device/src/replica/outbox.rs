@@ -4,6 +4,7 @@
 //! so the cut and the removal are one write, and a counter's addition is never shown twice or not at all.
 
 use std::collections::VecDeque;
+use std::iter;
 use std::ops::Range;
 
 use seamline_core::limits::RUNS_MAX;
@@ -121,6 +122,15 @@ impl Outbox {
         self.runs.iter().map(|run| run.id)
     }
 
+    /// Each run, with the sequence numbers that the outbox has of it.
+    pub fn sequences(&self) -> impl Iterator<Item = (RunId, Range<u64>)> {
+        let earlier_lasts = iter::once(self.covered).chain(self.runs.iter().map(|run| run.last));
+        self.runs.iter().zip(earlier_lasts).map(|(run, earlier_last)| {
+            let end = run.last_sequence + 1;
+            (run.id, end - (run.last.0 - earlier_last.0)..end)
+        })
+    }
+
     /// The runs to name in `Hello`, and the last group that they reach if some had to be left out.
     pub fn runs_for_hello(&self, current: RunId) -> (Vec<RunId>, Option<GroupNumber>) {
         let mut runs: Vec<_> = self.runs().filter(|run| *run != current).collect();
@@ -132,8 +142,9 @@ impl Outbox {
 
     /// Reads the groups that a cut's marks cover, and adds their removal to its batch.
     ///
-    /// Runs are uploaded in order, so a cut that has one group has all before it. A mark may lie beyond a
-    /// run's last group here, if this is a restored copy.
+    /// Runs are uploaded in order, so a cut that has one group has all before it. A restore of the cluster breaks
+    /// that order, but servers then give a mark only once they have all that this outbox holds before it. A mark may
+    /// lie beyond a run's last group here, if this is a restored copy.
     pub fn take_covered(
         &self,
         storage: &dyn Storage,

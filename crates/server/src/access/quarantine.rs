@@ -69,7 +69,7 @@ impl Custody {
     /// The edits that put a group into quarantine; none if it is there already, or merged.
     pub fn wrap(&self, identity: &Identity, dot: Dot, edits: &[Edit], state: &State) -> Result<Vec<Edit>> {
         let (home, writer) = (identity.home, dot.writer);
-        if dot.sequence <= state.last_merged(home, writer)? || is_kept(state, home, dot)? {
+        if state.is_merged(home, dot)? || is_kept(state, home, dot)? {
             return Ok(Vec::new());
         }
         let follows = self.writers.iter().copied().take_while(|&earlier| earlier != writer).last();

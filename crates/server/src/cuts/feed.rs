@@ -7,6 +7,7 @@ use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec};
 
 use super::follower::{Age, Follower, Next};
+use super::late::LateGroups;
 use super::watches::Watches;
 use crate::disk::Result;
 use crate::event::Context;
@@ -23,6 +24,7 @@ pub(super) struct Feed {
     /// The device's runs, and those of their marks that it has not been told.
     pub writers: Vec<WriterId>,
     pub marks: BTreeMap<WriterId, u64>,
+    pub late: LateGroups,
     /// Answers that must follow the next cut.
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
@@ -48,13 +50,20 @@ pub(super) struct Served {
 }
 
 impl Feed {
-    pub fn new(session: SessionId, home: Scope, writers: Vec<WriterId>, now: Moment) -> Self {
+    pub fn new(
+        session: SessionId,
+        home: Scope,
+        writers: Vec<WriterId>,
+        late: LateGroups,
+        now: Moment,
+    ) -> Self {
         Self {
             session,
             home,
             followers: BTreeMap::new(),
             writers,
             marks: BTreeMap::new(),
+            late,
             after_cut: Vec::new(),
             is_owed: true,
             sent: 0,

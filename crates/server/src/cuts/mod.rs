@@ -7,6 +7,7 @@
 mod changes;
 mod feed;
 mod follower;
+mod late;
 mod look_back;
 mod page;
 mod reads;
@@ -14,6 +15,7 @@ mod wake;
 mod watches;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +28,7 @@ use seamline_core::{Moment, OverLimit, Scope, Shape, WriterId, check_nesting};
 
 use self::feed::Feed;
 use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
+use self::late::LateGroups;
 use self::wake::Wake;
 use self::watches::Watches;
 use crate::disk::Result;
@@ -77,15 +80,17 @@ impl Cuts {
         session: SessionId,
         home: Scope,
         mut writers: Vec<WriterId>,
+        late_runs: Vec<Range<u64>>,
         context: &Context,
     ) -> Result<()> {
+        let late = LateGroups::new(&writers, late_runs);
         writers.sort_unstable();
         writers.dedup();
-        let mut feed = Feed::new(session, home, writers, context.now);
+        let mut feed = Feed::new(session, home, writers, late, context.now);
         for &writer in &feed.writers {
             self.listeners.entry(writer).or_default().push(session);
-            let mark = context.state.last_merged(home, writer)?;
-            feed.marks.extend((mark > 0).then_some((writer, mark)));
+            let mark = context.state.mark(home, writer)?;
+            feed.marks.extend((mark > 0 && !feed.late.has_run(writer)).then_some((writer, mark)));
         }
         self.feeds.insert(session, feed);
         self.serve_by(session, context.now);
@@ -217,7 +222,9 @@ impl Cuts {
         for dot in &applied.marks {
             for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
                 let feed = feeds.get_mut(&session).expect("listeners have feeds");
-                feed.marks.insert(dot.writer, dot.sequence);
+                if !feed.late.has_run(dot.writer) {
+                    feed.marks.insert(dot.writer, dot.sequence);
+                }
                 reschedule(schedule, session, feed, now.max(feed.cut_at + ECHO_INTERVAL));
             }
         }
@@ -243,6 +250,11 @@ impl Cuts {
             self.schedule.pop_first();
             let feed = self.feeds.get_mut(&session).expect("scheduled sessions have feeds");
             feed.due_at = None;
+            // A cut waits for its marks, or the device would count a group's additions twice.
+            if !feed.late.advance(context.state, feed.home, &mut feed.marks)? {
+                reschedule(&mut self.schedule, session, feed, now + ECHO_INTERVAL);
+                continue;
+            }
             // A feed with no room is scheduled again when its device makes some.
             if feed.has_room() {
                 let latest = latest(&mut self.latest, feed.home, context);

@@ -55,7 +55,7 @@ impl Sessions {
             session.phase = Phase::Barred;
             context.tell_device(id, ToDevice::Barred(bar));
             let custody = (bar == Bar::Revoked).then(|| Custody { writers: writers.clone() });
-            self.uploads.open(id, &writers, hello.late_runs, custody);
+            self.uploads.open(id, &writers, hello.late_runs.len(), custody);
             return Ok(None);
         }
         let permit = context.topology.permit(&session.identity);
@@ -69,7 +69,7 @@ impl Sessions {
             verdict => verdict?,
         }
         context.tell_device(id, ToDevice::Welcome);
-        self.uploads.open(id, &writers, hello.late_runs, None);
+        self.uploads.open(id, &writers, hello.late_runs.len(), None);
         Ok(Some(writers))
     }
 }

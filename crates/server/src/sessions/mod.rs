@@ -304,7 +304,7 @@ impl Sessions {
         let open = Phase::Open(HolderId::of_life(session.identity.device, hello.life));
         let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, open) else { unreachable!() };
         self.waiting.remove(&id);
-        if hello.late_runs > 0 && !context.topology.incarnation.is_restored() {
+        if !hello.late_runs.is_empty() && !context.topology.incarnation.is_restored() {
             return Err("no run is late in a cluster that was never restored".into());
         }
         context.output.counters.uploaded_metadata_bytes +=
@@ -314,7 +314,7 @@ impl Sessions {
         }
         let home = session.identity.home;
         let Some(writers) = self.answer_hello(id, &hello, context)? else { return Ok(()) };
-        self.cuts.open(id, home, writers, context)?;
+        self.cuts.open(id, home, writers, hello.late_runs, context)?;
         for watched in hello.shapes {
             self.cuts.watch(id, watched, hello.shown.as_ref(), context)?;
         }

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | [`of_group`] | whether that one group has been merged |
 //! | [`of_key`] | the writer's last group to write or remove that key, so that an earlier one cannot undo it |
-//! | [`of_latest`] | the writer's last group, by which a device empties its outbox |
+//! | [`of_latest`] | the writer's last group, after which a run in quarantine is listed |
 //!
 //! Each is a mark in its own right: it only rises, and is copied and compared like the rest. There are only as many as
 //! the outboxes held at the restore, since a device that hears of one begins a new run.
@@ -68,9 +68,9 @@ impl State {
         Ok(is_first && dot.sequence > self.coming_mark(scope, dot.writer, marks)?)
     }
 
-    /// Returns whether a late group is the last of its writer's so far.
-    pub(super) fn note_latest(&self, home: Scope, dot: Dot, marks: &mut Marks) -> Result<bool> {
-        self.advance_mark(home, Dot { writer: of_latest(dot.writer), ..dot }, marks)
+    /// Notes a late group as its writer's last, unless a later one has been merged.
+    pub(super) fn note_latest(&self, home: Scope, dot: Dot, marks: &mut Marks) -> Result<()> {
+        self.advance_mark(home, Dot { writer: of_latest(dot.writer), ..dot }, marks).map(drop)
     }
 
     /// The dot to merge a late group's edit under. If its writer has since changed that key, the edit keeps only its

@@ -27,7 +27,7 @@ pub(crate) struct Applied {
     /// The rows that changed too, but were too large to be among those. None is a system row.
     pub unread: Vec<Unread>,
     pub surcharges: Vec<Surcharge>,
-    /// The marks that advanced in their writers' homes.
+    /// The groups that were new to their writers' homes.
     pub marks: Vec<Dot>,
     /// The scopes whose devices must be sent their shapes afresh.
     pub mended: Vec<Scope>,
@@ -97,7 +97,10 @@ impl State {
                 fresh.push(scope);
             }
         }
-        if fresh.contains(&group.home) && (!is_late || self.note_latest(group.home, dot, marks)?) {
+        if fresh.contains(&group.home) {
+            if is_late {
+                self.note_latest(group.home, dot, marks)?;
+            }
             applied.marks.push(dot);
         }
         applied.groups += u64::from(!fresh.is_empty());

@@ -40,7 +40,7 @@ impl World {
             shown: None,
             shapes: Vec::new(),
             runs: vec![run],
-            late_runs: 0,
+            late_runs: Vec::new(),
             life: LifeId(0),
             incarnation: self.plan.topology.incarnation,
             topology_version: 0,

@@ -35,7 +35,7 @@ impl World {
             shown: None,
             shapes: Vec::new(),
             runs: Vec::new(),
-            late_runs: 0,
+            late_runs: Vec::new(),
             life: LifeId(0),
             incarnation: self.plan.topology.incarnation,
             topology_version: self.plan.topology.version,

@@ -33,7 +33,7 @@ pub fn hello(runs: Vec<RunId>) -> Hello {
         shown: None,
         shapes: Vec::new(),
         runs,
-        late_runs: 0,
+        late_runs: Vec::new(),
         life: LifeId(1),
         incarnation: Incarnation::FIRST,
         topology_version: 1,
