@@ -30,6 +30,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [Telling a restart from a restore](device-witness.md)
 - [Damage on a device must not read as absence](device-damage.md)
+- [Every pending sale must be able to end](ending-pending-sales.md)
 - [The rows of a sale](ticket-rows.md)
 - [Races between refunds, upgrades and scans](ticket-races.md)
 - [Names with stamps, and a ledger that is the cash](ticket-stamps.md)

@@ -47,6 +47,29 @@ pub async fn raw_open(
     Ok(RawDevice { device: Guarded::new(Device::open(options).await?), runtime: Handle::current() })
 }
 
+/// What was made of a damaged device.
+#[derive(uniffi::Record)]
+pub struct Salvage {
+    /// How many groups of its outbox could be read. They are uploaded as usual.
+    pub groups_kept: i64,
+    /// How many are known to be missing between those. More may be missing before or after them.
+    pub groups_lost: i64,
+    /// The folder with a copy of the damaged files.
+    pub damaged_files: String,
+}
+
+/// Makes a closed, damaged device usable again. Returns nothing if it is not damaged.
+#[uniffi::export(async_runtime = "tokio")]
+pub async fn raw_salvage(directory: String, witness: Option<String>) -> Result<Option<Salvage>> {
+    raw_check_unlocked()?;
+    let options = Options { witness: witness.map(Into::into), ..Options::new(directory) };
+    Ok(Device::salvage(&options).await?.map(|salvage| Salvage {
+        groups_kept: signed(salvage.groups_kept),
+        groups_lost: signed(salvage.groups_lost),
+        damaged_files: salvage.damaged_files.display().to_string(),
+    }))
+}
+
 /// Each is the method of that name on `Device`.
 #[uniffi::export(async_runtime = "tokio")]
 impl RawDevice {

@@ -58,6 +58,10 @@ pub enum Refusal {
     NotAllowed,
     /// This device would hold more than its role allows: hand some back.
     HoldsTooMany,
+    /// Only for a pending transaction: the units could be had, but its edits could not be written.
+    Unwritable,
+    /// Only for a pending transaction: its device has been lost or restored.
+    Abandoned,
 }
 
 /// Why a basket could not be had. Nothing was written.
@@ -154,6 +158,10 @@ impl RawDevice {
             lend(transaction, &*closure, RawGiven::settling(pending, answer))
         });
         settle.await.map(RawCommit::of)
+    }
+
+    async fn abandon(&self, scope: Scope, key: String) -> Result<Arc<RawCommit>> {
+        Ok(RawCommit::of(self.device()?.abandon(scope, &key).await?))
     }
 
     fn pendings(&self) -> Result<Vec<PendingTransaction>> {

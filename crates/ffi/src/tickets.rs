@@ -106,6 +106,10 @@ impl RawTill {
         Ok(self.till.get()?.note(&sale, &id, &text).await.map(drop)?)
     }
 
+    async fn abandon(&self, sale: SaleName) -> Result<()> {
+        Ok(self.till.get()?.abandon(&sale).await.map(drop)?)
+    }
+
     async fn forget_day(&self, day: Name) -> Result<()> {
         Ok(self.till.get()?.forget_day(day).await?)
     }

@@ -106,6 +106,13 @@ impl Till {
         }))
     }
 
+    /// Declines a sale that a lost or restored till has left pending, and returns the group. It needs a server. If that
+    /// till turns up and confirms the sale after all, the confirmation wins.
+    pub async fn abandon(&self, sale: &SaleName) -> Result<Option<Dot>, Error> {
+        let (scope, key) = Book::Orders.place(&self.order(sale).await?.sale, &Slot::Pending);
+        Ok(self.device.abandon(scope, &key).await?.dot())
+    }
+
     /// Finds an order of any site: in the view if the device watches it, or else at a server.
     pub async fn open(&self, sale: &SaleName) -> Result<OpenOrder, Error> {
         OpenOrder::find(&self.device, sale).await

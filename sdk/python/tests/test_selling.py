@@ -109,3 +109,22 @@ def test_a_customer_finds_a_pending_sale_before_and_after_it_settles(tmp_path: P
 def test_the_example_till(tmp_path: Path) -> None:
     example = Path(__file__).parent / "../example/till.py"
     assert "for 3000 pence" in subprocess.check_output([sys.executable, example, tmp_path, token()], text=True)
+
+
+def test_a_damaged_device_is_salvaged_and_its_pending_sale_abandoned(tmp_path: Path, device: Device, name: str) -> None:
+    lost = tmp_path / "lost"
+    Device(lost, token=token()).close()
+    with Device(lost, proxy=NO_NETWORK) as till:
+        needs = [Need(scope="north", item=name, count=1)]
+        assert isinstance(till.spend_or_defer(needs, lambda *_: None, key=name), Pending)
+    with open(lost / "device.db", "r+b") as database:
+        database.write(b"damage")
+    with pytest.raises(errors.Storage, match="damaged"):
+        Device(lost)
+
+    salvage = Device.salvage(lost)
+    assert salvage is not None and salvage.groups_kept == 1
+    with Device(lost) as till:
+        till.sync(DEADLINE)
+    device.sync(DEADLINE)
+    device.abandon("north", name).received(DEADLINE)

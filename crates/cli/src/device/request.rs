@@ -33,6 +33,11 @@ pub enum Op {
     Status {},
     Sync {},
     Spend(Spend),
+    Abandon {
+        sale: Option<SaleName>,
+        scope: Option<Scope>,
+        pending: Option<String>,
+    },
 
     CreateItems(Items),
     AddStock(Items),

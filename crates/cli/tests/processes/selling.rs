@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use seamline_device::{Device, Options};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -268,4 +269,54 @@ async fn the_harness_fails_on_a_sale_that_it_was_not_waiting_for() {
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
     let spend = json!({ "op": "spend", "needs": [{ "scope": "tour", "item": "shirt", "count": 10 }] });
     till.until(spend, json!({ "reason": "sold_out" })).await;
+}
+
+#[tokio::test]
+async fn a_pending_sale_that_cannot_be_written_ends_and_frees_its_seat() {
+    let cluster = Cluster::start(3).await;
+    let mut other = Staff::open_shop(&cluster, "other", north()).await;
+    let mut till = Staff::join(&cluster, "till", north()).await;
+    till.ask(json!({ "op": "watch", "prefix": "locker" })).await;
+    till.go_offline(&cluster).await;
+    let (needs, edits) =
+        (json!([{ "item": "arena", "seats": ["1A"] }]), json!([{ "set": "locker/1", "value": "Ada" }]));
+    let answer = till.ask(json!({ "op": "spend", "needs": needs, "edits": edits, "pending": true })).await;
+    assert_eq!(answer["outcome"], "pending");
+    other.ask(json!({ "op": "commit", "edits": [{ "add": "locker/1", "amount": 1 }] })).await;
+    other.sync().await;
+
+    till.go_online(&cluster, &[1, 2, 3]).await;
+    till.event(json!({ "event": "settled", "outcome": "declined", "reason": "unwritable" })).await;
+    other.sell("after", &[line("1A", 10)]).await;
+}
+
+#[tokio::test]
+async fn another_till_can_close_the_pending_sales_of_a_lost_one_but_never_undo_a_confirmation() {
+    let cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let token = cluster.token("lost", north()).await;
+    let lost = cluster.bare_device("lost", token).await;
+    cluster.let_reach(&lost, &[]);
+    eventually("the till to be offline", async || lost.status().unwrap().server.is_none()).await;
+    lost.close().await;
+    let mut till = Staff::reopen(&cluster, "lost").await;
+    till.ask(json!({ "op": "sell", "sale": sale("left"), "lines": [line("1A", 10)], "pending": true })).await;
+    till.stop().await;
+    // An app that uploads, and never settles.
+    let lost =
+        Device::open(Options::new(cluster.path("lost")).witness(cluster.path("lost.witness"))).await.unwrap();
+    in_time("a sync", lost.sync()).await.unwrap();
+    lost.close().await;
+
+    let (order, abandon) =
+        (json!({ "op": "order", "sale": sale("left") }), json!({ "op": "abandon", "sale": sale("left") }));
+    office.until(order.clone(), json!({ "order": { "state": "pending" } })).await;
+    office.ask(abandon.clone()).await;
+    office.until(order.clone(), json!({ "order": { "state": "declined", "reason": "abandoned" } })).await;
+
+    cluster.let_name_reach("lost", &[1, 2, 3]);
+    let mut found = Staff::reopen(&cluster, "lost").await;
+    assert_has(&found.event(json!({ "event": "settled" })).await, json!({ "outcome": "confirmed" }));
+    office.until(order, json!({ "order": { "state": "confirmed" } })).await;
+    assert_eq!(office.error(abandon).await, "bad_request");
 }

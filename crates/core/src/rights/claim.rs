@@ -70,4 +70,8 @@ pub enum Refusal {
     NotAllowed,
     #[error("this device would hold more than it is allowed: hand some back")]
     HoldsTooMany,
+    #[error("the units could be had, but the pending transaction's edits could not be written")]
+    Unwritable,
+    #[error("it was left pending by a device that has since been lost or restored")]
+    Abandoned,
 }

@@ -6,9 +6,13 @@
 //!
 //! A restored copy cannot know whether its lost future settled a record, so it never confirms one: that could
 //! sell to one customer twice. It declines it, replacing only the pending version of the row. If there was a
-//! confirmation, the two are concurrent, and the encoding of [`PendingRow`] makes the confirmation win.
+//! confirmation, the two are concurrent, and the encoding of [`PendingRow`] makes the confirmation win. For the
+//! same reason any device may safely *abandon* another's, which is how a lost device's come to an end.
+//!
+//! One whose edits keep failing is declined, so that it neither stays pending nor keeps its units from other customers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use seamline_core::rights::Refusal;
@@ -17,13 +21,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{Committed, Replica, Signal};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
-use crate::{BasketId, Error, Need, Refused, Spends, Transaction};
+use crate::{BasketId, Entry, Error, Need, Refused, Spends, Transaction};
 
 /// How many are claimed for at once. It also bounds what an app that never settles can tie up.
 const ACTIVE_MAX: usize = 64;
 /// After this long without an answer, one goes to the back, so that a seam which is down holds up no other.
 const TURN_TIME: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an app may fail to write a confirmation. The first failure may be a passing one of the app's own.
+const TRIES_MAX: u8 = 3;
 
 /// A limited transaction to be settled later.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,16 +77,27 @@ struct Record {
 pub(super) struct Pendings {
     idle: VecDeque<u64>,
     claiming: BTreeMap<BasketId, u64>,
-    /// With the basket that has the answer, or with none for an earlier life's.
-    answered: VecDeque<(u64, Option<BasketId>)>,
+    answered: VecDeque<Answered>,
     last_number: u64,
     start_at: Moment,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Answered {
+    number: u64,
+    /// The basket that has the seams' answer, or this device's own reason to decline.
+    basket: Result<BasketId, Refusal>,
+    failures: u8,
 }
 
 impl PendingRow {
     /// Reads the value under a pending transaction's key.
     pub fn decode(value: &[u8]) -> Option<Self> {
         codec::decode(value).ok()
+    }
+
+    fn settled(state: PendingState) -> Bytes {
+        codec::encode(&Self { state, needs: Vec::new(), intent: Bytes::new() }).into()
     }
 }
 
@@ -142,34 +159,63 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Runs a transaction for a pending one that has its answer, and commits it in one group with that answer.
-    /// If this fails, the pending one stays and takes another turn.
+    /// If this fails, the pending one takes another turn, and after a few failures it is declined.
     pub fn settle<T, E: From<Error>>(
         &mut self,
         now: Moment,
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         // It goes to the back first, so that nothing the closure does can lose it.
-        let Some(&(number, basket)) = self.pendings.answered.front() else {
+        let Some(&Answered { number, basket, .. }) = self.pendings.answered.front() else {
             return Err(Error::InvalidArgument("no pending transaction has its answer yet".into()).into());
         };
         self.pendings.answered.rotate_left(1);
         let Record { pending, dot, .. } = self.record(number)?;
-        let disowned = Err(Refused { need: 0, reason: Refusal::Unavailable });
-        let answer = basket.and_then(|basket| self.till.decision(basket)).unwrap_or(disowned);
+        let declined = |reason| Err(Refused { need: 0, reason });
+        let answer = match basket {
+            Ok(basket) => self.till.decision(basket).unwrap_or(declined(Refusal::Abandoned)),
+            Err(reason) => declined(reason),
+        };
         let (state, spending) = match &answer {
             Ok(spends) => (PendingState::Confirmed, self.spend_edits(spends)),
             Err(refused) => (PendingState::Declined(*refused), Vec::new()),
         };
-        let row = codec::encode(&PendingRow { state, needs: Vec::new(), intent: Bytes::new() });
-        let (value, (edits, mut batch)) = self.draft(|draft| {
-            draft.write(self.identity.home, &pending.key, vec![dot], Some(row.into()));
+        let draft = self.draft(|draft| {
+            draft.write(self.identity.home, &pending.key, vec![dot], Some(PendingRow::settled(state)));
             transaction(draft, &pending, answer)
+        });
+        let checked = draft.and_then(|(value, (edits, batch))| {
+            let edits = [edits, spending].concat();
+            self.check_group(&edits)?;
+            Ok((value, edits, batch))
+        });
+        // A full disk does not count as a failure, since it passes.
+        let (value, edits, mut batch) = checked.inspect_err(|_| {
+            if state == PendingState::Confirmed {
+                self.note_failed_confirmation();
+            }
         })?;
         batch.delete(record_key(number));
-        let committed = self.append(now, value, [edits, spending].concat(), batch, true)?;
+        let committed = self.append(now, value, edits, batch, true)?;
         self.pendings.answered.pop_back();
         basket.into_iter().for_each(|basket| self.release(basket));
         Ok(committed)
+    }
+
+    /// Declines a pending transaction of any device, given its row as read. See [`crate::Device::abandon`].
+    pub fn abandon(&mut self, now: Moment, entry: &Entry) -> Result<Committed<()>, Error> {
+        if entry
+            .value()
+            .and_then(|value| PendingRow::decode(value))
+            .is_none_or(|row| row.state != PendingState::Pending)
+        {
+            return Err(Error::InvalidArgument(format!("no transaction is pending under {:?}", entry.key)));
+        }
+        let state = PendingState::Declined(Refused { need: 0, reason: Refusal::Abandoned });
+        self.commit(now, |draft| {
+            draft.write(entry.scope, &entry.key, entry.row.dots(), Some(PendingRow::settled(state)));
+            Ok(())
+        })
     }
 
     /// Claims for the oldest idle ones. It waits for a cut, which may show that one was settled already.
@@ -191,26 +237,44 @@ impl<S: Storage> Replica<S> {
             self.release(basket);
             self.retry_pending(now, number);
         } else {
-            self.pendings.answered.push_back((number, Some(basket)));
-            self.signal(Signal::Settlement);
+            self.answer_pending(number, Ok(basket));
         }
         true
     }
 
     fn start_pending(&mut self, now: Moment, number: u64) -> Result<(), Error> {
         let Record { pending, life, .. } = self.record(number)?;
-        if life == self.life.id {
-            let basket = self.open_basket(now, &pending.needs, false, TURN_TIME)?;
-            self.pendings.claiming.insert(basket, number);
-        } else if self.shows_settled(&pending) {
-            let mut batch = WriteBatch::default();
-            batch.delete(record_key(number));
-            self.write(&batch)?;
-        } else {
-            self.pendings.answered.push_back((number, None));
-            self.signal(Signal::Settlement);
+        match (life == self.life.id, self.shows_settled(&pending)) {
+            (true, false) => {
+                let basket = self.open_basket(now, &pending.needs, false, TURN_TIME)?;
+                self.pendings.claiming.insert(basket, number);
+            }
+            // This copy's lost future has settled it.
+            (false, true) => {
+                let mut batch = WriteBatch::default();
+                batch.delete(record_key(number));
+                self.write(&batch)?;
+            }
+            // Another device has abandoned it, or this copy must.
+            (true, true) | (false, false) => self.answer_pending(number, Err(Refusal::Abandoned)),
         }
         Ok(())
+    }
+
+    fn answer_pending(&mut self, number: u64, basket: Result<BasketId, Refusal>) {
+        self.pendings.answered.push_back(Answered { number, basket, failures: 0 });
+        self.signal(Signal::Settlement);
+    }
+
+    /// The app could not write the sale for the last of the answered ones.
+    fn note_failed_confirmation(&mut self) {
+        let answered = self.pendings.answered.back_mut().expect("one is being settled");
+        answered.failures += 1;
+        if answered.failures == TRIES_MAX
+            && let Ok(basket) = mem::replace(&mut answered.basket, Err(Refusal::Unwritable))
+        {
+            self.release(basket);
+        }
     }
 
     fn retry_pending(&mut self, now: Moment, number: u64) {

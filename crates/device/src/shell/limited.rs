@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use seamline_core::{Bytes, Moment, Scope};
+use seamline_core::{Bytes, Moment, Row, Scope};
 use tokio::time::timeout;
 
 use super::disk::Store;
 use super::{Commit, Device};
 use crate::{
-    BasketId, Committed, Error, Forecast, Holding, Need, Pending, Refused, Replica, Signal, Spends,
+    BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Refused, Replica, Signal, Spends,
     Transaction,
 };
 
@@ -111,7 +111,8 @@ impl Device {
     /// Waits until one of this device's pending transactions has its answer, and commits the closure's edits
     /// in one group with it. An app that defers anything should call this in a loop, in every run.
     ///
-    /// Each is settled once. If the closure or the disk fails, it stays pending and comes round again.
+    /// Each is settled once. If the closure or the disk fails, it stays pending and comes round again. If the closure
+    /// or its edits fail three times, its units are freed, and it comes round as [`crate::Refusal::Unwritable`].
     pub async fn settle<T, E: From<Error>>(
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
@@ -120,9 +121,20 @@ impl Device {
         let settle = |replica: &mut Replica<Store>, now| {
             transaction.take_if(|_| replica.can_settle()).map(|transaction| replica.settle(now, transaction))
         };
-        let committed = self.shared().until(Signal::Settlement, settle).await??;
+        let committed = self.shared().until(Signal::Settlement, settle).await?;
         self.shared().poke.notify_one();
-        Ok(self.saved(committed).await?)
+        Ok(self.saved(committed?).await?)
+    }
+
+    /// Declines the transaction that is pending under a key, for a device that is lost and will never settle it.
+    /// It needs a server, and a role that may write that key.
+    ///
+    /// No sale is ever revoked by this: if that device has confirmed the transaction, or turns up and confirms it
+    /// before it sees the decline, the confirmation wins.
+    pub async fn abandon(&self, scope: Scope, key: &str) -> Result<Commit, Error> {
+        let found = self.fetch(scope, &[key], &[]).await?.entries.into_iter().next();
+        let entry = found.unwrap_or_else(|| Entry { scope, key: key.to_owned(), row: Row::default() });
+        self.saved(self.shared().call(|replica, now| replica.abandon(now, &entry))?).await
     }
 
     /// This device's transactions that are still pending, oldest first.

@@ -104,3 +104,29 @@ fn confirmed_beats_declined_beats_pending() {
     assert!(bytes(PendingState::Confirmed, "") > bytes(declined, "z"));
     assert!(bytes(declined, "") > bytes(PendingState::Pending, "z"));
 }
+
+#[test]
+fn one_that_cannot_be_written_is_declined_and_frees_its_units() {
+    let mut bench = deferred(1);
+    bench.connect();
+    // Only the whole group is too large, so the closure itself succeeds.
+    let too_much = |transaction: &mut Transaction<'_>| {
+        (0..8).try_for_each(|key| transaction.put(home(), &key.to_string(), vec![0; 100 << 10]))
+    };
+    for _ in 0..3 {
+        bench.replica.settle(bench.now, |transaction, _, _| too_much(transaction)).unwrap_err();
+    }
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+    assert_eq!(settle(&mut bench), Err(Refused { need: 0, reason: Refusal::Unwritable }));
+    assert_eq!(bench.replica.status(bench.now).pending, 0);
+}
+
+#[test]
+fn a_device_that_sees_its_own_abandoned_does_not_confirm_it() {
+    let mut bench = deferred(1);
+    let entry = bench.replica.view().entry(home(), "p").unwrap().unwrap();
+    bench.replica.abandon(bench.now, &entry).unwrap();
+    bench.connect();
+    assert_eq!(settle(&mut bench), Err(Refused { need: 0, reason: Refusal::Abandoned }));
+    assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
+}

@@ -7,7 +7,7 @@ from typing import Any, Generic, Self, TypeAlias, TypeVar
 
 from ._native import seamline as native
 from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Need, PendingTransaction
-from ._native.seamline import Refused, Shape, Spent, Status
+from ._native.seamline import Refused, Salvage, Shape, Spent, Status
 from ._queries import Index, LiveQuery
 from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
 from ._waiting import duration, wait_for
@@ -80,6 +80,14 @@ class Device:
         """The scope whose hosts it syncs through."""
         self.root: str = self._raw.root()
         """The scope that every server hosts."""
+
+    @staticmethod
+    def salvage(directory: Path, *, witness: Path | None = None) -> Salvage | None:
+        """Makes a closed device with damaged files usable again, or returns `None` if nothing is damaged.
+
+        It keeps the groups that can still be read, and gives up the device's rights. Open it afterwards, and let it sync.
+        """
+        return wait_for(native.raw_salvage(os.fspath(directory), None if witness is None else os.fspath(witness)))
 
     def close(self) -> None:
         """Finishes saving what has been committed, and frees the directory."""
@@ -201,6 +209,10 @@ class Device:
         """Waits for a pending transaction's answer, and commits the closure's edits with it. Call it in a loop."""
         with settling(settlement) as closure:
             return Commit(wait_for(self._raw.settle(closure)), closure.value)
+
+    def abandon(self, scope: str, key: str) -> Commit[None]:
+        """Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins."""
+        return Commit(wait_for(self._raw.abandon(scope, key)), None)
 
     def pendings(self) -> list[PendingTransaction]:
         """Its transactions that are still pending, oldest first."""

@@ -108,6 +108,10 @@ class Till:
         """Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order."""
         wait_for(self._raw.note(sale, id or random_name(), text))
 
+    def abandon(self, sale: str) -> None:
+        """Declines a sale that a lost till has left pending. If that till confirms it after all, that wins."""
+        wait_for(self._raw.abandon(sale))
+
     def orders_by_customer(self, field: str, day: str, stall: str | None = None) -> OrdersByCustomer:
         """Indexes watched orders by a field of their customer, such as `email`."""
         return OrdersByCustomer(self._raw.orders_by_customer(field, day, stall))

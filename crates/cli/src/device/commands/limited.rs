@@ -4,10 +4,11 @@ use seamline_core::codec;
 use seamline_device::{
     Basket, Error, Expect, Forecast, Need, Outcome, Pending, Refused, Scope, Spends, Transaction,
 };
-use seamline_tickets::{Name, Settled};
+use seamline_tickets::{Name, SaleName, Settled};
 use serde_json::{Value, json};
 
 use super::{Commands, Reply};
+use crate::device::failure::Failure;
 use crate::device::request::{Edit, Hold, Rate, Spend, milliseconds};
 use crate::device::show;
 
@@ -65,6 +66,20 @@ impl Commands {
             None => self.device.end_shift().await?,
         };
         Ok(json!({ "group": show::group(commit.dot()) }))
+    }
+
+    pub async fn abandon(
+        &self,
+        sale: Option<SaleName>,
+        scope: Option<Scope>,
+        pending: Option<String>,
+    ) -> Reply {
+        let group = match (sale, pending) {
+            (Some(sale), None) => self.till.abandon(&sale).await?,
+            (None, Some(key)) => self.device.abandon(self.scope(scope), &key).await?.dot(),
+            _ => return Err(Failure::bad_request("give either `sale` or `pending`")),
+        };
+        Ok(json!({ "group": show::group(group) }))
     }
 
     /// Finishes a pending sale or a pending `spend`, and returns the fields of its event.

@@ -73,6 +73,7 @@ impl Dialogue {
             Op::Status {} => commands.status(),
             Op::Sync {} => within(timeout, commands.device.sync()).await.map(done),
             Op::Spend(spend) => commands.spend(spend).await,
+            Op::Abandon { sale, scope, pending } => commands.abandon(sale, scope, pending).await,
 
             Op::CreateItems(items) => within(timeout, commands.supply(items, StockChange::Create)).await,
             Op::AddStock(items) => within(timeout, commands.supply(items, StockChange::Add)).await,

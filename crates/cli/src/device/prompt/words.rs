@@ -44,6 +44,8 @@ pub enum Words {
     Refund { sale: String, line_ids: Vec<Name> },
     /// Exchange a line of a sale, by default its first, for another
     Upgrade { sale: String, line: String, old_line_id: Option<Name> },
+    /// Decline a sale that a lost till has left pending
+    Abandon { sale: String },
     /// Add a note to a sale
     Note { sale: String, text: Vec<String> },
     /// Show a sale's order
@@ -133,6 +135,7 @@ impl Words {
             Self::Upgrade { sale, line: to, old_line_id } => {
                 ("upgrade", json!({ "sale": named(&sale), "to": line(&to)?, "line": old_line_id }))
             }
+            Self::Abandon { sale } => ("abandon", json!({ "sale": named(&sale) })),
             Self::Note { sale, text } => ("note", json!({ "sale": named(&sale), "text": text.join(" ") })),
             Self::Order { sale } => ("order", json!({ "sale": named(&sale) })),
             Self::Orders => ("audit", json!({ "day": day, "stall": stall, "detached": true })),

@@ -90,9 +90,14 @@ impl Staff {
         let Self { name, handheld } = self;
         handheld.kill().await.unwrap();
         meanwhile();
+        Self::reopen(cluster, &name).await
+    }
+
+    /// Starts a device that has enrolled before.
+    pub async fn reopen(cluster: &Cluster, name: &str) -> Self {
         let handheld =
-            in_time("a restart", Handheld::start(&mut cluster.device_command(&name))).await.unwrap();
-        Self { name, handheld }
+            in_time("a restart", Handheld::start(&mut cluster.device_command(name))).await.unwrap();
+        Self { name: name.to_owned(), handheld }
     }
 
     pub fn process_id(&self) -> u32 {

@@ -33,6 +33,14 @@ class Device private constructor(internal val raw: RawDevice) {
          */
         suspend fun open(directory: File, token: String? = null, witness: File? = null, proxy: String? = null) =
             offload { Device(rawOpen(directory.path, token, witness?.path, proxy)) }
+
+        /**
+         * Makes a closed device with damaged files usable again, or returns null if nothing is damaged.
+         *
+         * It keeps the groups that can still be read, and gives up the device's rights. Open it afterwards, and let it sync.
+         */
+        suspend fun salvage(directory: File, witness: File? = null): Salvage? =
+            offload { rawSalvage(directory.path, witness?.path) }
     }
 
     /** Finishes saving what has been committed, and frees the directory, even in a cancelled coroutine. */
@@ -131,6 +139,9 @@ class Device private constructor(internal val raw: RawDevice) {
     /** Waits for a pending transaction's answer, and commits the lambda's edits with it. Call it in a loop. */
     suspend fun <T> settle(edits: Transaction.(Settlement) -> T): Commit<T> =
         Closure { edits(it.settlement()) }.during { Commit(raw.settle(it), it.value) }
+
+    /** Declines a transaction that a lost device has left pending. If that device confirms it after all, that wins. */
+    suspend fun abandon(scope: Scope, key: String): Commit<Unit> = offload { Commit(raw.abandon(scope, key), Unit) }
 
     /** Its transactions that are still pending, oldest first. */
     suspend fun pendings(): List<PendingTransaction> = offload { raw.pendings() }

@@ -47,6 +47,9 @@ class Till(private val device: Device) {
     /** Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order. */
     suspend fun note(sale: SaleName, text: String, id: Name = randomName()) = offload { raw.note(sale, id, text) }
 
+    /** Declines a sale that a lost till has left pending. If that till confirms it after all, that wins. */
+    suspend fun abandon(sale: SaleName) = offload { raw.abandon(sale) }
+
     /** Indexes watched orders by a field of their customer, such as `email`. */
     suspend fun ordersByCustomer(field: String, day: Name, stall: Name? = null): OrdersByCustomer =
         offload { OrdersByCustomer(raw.ordersByCustomer(field, day, stall)) }
