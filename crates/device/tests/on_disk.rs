@@ -166,3 +166,20 @@ async fn no_other_user_can_read_its_files_even_in_a_directory_that_is_open_to_th
     let _device = Device::open(Options::new(directory.path())).await.unwrap();
     assert_private();
 }
+
+#[tokio::test]
+async fn with_the_default_witness_a_copied_directory_is_a_copy_and_a_renamed_one_is_not() {
+    let scratch = tempdir().unwrap();
+    let [original, copy, renamed] = ["original", "copy", "renamed"].map(|name| scratch.path().join(name));
+    let device = enrolled(&original).await;
+    device.transact(|tx| tx.add(device.home(), "n", 1)).await.unwrap();
+    device.close().await;
+    fs::create_dir(&copy).unwrap();
+    for file in fs::read_dir(&original).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+    }
+    fs::rename(&original, &renamed).unwrap();
+
+    assert!(Device::open(Options::new(copy)).await.unwrap().status().unwrap().restored);
+    assert_eq!(Device::open(Options::new(renamed)).await.unwrap().holder(), device.holder());
+}

@@ -23,8 +23,9 @@ pub struct Options {
     /// A directory of its own, made if it is missing.
     pub directory: PathBuf,
     /// The file that tells a restart from a restore. **Put it where backups don't reach,** on a real disk: after a
-    /// power cut it may have the only copy of the latest sales. By default it is in `directory`, which catches a
-    /// restored database but not a restored directory.
+    /// power cut it may have the only copy of the latest sales. By default it is in `directory`. That catches a
+    /// restored database, and a directory that was copied to new files, but not a snapshot of the disk that is rolled
+    /// back, nor files that are overwritten in place.
     pub witness: Option<PathBuf>,
     /// Needed, with a network, the first time only. After that it is ignored.
     pub token: Option<Token>,
@@ -76,9 +77,11 @@ impl Device {
     /// Once it has enrolled, this needs no network.
     pub async fn open(options: Options) -> Result<Self, Error> {
         let witness_path = options.witness_path();
+        let is_witness_backed_up = options.witness.is_none();
         let Options { directory, token, proxy, .. } = options;
         let path = directory.clone();
         let (mut store, disk, witness) = unblocked(move || Disk::open(&path, &witness_path)).await?;
+        let witness = witness.filter(|_| !(is_witness_backed_up && disk.has_copied_witness));
 
         let Enrolled { credentials, topology } = match storage::load(&store, &Table::Credentials.key())? {
             Some(Membership::Enrolled(enrolled)) => enrolled,

@@ -37,6 +37,8 @@ use crate::{Error, StorageError, SyncFailure, Witness};
 pub(super) struct Disk {
     journal: Arc<journal::Files>,
     witness: Mutex<WitnessFile>,
+    /// Whether the witness file was a copy, when it was opened.
+    pub has_copied_witness: bool,
     _lock: Lock,
 }
 
@@ -56,8 +58,13 @@ impl Disk {
         }
         let (witness, testimony) =
             WitnessFile::open(witness_path).map_err(|error| failed(witness_path, error))?;
+        let has_copied_witness = !witness.is_origin_of(&testimony);
         let (store, journal) = Store::open(directory, testimony.records)?;
-        Ok((store, Self { journal, witness: Mutex::new(witness), _lock: lock }, testimony.witness))
+        Ok((
+            store,
+            Self { journal, witness: Mutex::new(witness), has_copied_witness, _lock: lock },
+            testimony.witness,
+        ))
     }
 
     /// Waits until every write that has returned is durable, and then, or at the same instant, the witness.

@@ -12,10 +12,13 @@
 //! write ends with an empty frame, which the next one overwrites, and frames that do not lead to it give no witness at
 //! all. The device then takes itself for a restored copy, which strands units but sells none twice. A write that a
 //! power cut tears may cost the same, since it looks just like a damaged one.
+//!
+//! The head also has a *fingerprint* of the file itself, which no copy of the file shares. That gives away a witness
+//! that was backed up together with its database.
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use seamline_core::{Bytes, codec};
@@ -24,8 +27,8 @@ use super::journal::{HEADER_BYTES, frames, header_of};
 use super::open_private;
 use crate::Witness;
 
-const FORMAT_VERSION: u8 = 1;
-/// A head is a version and a witness, padded to this size, and then their checksum.
+const FORMAT_VERSION: u8 = 2;
+/// A head is a version, a witness and a fingerprint, padded to this size, and then their checksum.
 const HEAD_BODY_BYTES: usize = 28;
 const HEAD_BYTES: usize = HEAD_BODY_BYTES + size_of::<u32>();
 const FILE_BYTES_MAX: usize = 64 << 10;
@@ -35,6 +38,7 @@ pub(super) const TAIL_BYTES_MAX: usize = 16 << 10;
 #[derive(Debug)]
 pub(super) struct WitnessFile {
     file: File,
+    fingerprint: u32,
     /// Where the next frame goes, and its salt. None until this run has written a head, and after a failure.
     end: Option<(usize, u32)>,
 }
@@ -43,6 +47,8 @@ pub(super) struct WitnessFile {
 #[derive(Debug, Default)]
 pub(super) struct Testimony {
     pub witness: Option<Witness>,
+    /// That of the file in which it was written.
+    fingerprint: u32,
     /// Journal records, framed as they are there.
     pub records: Bytes,
 }
@@ -56,7 +62,14 @@ impl WitnessFile {
         (&file).take(FILE_BYTES_MAX as u64).read_to_end(&mut bytes)?;
         // In one piece and at its full size, so that a sync has only its own page to write. It works without, too.
         file.write_all_at(&vec![0; FILE_BYTES_MAX - bytes.len()], bytes.len() as u64).ok();
-        Ok((Self { file, end: None }, Testimony::parse(&bytes)))
+        let metadata = file.metadata()?;
+        let fingerprint = crc32c::crc32c(&codec::encode(&(metadata.ino(), metadata.created().ok())));
+        Ok((Self { file, fingerprint, end: None }, Testimony::parse(&bytes)))
+    }
+
+    /// Whether a testimony was written in this very file, and not copied into it.
+    pub fn is_origin_of(&self, testimony: &Testimony) -> bool {
+        self.fingerprint == testimony.fingerprint
     }
 
     /// Makes a witness durable together with some records. If it cannot, the file must start over.
@@ -70,7 +83,7 @@ impl WitnessFile {
     /// Makes a witness durable, and drops all records. The journal must have been synced.
     pub fn start_over(&mut self, witness: Witness) -> io::Result<()> {
         self.end = None;
-        let mut head = codec::encode(&(FORMAT_VERSION, witness));
+        let mut head = codec::encode(&(FORMAT_VERSION, witness, self.fingerprint));
         head.resize(HEAD_BODY_BYTES, 0);
         let checksum = crc32c::crc32c(&head);
         head.extend(checksum.to_le_bytes());
@@ -89,24 +102,28 @@ impl WitnessFile {
 impl Testimony {
     /// A damaged file has no witness, but the records before the damage are still good.
     pub fn parse(bytes: &[u8]) -> Self {
-        let Some((mut latest, salt)) = parse_head(bytes) else { return Self::default() };
+        let Some((mut latest, fingerprint, salt)) = parse_head(bytes) else { return Self::default() };
         let mut records = Vec::new();
         for body in frames(&bytes[HEAD_BYTES..], salt) {
             if body.is_empty() {
-                return Self { witness: Some(latest), records: records.into() };
+                return Self { witness: Some(latest), fingerprint, records: records.into() };
             }
             let Ok((witness, tail)) = codec::decode_front(body) else { break };
             latest = witness;
             records.extend(tail);
         }
-        Self { witness: None, records: records.into() }
+        Self { witness: None, fingerprint, records: records.into() }
     }
 }
 
-/// The head's witness, and the salt of the frames that follow it.
-fn parse_head(bytes: &[u8]) -> Option<(Witness, u32)> {
+/// The head's witness and fingerprint, and the salt of the frames that follow it.
+fn parse_head(bytes: &[u8]) -> Option<(Witness, u32, u32)> {
     let (head, rest) = bytes.split_at_checked(HEAD_BODY_BYTES)?;
     let checksum = u32::from_le_bytes(*rest.first_chunk()?);
-    let ((version, witness), _): ((u8, Witness), _) = codec::decode_front(head).ok()?;
-    (version == FORMAT_VERSION && checksum == crc32c::crc32c(head)).then_some((witness, checksum))
+    let ((version, witness, fingerprint), _): ((u8, Witness, u32), _) = codec::decode_front(head).ok()?;
+    (version == FORMAT_VERSION && checksum == crc32c::crc32c(head)).then_some((
+        witness,
+        fingerprint,
+        checksum,
+    ))
 }
