@@ -11,3 +11,6 @@ an app's passing error into a lost customer. So the third failure frees the unit
 
 **Lost devices.** A timeout would decline the sales of a till that is only offline. Instead any device that may write the row can *abandon* it. That replaces only
 the pending version, so a confirmation is concurrent with it, and wins, just as it does against a restored copy's decline.
+
+**A false `held_by_others`.** A till that restarted between a grant and its settling handed that right back at once, since no basket needed it yet. Its new claim then
+met its own loan, and the sale was declined although nobody else held the seat. Hand-backs now wait until the pending sales have had their turn.

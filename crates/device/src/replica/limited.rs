@@ -127,6 +127,9 @@ impl<S: Storage> Replica<S> {
 
     /// Hands back recalled rights, and those that were granted for a basket that no longer needs them.
     pub(super) fn hand_back_owed(&mut self, now: Moment) -> Result<(), Error> {
+        if !self.may_hand_back() {
+            return Ok(());
+        }
         let owed: Vec<_> =
             self.till.to_review.iter().filter(|key| self.till.holdings.owes(key)).cloned().collect();
         if !owed.is_empty() {

@@ -228,7 +228,7 @@ impl<S: Storage> Replica<S> {
         if self.stopped.is_some() {
             return None;
         }
-        let has_chores = !self.shapes.is_tidy() || !self.till.to_review.is_empty();
+        let has_chores = !self.shapes.is_tidy() || !self.till.to_review.is_empty() && self.may_hand_back();
         let times = [
             self.connection_wake_at(),
             self.requests.wake_at(self.is_welcome()),

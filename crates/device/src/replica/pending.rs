@@ -229,6 +229,12 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// A right that no basket needs may have been granted for a pending transaction, before a restart. If it went back
+    /// before that one had its turn, the seam would still count it as out, and refuse the new claim as held by others.
+    pub(super) fn may_hand_back(&self) -> bool {
+        self.pendings.idle.is_empty() || self.is_up_to_date()
+    }
+
     /// Takes a basket's decision, and returns true, if the basket is for a pending transaction.
     pub(super) fn pending_decided(&mut self, now: Moment, basket: BasketId) -> bool {
         let Some(number) = self.pendings.claiming.remove(&basket) else { return false };

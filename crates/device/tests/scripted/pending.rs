@@ -130,3 +130,14 @@ fn a_device_that_sees_its_own_abandoned_does_not_confirm_it() {
     assert_eq!(settle(&mut bench), Err(Refused { need: 0, reason: Refusal::Abandoned }));
     assert_eq!(bench.sell("cap", 1), Ok(vec![0]));
 }
+
+#[test]
+fn what_was_granted_for_one_is_still_there_for_it_after_a_restart() {
+    let mut bench = deferred(2);
+    bench.connect();
+    let claim = bench.claim();
+    bench.grant(&claim, 5..6);
+    bench.restart();
+    bench.connect();
+    assert!(settle(&mut bench).is_ok_and(|spends| spends[0].iter().any(|spend| spend.units.contains(5))));
+}
