@@ -28,6 +28,10 @@ What is left is a device against its own rows, and for that the uploading server
 
 The lookup only keeps a group out of a lane. It can miss a row that is still on its way, and then the group merges everywhere like any other. That gives a till little, since it could as well have lied the first time.
 
+## What it costs
+A device uploaded 4,000 offline sales to three servers, as a `member` and as a `till` in turn, four times each, on a busy machine with a nearly empty store. The servers' CPU for taking in a sale
+(`seamline_phase_cpu_seconds_total{phase="devices"}`) was 1.4 to 2.3 µs for the member, and 5.8 to 8.4 µs for the till. Lookups in a store that is larger than memory were not measured.
+
 ## What else the tests found
 A gate that may add only scans could still shut a customer out: one scan that did not decode made the whole ticket unreadable. A note did the same to an order. Readers now skip both.
 
