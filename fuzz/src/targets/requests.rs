@@ -1,14 +1,7 @@
-//! Requests in JSON: a program's lines, and the bodies that the gateway takes. The binary has no library, so its
-//! two files are compiled in here.
+//! Requests in JSON: a program's lines, and the bodies that the gateway takes.
 
-#[path = "../../../crates/cli/src/device/failure.rs"]
-#[allow(dead_code)]
-mod failure;
-#[path = "../../../crates/cli/src/device/request.rs"]
-#[allow(dead_code)]
-mod request;
+use seamline_api::request::{Op, Request};
 
-use self::request::{Op, Request};
 use super::Target;
 use crate::cluster::home;
 

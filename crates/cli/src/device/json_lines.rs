@@ -4,13 +4,13 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use seamline_api::dialogue::Dialogue;
+use seamline_api::failure::Failure;
+use seamline_api::request::Request;
 use serde_json::{Map, Value};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::dialogue::Dialogue;
-use super::failure::Failure;
-use super::request::Request;
 use super::stdio::Input;
 
 const UNDER_WAY_MAX: usize = 4096;

@@ -1,29 +1,24 @@
 //! `seamline device`: one device, for a person to type at or a program to drive.
 //!
-//! Both have a `dialogue`, which carries out `commands`. A program sends them as JSON lines (`docs/json-lines.md`);
+//! Both have a dialogue with `seamline-api`, which carries out requests. A program sends them as JSON lines (`docs/json-lines.md`);
 //! for a person, `prompt` turns words into the same requests, and the answers into text.
 //!
 //! Thousands of these may share a machine, so each runs on one thread, plus one while it syncs its disk.
 
-pub mod commands;
-mod dialogue;
-pub mod failure;
 mod json_lines;
 mod prompt;
-pub mod request;
-pub mod show;
 mod stdio;
 
 use std::path::PathBuf;
 use std::rc::Rc;
 
 use anyhow::Result;
+use seamline_api::dialogue::Dialogue;
 use seamline_device::{Device, Options, Proxy, Token};
 use tokio::runtime;
 use tokio::task::{LocalSet, spawn_local};
 
-use self::dialogue::Dialogue;
-use self::stdio::{Input, Output};
+use self::stdio::Input;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -74,7 +69,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn serve(Arguments { opening, json, post }: Arguments) -> Result<()> {
     let device = opening.open().await?;
-    let (output, writing) = Output::open(if json { json_lines::format } else { prompt::format });
+    let (output, writing) = stdio::open_output(if json { json_lines::format } else { prompt::format });
     let mut writing = spawn_local(writing);
     let dialogue = Dialogue::start(device.clone(), output.clone()).await?;
     let reading = async {

@@ -5,28 +5,16 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileTypeExt;
 
+use seamline_api::failure::Failure;
+use seamline_api::output::{Message, Output, UNWRITTEN_MAX};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::pipe;
-use tokio::sync::{mpsc, oneshot};
-
-use super::failure::Failure;
 
 const LINE_BYTES_MAX: usize = 16 << 20;
-/// With this many unwritten, whoever has more to say waits. Live queries then deliver fewer, larger changes.
-const UNWRITTEN_MAX: usize = 64;
 
 pub struct Input(BufReader<Box<dyn AsyncRead + Unpin>>);
-
-#[derive(Clone)]
-pub struct Output(mpsc::Sender<Message>);
-
-enum Message {
-    Value(Value),
-    Text(String),
-    Flush(oneshot::Sender<()>),
-}
 
 impl Input {
     pub fn open() -> Self {
@@ -60,54 +48,35 @@ impl Input {
     }
 }
 
-impl Output {
-    /// Also returns the work of writing, which ends only if standard output is closed.
-    pub fn open(format: fn(&Value, &mut Vec<u8>)) -> (Self, impl Future<Output = io::Result<()>>) {
-        let mut sink: Box<dyn AsyncWrite + Unpin> =
-            if let Ok(pipe) = own(io::stdout()).and_then(pipe::Sender::from_owned_fd) {
-                Box::new(pipe)
-            } else if let Ok(socket) = own(io::stdout()).and_then(socket) {
-                Box::new(socket)
-            } else {
-                Box::new(tokio::io::stdout())
-            };
-        let (sender, mut receiver) = mpsc::channel(UNWRITTEN_MAX);
-        let writing = async move {
-            let mut messages = Vec::new();
-            while receiver.recv_many(&mut messages, UNWRITTEN_MAX).await > 0 {
-                let (mut bytes, mut flushes) = (Vec::new(), Vec::new());
-                for message in messages.drain(..) {
-                    match message {
-                        Message::Value(value) => format(&value, &mut bytes),
-                        Message::Text(text) => bytes.extend(text.bytes()),
-                        Message::Flush(done) => flushes.push(done),
-                    }
-                }
-                sink.write_all(&bytes).await?;
-                sink.flush().await?;
-                drop(flushes);
-            }
-            Ok(())
+/// Also returns the work of writing, which ends only if standard output is closed.
+pub fn open_output(format: fn(&Value, &mut Vec<u8>)) -> (Output, impl Future<Output = io::Result<()>>) {
+    let mut sink: Box<dyn AsyncWrite + Unpin> =
+        if let Ok(pipe) = own(io::stdout()).and_then(pipe::Sender::from_owned_fd) {
+            Box::new(pipe)
+        } else if let Ok(socket) = own(io::stdout()).and_then(socket) {
+            Box::new(socket)
+        } else {
+            Box::new(tokio::io::stdout())
         };
-        (Self(sender), writing)
-    }
-
-    /// An answer or an event.
-    pub async fn send(&self, value: Value) {
-        self.0.send(Message::Value(value)).await.ok();
-    }
-
-    /// Text for a person, as it is.
-    pub async fn print(&self, text: impl Into<String>) {
-        self.0.send(Message::Text(text.into())).await.ok();
-    }
-
-    /// Waits until all that was sent before is written.
-    pub async fn flush(&self) {
-        let (done, is_done) = oneshot::channel();
-        self.0.send(Message::Flush(done)).await.ok();
-        is_done.await.ok();
-    }
+    let (output, mut receiver) = Output::channel();
+    let writing = async move {
+        let mut messages = Vec::new();
+        while receiver.recv_many(&mut messages, UNWRITTEN_MAX).await > 0 {
+            let (mut bytes, mut flushes) = (Vec::new(), Vec::new());
+            for message in messages.drain(..) {
+                match message {
+                    Message::Value(value) => format(&value, &mut bytes),
+                    Message::Text(text) => bytes.extend(text.bytes()),
+                    Message::Flush(done) => flushes.push(done),
+                }
+            }
+            sink.write_all(&bytes).await?;
+            sink.flush().await?;
+            drop(flushes);
+        }
+        Ok(())
+    };
+    (output, writing)
 }
 
 fn own(stream: impl AsFd) -> io::Result<OwnedFd> {

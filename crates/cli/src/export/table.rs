@@ -3,12 +3,12 @@
 use std::mem;
 
 use anyhow::Result;
+use seamline_api::show;
 use seamline_device::{Entry, Shape, View};
 use seamline_tickets::{Account, Books, Order};
 use serde_json::{Value, json};
 
 use super::sheet::Sheet;
-use crate::device::show;
 
 const PAGE_ROWS: usize = 1024;
 

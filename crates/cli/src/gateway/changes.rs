@@ -15,6 +15,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::Stream;
 use futures::stream::try_unfold;
+use seamline_api::show;
 use seamline_device::{Device, Entry, Error, LiveQuery, Shape};
 use seamline_tickets::{Books, Parts, SaleName, Sample};
 use serde::Deserialize;
@@ -25,7 +26,6 @@ use tokio::time::sleep;
 use super::Gateway;
 use super::feed::{Feed, Position};
 use super::problem::Problem;
-use crate::device::show;
 
 const STREAMS_MAX: usize = 32;
 /// The feed's syncs share a disk with those of sales, so changes are gathered for this long.

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use seamline_api::commands::Commands;
 use seamline_device::{Device, Shape};
 use seamline_server::shell::{http, within_file_limit};
 use seamline_tickets::{Books, Name};
@@ -34,7 +35,6 @@ use self::bearer::Bearers;
 use self::changes::{Changes, Recorder};
 use self::once::Once;
 use crate::device::Opening;
-use crate::device::commands::Commands;
 use crate::open_files::allow_many_connections;
 use crate::signals::stop_signal;
 

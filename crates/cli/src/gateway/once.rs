@@ -12,6 +12,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use seamline_api::commands::{Reply, within};
+use seamline_api::failure::{Code, Failure};
 use seamline_device::{Device, Error, Scope, Shape, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -20,8 +22,6 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::problem::Problem;
-use crate::device::commands::{Reply, within};
-use crate::device::failure::{Code, Failure};
 
 const KEY_BYTES_MAX: usize = 255;
 /// Long enough for the device to leave a server that has failed.

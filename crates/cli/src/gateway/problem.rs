@@ -5,9 +5,8 @@ use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use seamline_api::failure::{Code, Failure};
 use serde_json::json;
-
-use crate::device::failure::{Code, Failure};
 
 pub const BODY_BYTES_MAX: usize = 64 << 10;
 

@@ -12,6 +12,10 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{MethodRouter, get, on};
 use axum::{Json, Router};
+use seamline_api::commands::within;
+use seamline_api::failure::{Code, Failure};
+use seamline_api::request::{Refund, Sell};
+use seamline_api::show;
 use seamline_device::{Read, Refusal, Scope};
 use seamline_server::shell::http;
 use seamline_tickets::{Name, SaleName};
@@ -24,10 +28,6 @@ use tokio::time::timeout;
 use super::once::Attempt;
 use super::problem::{BODY_BYTES_MAX, Problem};
 use super::{Gateway, changes};
-use crate::device::commands::within;
-use crate::device::failure::{Code, Failure};
-use crate::device::request::{Refund, Sell};
-use crate::device::show;
 
 const DESCRIPTION: &str = include_str!("openapi.json");
 /// Fewer than the device may have claims under way.

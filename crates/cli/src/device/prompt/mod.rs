@@ -8,6 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use clap::Parser;
+use seamline_api::dialogue::Dialogue;
+use seamline_api::failure::Failure;
+use seamline_api::request::Request;
 use seamline_tickets::Name;
 use serde_json::{Value, json};
 use tokio::task::spawn_local;
@@ -15,9 +18,6 @@ use tokio::time::timeout;
 
 pub use self::text::format;
 use self::words::Words;
-use super::dialogue::Dialogue;
-use super::failure::Failure;
-use super::request::Request;
 use super::stdio::Input;
 
 /// After this long the prompt comes back, and the answer is printed whenever it arrives.

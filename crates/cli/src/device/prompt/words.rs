@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use clap::Parser;
+use seamline_api::failure::Failure;
+use seamline_api::show::merged;
 use seamline_device::Scope;
 use seamline_tickets::Name;
 use serde_json::{Value, json};
 
 use super::Post;
-use crate::device::failure::Failure;
-use crate::device::show::merged;
 
 const NOTATION: &str = "\
 A KEY or an ITEM is in this device's home, unless it is written SCOPE:NAME.

@@ -10,9 +10,9 @@ use serde_json::{Value, json};
 use tokio::task::{AbortHandle, spawn_local};
 
 use super::Dialogue;
-use crate::device::commands::{Reply, done};
-use crate::device::failure::{Code, Failure};
-use crate::device::show;
+use crate::commands::{Reply, done};
+use crate::failure::{Code, Failure};
+use crate::show;
 
 /// What is watched, which decides what its events look like.
 pub enum Subject {

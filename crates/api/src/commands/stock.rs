@@ -7,10 +7,10 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::{Commands, Reply, done};
-use crate::device::failure::{Code, Failure};
-use crate::device::request::{Item, Items, Units};
-use crate::device::show;
+use crate::failure::{Code, Failure};
 use crate::import;
+use crate::request::{Item, Items, Units};
+use crate::show;
 
 impl Commands {
     pub async fn supply(&self, Items { scope, items }: Items, change: fn(Supply) -> StockChange) -> Reply {

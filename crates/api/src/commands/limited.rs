@@ -8,9 +8,9 @@ use seamline_tickets::{Name, SaleName, Settled};
 use serde_json::{Value, json};
 
 use super::{Commands, Reply};
-use crate::device::failure::Failure;
-use crate::device::request::{Edit, Hold, Rate, Spend, milliseconds};
-use crate::device::show;
+use crate::failure::Failure;
+use crate::request::{Edit, Hold, Rate, Spend, milliseconds};
+use crate::show;
 
 impl Commands {
     pub async fn spend(&self, Spend { needs, edits, wait_ms, pending }: Spend) -> Reply {

@@ -10,9 +10,9 @@ use seamline_tickets::{Gate, GateList, Name, Parts, Receipt, Sale, SaleName, Sam
 use serde_json::{Value, json};
 
 use super::{Commands, Reply, done, within};
-use crate::device::failure::{Code, Failure};
-use crate::device::request::{Audit, Refund, Sell, Upgrade, milliseconds};
-use crate::device::show;
+use crate::failure::{Code, Failure};
+use crate::request::{Audit, Refund, Sell, Upgrade, milliseconds};
+use crate::show;
 
 impl Commands {
     /// `also` adds edits to the group of a sale that is confirmed.

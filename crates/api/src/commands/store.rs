@@ -5,9 +5,9 @@ use seamline_device::{Entry, Error, Fetched, Scope, Shape, Spend, Transaction};
 use serde_json::json;
 
 use super::{Commands, Reply};
-use crate::device::failure::Failure;
-use crate::device::request::{Commit, Edit, Fetch, Read};
-use crate::device::show;
+use crate::failure::Failure;
+use crate::request::{Commit, Edit, Fetch, Read};
+use crate::show;
 
 impl Commands {
     pub async fn commit(&self, Commit { edits, give_back }: Commit) -> Reply {

@@ -17,9 +17,9 @@ use tokio::time::sleep;
 use self::watches::{Subject, Watches};
 use super::commands::{Commands, Reply, done, within};
 use super::failure::Failure;
+use super::output::Output;
 use super::request::{Op, Request};
 use super::show;
-use super::stdio::Output;
 
 const SETTLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
