@@ -87,10 +87,7 @@ pub enum OrderRefusal {
     Silent(ServerId),
     #[error("server {0} has restarted meanwhile: check its disk, and vouch for it again")]
     Restarted(ServerId),
-    #[error(
-        "nobody can vouch for the disk of server {0} in the seam of {1}, since {2}. Bring the missing voter back, \
-        even with an empty disk, or see `force-seam`"
-    )]
+    #[error("nobody can vouch for the disk of server {0} in the seam of {1}, since {2}")]
     CannotVouch(ServerId, Scope, Unsound),
 }
 
