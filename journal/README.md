@@ -82,3 +82,4 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Roles that create and cannot erase](create-only-roles.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)
 - [Checking dependencies](dependencies.md)
+- [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)

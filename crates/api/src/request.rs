@@ -92,7 +92,7 @@ pub enum Op {
     },
     WatchOrders {
         day: Name,
-        stall: Name,
+        stall: Option<Name>,
         events: Option<bool>,
         initial: Option<bool>,
         interval_ms: Option<u64>,

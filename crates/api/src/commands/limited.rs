@@ -9,13 +9,12 @@ use serde_json::{Value, json};
 
 use super::{Commands, Reply};
 use crate::failure::Failure;
-use crate::request::{Edit, Hold, Rate, Spend, milliseconds};
+use crate::request::{Edit, Hold, Rate, Spend, Units, milliseconds};
 use crate::show;
 
 impl Commands {
     pub async fn spend(&self, Spend { needs, edits, wait_ms, pending }: Spend) -> Reply {
-        let needs = needs.into_iter().map(|units| units.need(self.device.home()));
-        let basket = basket(needs.collect::<Result<_, _>>()?, wait_ms);
+        let basket = self.basket(needs, wait_ms)?;
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| match spends {
             Some(spends) => self.apply(transaction, &edits).map(|()| spends),
             None => Ok(Spends::new()),
@@ -35,6 +34,11 @@ impl Commands {
                 json!({ "outcome": "pending", "group": show::group(commit.dot()), "pending": name })
             }
         })
+    }
+
+    pub fn basket(&self, needs: Vec<Units>, wait_ms: Option<u32>) -> Result<Basket, Failure> {
+        let needs = needs.into_iter().map(|units| units.need(self.device.home()));
+        Ok(basket(needs.collect::<Result<_, _>>()?, wait_ms))
     }
 
     pub fn holdings(&self) -> Reply {

@@ -13,11 +13,15 @@ impl Commands {
     pub async fn commit(&self, Commit { edits, give_back }: Commit) -> Reply {
         let commit = self.device.transact(|transaction| {
             for token in &give_back {
-                transaction.refund(&parse_spend(token)?);
+                Self::give_back(transaction, token)?;
             }
             self.apply(transaction, &edits)
         });
         Ok(json!({ "group": show::group(commit.await?.dot()) }))
+    }
+
+    pub fn give_back(transaction: &mut Transaction<'_>, token: &str) -> Result<(), Failure> {
+        parse_spend(token).map(|spend| transaction.refund(&spend))
     }
 
     pub fn apply(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Failure> {

@@ -101,7 +101,7 @@ impl Dialogue {
             }
             Op::WatchOrders { day, stall, events, initial, interval_ms } => {
                 let interval = interval_ms.map_or(ORDERS_INTERVAL, Duration::from_millis);
-                let orders = commands.sample(None, day, Some(stall), None)?;
+                let orders = commands.sample(None, day, stall, None)?;
                 self.watch(id, Subject::Orders(orders, interval), events, initial).await
             }
             Op::WatchAudit { day, stall, id_prefix, events, initial } => {

@@ -1,0 +1,227 @@
+//! The requests that JSON lines lack. They have a `call`, where those of `docs/json-lines.md` have an `op`.
+//!
+//! A closure or a handle is known by the id of the request that brought it or made it.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::str::FromStr;
+use std::time::Duration;
+
+use futures::FutureExt;
+use seamline_api::commands::{Commands, Reply, done, within};
+use seamline_api::dialogue::Dialogue;
+use seamline_api::failure::{Code, Failure};
+use seamline_api::output::Output;
+use seamline_api::request::{Request, Units, milliseconds};
+use seamline_api::show;
+use seamline_device::{
+    Device, Error, Index, LiveQuery, Options, Outcome, Salvage, Scope, Shape, Transaction,
+};
+use seamline_tickets::{Name, OrdersByCustomer};
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+use tokio::sync::{Mutex, Notify};
+
+use crate::closure::{self, lend_transaction, lend_view, row};
+
+pub struct Calls {
+    pub output: Output,
+    dialogue: OnceCell<Rc<Dialogue>>,
+    handles: RefCell<BTreeMap<i64, Rc<Handle>>>,
+}
+
+enum Handle {
+    Live { query: Mutex<LiveQuery>, dropped: Notify },
+    Index(Index),
+    Customers(OrdersByCustomer),
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "call", rename_all = "snake_case", deny_unknown_fields)]
+enum Call {
+    Open(Opening),
+    Salvage(Opening),
+    Close {},
+
+    Read {},
+    Transact {},
+    Rehearse {},
+    Spend { needs: Vec<Units>, wait_ms: Option<u32> },
+    Pendings {},
+    ForgetMemos { prefix: String },
+    Received { timeout_ms: Option<u32> },
+
+    Watch { scope: Scope, prefix: String, interval_ms: Option<u32> },
+    Held { scope: Scope, prefix: String, timeout_ms: Option<u32> },
+    Shapes {},
+    Fetch { scope: Scope, keys: Vec<String>, prefixes: Vec<String>, timeout_ms: Option<u32> },
+
+    Live { shapes: Vec<Shape> },
+    Index { shape: Shape },
+    OrdersByCustomer { field: String, day: Name, stall: Option<Name> },
+    Use { handle: i64, key: Option<String>, prefix: Option<String> },
+    Drop { handle: i64 },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Opening {
+    directory: PathBuf,
+    token: Option<String>,
+    witness: Option<PathBuf>,
+    proxy: Option<String>,
+}
+
+impl Calls {
+    pub fn new(output: Output) -> Self {
+        Self { output, dialogue: OnceCell::new(), handles: RefCell::default() }
+    }
+
+    pub async fn carry_out(self: Rc<Self>, id: i64, request: String) -> Reply {
+        let request: Map<String, Value> = serde_json::from_str(&request).map_err(Failure::bad_request)?;
+        if request.contains_key("op") {
+            return self.dialogue()?.carry_out(&id.into(), Request::from_object(request)?).await;
+        }
+        match serde_json::from_value(request.into()).map_err(Failure::bad_request)? {
+            Call::Open(opening) => {
+                let device = Device::open(opening.into_options()?).await?;
+                let dialogue = Dialogue::start(device, self.output.clone()).await?;
+                self.dialogue.set(dialogue).map(done).map_err(|_| Failure::bad_request("it is open already"))
+            }
+            Call::Salvage(opening) => {
+                Ok(Device::salvage(&opening.into_options()?).await?.map(salvaged).into())
+            }
+            call => self.call(&self.dialogue()?.commands, id, call).await,
+        }
+    }
+
+    fn dialogue(&self) -> Result<&Rc<Dialogue>, Failure> {
+        self.dialogue.get().ok_or_else(|| Failure::bad_request("the device is not open"))
+    }
+
+    async fn call(&self, commands: &Commands, id: i64, call: Call) -> Reply {
+        let device = &commands.device;
+        let lend =
+            |transaction: &mut Transaction<'_>| lend_transaction(id, commands, transaction, &Value::Null);
+        match call {
+            Call::Open(_) | Call::Salvage(_) => unreachable!("these need no open device"),
+            Call::Close {} => Ok(device.close().map(done).await),
+
+            Call::Read {} => device.read(|view| lend_view(id, view)).map(done),
+            Call::Transact {} => Ok(json!({ "group": show::group(device.transact(lend).await?.dot()) })),
+            Call::Rehearse {} => device.rehearse(lend).map(done),
+            Call::Spend { needs, wait_ms } => spend(commands, id, needs, wait_ms).await,
+            Call::Pendings {} => Ok(show::list(device.pendings()?, |pending| pending.key.into())),
+            Call::ForgetMemos { prefix } => Ok(device.forget_memos(&prefix).await.map(done)?),
+            Call::Received { timeout_ms } => {
+                // A transaction with no edits waits for the last group that it could see.
+                let nothing = device.commit(|_| Ok::<_, Error>(()))?;
+                within(patience(timeout_ms), nothing.received()).await.map(done)
+            }
+
+            Call::Watch { scope, prefix, interval_ms } => {
+                Ok(device.watch_every(scope, &prefix, milliseconds(interval_ms.unwrap_or(0))).map(done)?)
+            }
+            Call::Held { scope, prefix, timeout_ms } => {
+                within(patience(timeout_ms), device.held(scope, &prefix)).await.map(done)
+            }
+            Call::Shapes {} => Ok(json!(device.shapes()?)),
+            Call::Fetch { scope, keys, prefixes, timeout_ms } => {
+                let [keys, prefixes] =
+                    [&keys, &prefixes].map(|names| Vec::from_iter(names.iter().map(String::as_str)));
+                let fetched = within(patience(timeout_ms), device.fetch(scope, &keys, &prefixes)).await?;
+                Ok(json!({ "rows": show::list(&fetched.entries, row), "pages": fetched.pages }))
+            }
+
+            Call::Live { shapes } => self
+                .keep(id, Handle::Live { query: Mutex::new(device.live(shapes)?), dropped: Notify::new() }),
+            Call::Index { shape } => {
+                // If the closure throws, the SDK fails every lookup from then on.
+                let keys = move |entry: &_| serde_json::from_str(&closure::run(id, &row(entry)).ok()?).ok();
+                self.keep(
+                    id,
+                    Handle::Index(device.index(shape, move |entry| keys(entry).unwrap_or_default())?),
+                )
+            }
+            Call::OrdersByCustomer { field, day, stall } => {
+                let orders = commands.sample(None, day, stall, None)?;
+                self.keep(id, Handle::Customers(OrdersByCustomer::new(device, &orders, field)?))
+            }
+            Call::Use { handle, key, prefix } => {
+                let handle = self.handles.borrow().get(&handle).cloned();
+                handle.ok_or_else(|| Failure::new(Code::NotFound, "it is closed"))?.ask(key, prefix).await
+            }
+            Call::Drop { handle } => {
+                if let Some(Handle::Live { dropped, .. }) =
+                    self.handles.borrow_mut().remove(&handle).as_deref()
+                {
+                    dropped.notify_waiters();
+                }
+                Ok(done(()))
+            }
+        }
+    }
+
+    fn keep(&self, id: i64, handle: Handle) -> Reply {
+        self.handles.borrow_mut().insert(id, Rc::new(handle));
+        Ok(id.into())
+    }
+}
+
+impl Handle {
+    /// A live query's next changes, or null once it is dropped. Or what an index has under a key or a prefix.
+    async fn ask(&self, key: Option<String>, prefix: Option<String>) -> Reply {
+        Ok(match (self, key, prefix) {
+            (Self::Live { query, dropped }, ..) => tokio::select! {
+                biased;
+                () = dropped.notified() => Value::Null,
+                changes = async { query.lock().await.next().await } => {
+                    let changes = changes?;
+                    json!({ "reset": changes.reset, "rows": show::list(&changes.entries, row) })
+                }
+            },
+            (Self::Index(index), Some(key), _) => show::list(&index.find(&key).await?, row),
+            (Self::Index(index), _, Some(prefix)) => {
+                show::list(&index.read(|lookup| lookup.find_prefix(&prefix)).await?, row)
+            }
+            (Self::Customers(index), Some(key), _) => show::list(index.find(&key).await?, show::order),
+            _ => return Err(Failure::bad_request("say what to find")),
+        })
+    }
+}
+
+impl Opening {
+    fn into_options(self) -> Result<Options, Failure> {
+        let mut options = Options::new(self.directory);
+        options.token = self.token.as_deref().map(parse).transpose()?;
+        options.witness = self.witness;
+        options.proxy = self.proxy.as_deref().map(parse).transpose()?;
+        Ok(options)
+    }
+}
+
+async fn spend(commands: &Commands, id: i64, needs: Vec<Units>, wait_ms: Option<u32>) -> Reply {
+    let spending = commands.device.spend(commands.basket(needs, wait_ms)?, |transaction, spends| {
+        let spent = show::spent(transaction.dot(), &spends);
+        lend_transaction(id, commands, transaction, &spent["spends"]).map(|()| spent)
+    });
+    Ok(match spending.await? {
+        Outcome::Confirmed(commit) | Outcome::Pending(commit) => commit.value,
+        Outcome::Refused(refused) => show::refused(refused),
+    })
+}
+
+fn salvaged(Salvage { groups_kept, groups_lost, damaged_files }: Salvage) -> Value {
+    json!({ "groups_kept": groups_kept, "groups_lost": groups_lost, "damaged_files": damaged_files })
+}
+
+fn patience(timeout_ms: Option<u32>) -> Duration {
+    timeout_ms.map_or(Duration::MAX, milliseconds)
+}
+
+fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T, Failure> {
+    text.trim().parse().map_err(Failure::bad_request)
+}

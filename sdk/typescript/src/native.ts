@@ -1,0 +1,194 @@
+/** The way to `crates/node`: requests and their answers, events, and the closures that Rust calls back. */
+
+import { createRequire } from "node:module";
+import { type ErrorCode, SeamlineError } from "./errors.js";
+import { Stream } from "./stream.js";
+
+type Closures = (id: number, given: string) => string | undefined;
+interface RawDevice {
+  start(id: number, request: string, closures: Closures): string | null;
+  turn(closures: Closures): string[];
+  free(): void;
+}
+const addon: { RawDevice: new (ring: () => void) => RawDevice; borrowed(call: string): string } = createRequire(
+  import.meta.url,
+)("../seamline.node");
+
+type Failure = { code: ErrorCode; message: string };
+type Answer = { id: number; ok?: unknown; error?: Failure };
+type Event = { event: string; watch?: number; error?: Failure };
+/** An `op` of `docs/json-lines.md`, or a `call` of `crates/node`, with its fields. */
+export type Request = ({ op: string } | { call: string }) & Record<string, unknown>;
+/** Reads or edits through the view or transaction that a closure has borrowed. */
+export type Loan = <T>(call: string, fields?: object) => T;
+
+/** The closure that is running now. A device is locked meanwhile, so a call on it would hang for ever. */
+let running: Closure<unknown> | undefined;
+
+/** An app's function, as Rust calls it. */
+export class Closure<T> {
+  value!: T;
+  #failure?: { thrown: unknown };
+
+  /** With `isForRust`, the function's result goes to Rust. Otherwise it is kept in `value`. */
+  constructor(
+    private readonly body: (loan: Loan, given: any) => T,
+    private readonly isForRust = false,
+  ) {}
+
+  run(given: string): string | undefined {
+    const loan: Loan = (call, fields) => {
+      if (running !== this) throw new SeamlineError("misuse", "a view or a transaction works only inside its closure");
+      return result(JSON.parse(addon.borrowed(JSON.stringify({ call, ...fields }))));
+    };
+    running = this;
+    try {
+      this.value = this.body(loan, JSON.parse(given));
+      if (this.value instanceof Promise) {
+        // The rest of it will fail, and that is not news.
+        this.value.catch(() => {});
+        throw new SeamlineError("misuse", "a closure cannot be async: wait for what it needs before calling the device");
+      }
+      return this.isForRust ? JSON.stringify(this.value) : "";
+    } catch (thrown) {
+      this.#failure ??= { thrown };
+      return undefined;
+    } finally {
+      running = undefined;
+    }
+  }
+
+  /** Throws what the function did, if it ever has. */
+  rethrow(): void {
+    if (this.#failure) throw this.#failure.thrown;
+  }
+}
+
+export class Native {
+  readonly #raw = new addon.RawDevice(() => this.#turn());
+  readonly #waiting = new Map<number, (answer: Answer) => void>();
+  readonly #underWay = new Set<Promise<unknown>>();
+  readonly #closures = new Map<number, Closure<unknown>>();
+  readonly #run: Closures = (id, given) => this.#closures.get(id)?.run(given);
+  /** Each listens to one watch, or with `undefined` to the device's own events. */
+  readonly #listeners = new Map<Stream<any>, number | undefined>();
+  #lastId = 0;
+  #closing?: Promise<void>;
+
+  get isClosed(): boolean {
+    return this.#closing !== undefined;
+  }
+
+  /** Makes a request that takes no waiting. */
+  now<T>(request: Request, closure?: Closure<unknown>): T {
+    const id = ++this.#lastId;
+    try {
+      const answer = this.#start(id, request, closure);
+      closure?.rethrow();
+      return result(answer!);
+    } finally {
+      this.#closures.delete(id);
+    }
+  }
+
+  /** Makes a request. It has begun, and done all that takes no waiting, by the time that this returns. */
+  async ask<T>(request: Request, closure?: Closure<unknown>, id = ++this.#lastId): Promise<T> {
+    let answer = this.#start(id, request, closure);
+    if (!answer) {
+      const answered = new Promise<Answer>((resolve) => this.#waiting.set(id, resolve));
+      this.#underWay.add(answered);
+      answer = await answered;
+      this.#underWay.delete(answered);
+    }
+    this.#closures.delete(id);
+    closure?.rethrow();
+    return result(answer);
+  }
+
+  /** Makes a live query or an index, whose closure lasts until the handle is dropped. */
+  makeHandle(request: Request, closure?: Closure<unknown>): number {
+    const handle = this.now<number>(request);
+    if (closure) this.#closures.set(handle, closure);
+    return handle;
+  }
+
+  dropHandle(handle: number): void {
+    if (!this.isClosed) this.now({ call: "drop", handle });
+    this.#closures.delete(handle);
+  }
+
+  /** The device's own events from now on. */
+  listen<T>(): Stream<T> {
+    const stream: Stream<T> = new Stream(() => this.#listeners.delete(stream));
+    this.#listeners.set(stream, undefined);
+    if (this.isClosed) stream.end();
+    return stream;
+  }
+
+  /** The events of a watching request. */
+  follow<T>(request: Request): Stream<T> {
+    const watch = ++this.#lastId;
+    const stream: Stream<T> = new Stream(() => {
+      this.#listeners.delete(stream);
+      // The watch may have failed, or the device closed.
+      this.ask({ op: "unwatch", watch }).catch(() => {});
+    });
+    this.#listeners.set(stream, watch);
+    this.ask(request, undefined, watch).catch((error) => stream.end(this.isClosed ? undefined : error));
+    return stream;
+  }
+
+  close(): Promise<void> {
+    checkUnlocked();
+    return (this.#closing ??= this.#close());
+  }
+
+  async #close(): Promise<void> {
+    // A device that never opened has nothing to close.
+    await this.ask({ call: "close" }).catch(() => {});
+    // Closing ends every wait. Each still gets its true answer, since a sale may have been saved just now.
+    await Promise.all(this.#underWay);
+    this.#raw.free();
+    for (const stream of this.#listeners.keys()) stream.end();
+  }
+
+  #start(id: number, request: Request, closure?: Closure<unknown>): Answer | undefined {
+    checkUnlocked();
+    if (this.isClosed) throw new SeamlineError("closed", "the device is closed: open it again");
+    const line = JSON.stringify(request);
+    if (closure) this.#closures.set(id, closure);
+    const answer = this.#raw.start(id, line, this.#run);
+    return answer === null ? undefined : JSON.parse(answer);
+  }
+
+  #turn(): void {
+    for (const line of this.#raw.turn(this.#run)) {
+      const message: Answer | Event = JSON.parse(line);
+      if ("event" in message) {
+        this.#announce(message);
+      } else {
+        this.#waiting.get(message.id)?.(message);
+        this.#waiting.delete(message.id);
+      }
+    }
+  }
+
+  #announce(event: Event): void {
+    for (const [stream, watch] of this.#listeners) {
+      if (watch !== event.watch) continue;
+      if (event.event !== "watch_failed") stream.push(event);
+      else stream.end(this.isClosed ? undefined : new SeamlineError(event.error!.code, event.error!.message));
+    }
+  }
+}
+
+function checkUnlocked(): void {
+  if (running) {
+    throw new SeamlineError("misuse", "the device is locked while a closure runs: use what the closure is given");
+  }
+}
+
+function result<T>({ ok, error }: Answer): T {
+  if (error) throw new SeamlineError(error.code, error.message);
+  return ok as T;
+}

@@ -1,0 +1,42 @@
+import type { Native } from "./native.js";
+import type { ItemReport, Need, Supply, Timeout } from "./types.js";
+
+/** Items, and where their units are. Every call needs a server, and only an operator may make changes. */
+export class Stock {
+  readonly #native: Native;
+
+  /** @internal */
+  constructor(native: Native) {
+    this.#native = native;
+  }
+
+  /** Creates all the items or none. Creating the same again does nothing. */
+  async create(scope: string, items: readonly Supply[], options?: Timeout): Promise<void> {
+    await this.#native.ask({ op: "create_items", scope, items, ...options });
+  }
+
+  /** Adds units to items. */
+  async add(scope: string, items: readonly Supply[], options?: Timeout): Promise<void> {
+    await this.#native.ask({ op: "add_stock", scope, items, ...options });
+  }
+
+  /** Takes free units off sale for good. */
+  async withdraw(units: Need, options?: Timeout): Promise<void> {
+    await this.#native.ask({ op: "withdraw", ...units, ...options });
+  }
+
+  /** Puts units that a restore froze back on sale. */
+  async release(units: Need, options?: Timeout): Promise<void> {
+    await this.#native.ask({ op: "release", ...units, ...options });
+  }
+
+  /** Where an item's units are. It throws `not_found` if there is no such item. */
+  async item(scope: string, item: string, options?: Timeout): Promise<ItemReport> {
+    return (await this.#native.ask<{ items: [ItemReport] }>({ op: "stock", scope, item, ...options })).items[0];
+  }
+
+  /** The same for all of a scope's items, or with `touched` for those that are not wholly free. */
+  async report(scope: string, options?: Timeout & { touched?: boolean }): Promise<ItemReport[]> {
+    return (await this.#native.ask<{ items: ItemReport[] }>({ op: "stock", scope, ...options })).items;
+  }
+}

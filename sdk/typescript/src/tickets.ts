@@ -1,0 +1,122 @@
+/** Ticketing. A sale is named `<site>/<day>/<stall>/<id>`, and the till adds a stamp to the id. See `docs/tickets.md`. */
+
+import { randomBytes } from "node:crypto";
+import type { Device } from "./device.js";
+import type { Native } from "./native.js";
+import { Handle } from "./queries.js";
+import type { Stream } from "./stream.js";
+import type * as tickets from "./tickets-types.js";
+import type { Refused, Timeout } from "./types.js";
+
+/** An id for a sale, a scan or a note that no other will have. */
+export function randomName(): string {
+  return randomBytes(9).toString("base64url");
+}
+
+/** A device that sells. Its pending sales settle by themselves: see `Device.events`. */
+export class Till {
+  readonly #native: Native;
+
+  constructor(device: Device<any>) {
+    this.#native = device.native;
+  }
+
+  /** Keeps a day's orders on the device, to refund and find them offline. Only the first time needs a server. */
+  async watchOrders(day: string, stall?: string): Promise<void> {
+    await this.#native.ask({ op: "watch_orders", day, stall, events: false });
+  }
+
+  /** Watches them, and follows what is new in them. */
+  async followOrders(day: string, stall?: string): Promise<Stream<tickets.News>> {
+    // A watch of its own keeps the rows when the stream ends.
+    await this.watchOrders(day, stall);
+    return this.#native.follow({ op: "watch_orders", day, stall });
+  }
+
+  /** Sells all the offers or none, under a new name. If the name has been used, it throws `conflict` and sells nothing more. */
+  sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions & { pending?: false }): Promise<tickets.Receipt | Refused>;
+  sell(sale: string, lines: readonly tickets.Offer[], options: tickets.SellOptions): Promise<tickets.Receipt | Refused | tickets.PendingSale>;
+  sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions): Promise<unknown> {
+    return this.#native.ask({ op: "sell", sale, lines, ...options });
+  }
+
+  /** An order of any site: from the device if it watches it, or else from a server. */
+  async order(sale: string, options?: Timeout): Promise<tickets.Order> {
+    return (await this.#native.ask<{ order: tickets.Order }>({ op: "order", sale, ...options })).order;
+  }
+
+  /** Refunds the lines with these ids, or by default all that are valid. */
+  refund(sale: string, options?: Timeout & { lines?: readonly string[] }): Promise<tickets.Refund> {
+    return this.#native.ask({ op: "refund", sale, ...options });
+  }
+
+  /** Ends a line and sells another. If that is refused, the old one stays. */
+  upgrade(sale: string, to: tickets.Offer, options?: tickets.UpgradeOptions): Promise<tickets.Receipt | Refused> {
+    return this.#native.ask({ op: "upgrade", sale, to, ...options });
+  }
+
+  /** Declines a sale that a lost till has left pending. */
+  async abandon(sale: string): Promise<void> {
+    await this.#native.ask({ op: "abandon", sale });
+  }
+
+  /** Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order. */
+  async note(sale: string, text: string, options?: { note?: string }): Promise<void> {
+    await this.#native.ask({ op: "note", sale, text, ...options });
+  }
+
+  /** Indexes watched orders by a field of their customer, such as `email`. */
+  ordersByCustomer(field: string, day: string, stall?: string): OrdersByCustomer {
+    return new OrdersByCustomer(this.#native, { call: "orders_by_customer", field, day, stall });
+  }
+
+  /** Drops all that this device keeps of a day's orders. */
+  async forgetDay(day: string): Promise<void> {
+    await this.#native.ask({ op: "forget_day", day });
+  }
+}
+
+export class OrdersByCustomer extends Handle {
+  /** The confirmed and pending orders whose field is exactly this. It needs no network. */
+  find(value: string): Promise<tickets.Order[]> {
+    return this.use({ key: value });
+  }
+}
+
+/** A device at its home's gates on one day. */
+export class Gate {
+  readonly #native: Native;
+
+  private constructor(
+    device: Device<any>,
+    readonly day: string,
+  ) {
+    this.#native = device.native;
+  }
+
+  /** Watches the day's list, and resolves once the device holds it. Only the first time needs a server. */
+  static async open(device: Device<any>, day: string): Promise<Gate> {
+    await device.native.ask({ op: "watch_gate", day, events: false });
+    return new Gate(device, day);
+  }
+
+  /** Judges a ticket and saves the scan, with no network. The same `scan` id gets the same verdict. */
+  scan(sale: string, options?: { scan?: string }): Promise<tickets.Scanned> {
+    return this.#native.ask({ op: "scan", sale, day: this.day, ...options });
+  }
+
+  /** A sale's entry. It throws `not_found` if that is for another site or day, is not confirmed, or has not reached this gate. */
+  ticket(sale: string): tickets.Ticket {
+    return this.#native.now<{ ticket: tickets.Ticket }>({ op: "ticket", sale, day: this.day }).ticket;
+  }
+
+  /** The whole list, as this gate has it. */
+  async tickets(): Promise<(tickets.Ticket | tickets.Broken)[]> {
+    return (await this.#native.ask<{ tickets: tickets.Ticket[] }>({ op: "gate_list", day: this.day })).tickets;
+  }
+
+  /** Follows what is new in the list. */
+  follow(): Stream<tickets.News> {
+    return this.#native.follow({ op: "watch_gate", day: this.day });
+  }
+}

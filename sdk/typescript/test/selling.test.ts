@@ -1,0 +1,116 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Device, Gate, Till, randomName } from "../src/index.js";
+import { NO_NETWORK, PATIENT, WAIT, directory, enrol, first, token } from "./cluster.js";
+
+const SHIRT = { scope: "tour", item: "t-shirt", price: 1500 };
+
+test("a seat is sold once, until it is refunded", async () => {
+  await using device = await enrol();
+  await using operator = await enrol("operator");
+  const item = randomName();
+  const fail = () => {
+    throw new RangeError();
+  };
+  await assert.rejects(device.stock.create("north", [{ item, count: 1 }], PATIENT), { code: "rejected" });
+  await operator.stock.create("north", [{ item, seats: [["1A"]] }], PATIENT);
+  await assert.rejects(device.spend([{ scope: "tour", item: "t-shirt" }], fail, WAIT), RangeError);
+
+  const seat = { item, seats: ["1A"] };
+  const sale = await device.spend([seat], (_, [spend]) => spend!, WAIT);
+  assert(sale.outcome === "confirmed");
+  assert.deepEqual(sale.value.seats, ["1A"]);
+  await device.sync(PATIENT);
+  assert.equal((await operator.spend([seat], fail, WAIT)).outcome, "refused");
+  assert.equal((await operator.stock.item("north", item, PATIENT)).sold, 1);
+
+  await operator.transact((tx) => tx.refund(sale.value.token));
+  const deadline = Date.now() + PATIENT.timeout_ms;
+  while ((await operator.hold(seat)).outcome !== "held") {
+    assert(Date.now() < deadline, "the seat never went back on sale");
+    await sleep(50);
+  }
+});
+
+test("offline it sells what it holds, and defers the rest", async () => {
+  const [where, item] = [directory(), randomName()];
+  await using operator = await enrol("operator");
+  await operator.stock.create("north", [{ item, count: 1000 }], PATIENT);
+  {
+    await using device = await enrol("member", where);
+    await device.watch("north", item, PATIENT);
+    await device.sync(PATIENT);
+    const [held] = await device.prepare([{ item, per_hour: 5 }], 1);
+    assert(held! >= 5);
+  }
+  {
+    await using device = await Device.open(where, NO_NETWORK);
+    const count = device.holdings()[0]!.units.reduce((sum, [, count]) => sum + count, 0);
+    assert.equal((await device.spend([{ item, count }], () => {})).outcome, "confirmed");
+    assert.deepEqual(await device.spend([{ item }], () => {}), { outcome: "refused", reason: "offline", index: 0 });
+    const deferred = await device.spendOrDefer([{ item }], (edits) => edits.put("north", item, "Ada"));
+    assert(deferred.outcome === "pending");
+    assert.deepEqual(device.pendings(), [deferred.pending]);
+  }
+  await using device = await Device.open(where);
+  await first(device.events(), (event) => event.event === "settled" && event.outcome === "confirmed");
+  assert.equal(device.read((view) => view.get("north", item)), "Ada");
+  await device.endShift();
+  await device.sync(PATIENT);
+  assert.deepEqual([device.pendings(), device.holdings()], [[], []]);
+});
+
+test("a ticket goes from till to gate", async () => {
+  await using device = await enrol();
+  await using operator = await enrol("operator");
+  const day = randomName();
+  const seat = (label: string, price: number) => ({ item: day, seats: [label], price });
+  await operator.stock.create("north", [{ item: day, seats: [["1A", "1B"]] }], PATIENT);
+  const [till, gate, name] = [new Till(device), await Gate.open(operator, day), `north/${day}/box/1`];
+  const news = gate.follow();
+
+  const receipt = await till.sell(name, [seat("1A", 4500)], WAIT);
+  assert(receipt.outcome === "confirmed");
+  const { sale } = receipt;
+  await assert.rejects(till.sell(name, [seat("1B", 4500)]), { code: "conflict" });
+  const upgrade = await till.upgrade(sale, seat("1B", 6000), WAIT);
+  assert(upgrade.outcome === "confirmed" && upgrade.total === 1500);
+  await till.note(sale, "aisle, please", { note: "n" });
+  assert.deepEqual((await till.order(sale)).notes, { n: "aisle, please" });
+
+  await first(news, ({ added }) => added);
+  assert.deepEqual(gate.ticket(sale).lines.filter((line) => !line.ended).map((line) => line.seats), [["1B"]]);
+  const verdicts = [await gate.scan(sale), await gate.scan(sale), await gate.scan(`${name}0`)];
+  assert.deepEqual(verdicts.map((scan) => scan.verdict), ["admitted", "duplicate", "unknown"]);
+  assert.equal((await till.refund(sale)).total, 6000);
+  await assert.rejects(till.refund(sale), { code: "conflict" });
+});
+
+test("a customer finds a pending sale, before and after it settles", async () => {
+  const [where, day, email] = [directory(), randomName(), "ada@example.com"];
+  const states = async (till: Till) => {
+    using byEmail = till.ordersByCustomer("email", day);
+    return (await byEmail.find(email)).map((order) => order.state);
+  };
+  {
+    await using device = await enrol("member", where);
+    await new Till(device).watchOrders(day);
+  }
+  {
+    await using device = await Device.open(where, NO_NETWORK);
+    const till = new Till(device);
+    assert.equal((await till.sell(`north/${day}/box/1`, [SHIRT], { customer: { email }, pending: true })).outcome, "pending");
+    assert.deepEqual(await states(till), ["pending"]);
+  }
+  await using device = await Device.open(where);
+  const till = new Till(device);
+  await first(await till.followOrders(day), ({ sold }) => sold);
+  assert.deepEqual(await states(till), ["confirmed"]);
+});
+
+test("the example till sells, and Node then exits", () => {
+  const example = new URL("../example/till.js", import.meta.url).pathname;
+  assert.match(execFileSync(process.execPath, [example, directory(), token()], { encoding: "utf8" }), /for 3000 pence/);
+});
