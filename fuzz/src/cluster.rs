@@ -68,6 +68,7 @@ pub fn topology(servers: u16) -> Topology {
         servers: ids.iter().copied().map(info).collect(),
         scopes: [(root(), ids.clone()), (home(), ids)].into(),
         roles: Default::default(),
+        revoked: Default::default(),
     }
 }
 

@@ -108,6 +108,7 @@ impl Config {
             servers,
             scopes,
             roles,
+            revoked: Default::default(),
         };
         topology.check()?;
         Ok(topology)
@@ -116,7 +117,7 @@ impl Config {
 
 impl From<&Topology> for Config {
     fn from(topology: &Topology) -> Self {
-        let Topology { incarnation, version, root, servers, scopes, roles } = topology.clone();
+        let Topology { incarnation, version, root, servers, scopes, roles, .. } = topology.clone();
         let roles = roles.defined().map(|(role, permissions)| (role, permissions.clone())).collect();
         let server = |(id, ServerInfo { address, region })| ServerEntry { id, address, region };
         let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, Incarnation, Permit, Roles, Scope, ServerId};
+use crate::{DeviceId, Identity, Incarnation, Permit, Roles, Scope, ServerId};
 
 /// How many servers host a scope and vote in its seam, unless the whole cluster is smaller.
 const HOSTS_PER_SCOPE: usize = 3;
@@ -24,6 +24,8 @@ pub struct Topology {
     pub scopes: BTreeMap<Scope, Vec<ServerId>>,
     /// What devices may do. It is here so that a device is welcomed only by a server that knows all that it does.
     pub roles: Roles,
+    /// The devices that are revoked. It is here so that offline devices can distrust what those have signed.
+    pub revoked: BTreeSet<DeviceId>,
 }
 
 /// Where a server is.

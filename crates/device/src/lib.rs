@@ -52,7 +52,7 @@ pub use seamline_core::{
     Bytes, DeviceId, Dot, Forbidden, HolderId, Identity, InvalidGroup, Role, Row, Scope, ServerId, Shape,
     Units, WriterId,
 };
-pub use seamline_link::{Proxy, Token};
+pub use seamline_link::{Proxy, Signatory, Token, Unproven};
 pub use shell::{
     Basket, Commit, Device, Fetched, HolderUnits, Index, ItemReport, LiveQuery, Options, Outcome, RowSource,
     Salvage, StockChanges, report_on_items,

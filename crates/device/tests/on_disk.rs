@@ -25,6 +25,7 @@ async fn enrolled(directory: &Path) -> Device {
     let topology = Topology {
         incarnation: Incarnation::FIRST,
         roles: Default::default(),
+        revoked: Default::default(),
         version: 1,
         root,
         servers: [(server, info)].into(),

@@ -12,6 +12,7 @@ use seamline_core::{DeviceId, Identity, Incarnation, Issuance, Role, Scope, Serv
 use sha2::{Digest, Sha256};
 
 use crate::credentials::generate_key;
+use crate::notary::Badge;
 use crate::{
     Caller, Credentials, DeviceCertificate, InvalidCredentials, InvalidToken, Token, certificate,
     unix_seconds,
@@ -136,7 +137,7 @@ impl ServerIdentity {
     pub fn renew(&self, old: &DeviceCertificate, now: SystemTime) -> Option<Vec<u8>> {
         let key = SubjectPublicKeyInfo::from_der(&old.public_key).ok()?;
         let issuance = Issuance { issued_unix_s: unix_seconds(now), ..old.issuance };
-        Some(self.device_issuer.sign(&certificate::for_device(&old.identity, issuance), &key))
+        Some(self.device_issuer.certify_device(&old.identity, issuance, &key))
     }
 
     /// What it dials its peers with.
@@ -170,6 +171,16 @@ impl Signer {
 
     pub(crate) fn sign(&self, params: &CertificateParams, key: &impl PublicKeyData) -> Vec<u8> {
         params.signed_by(key, &self.issuer).expect("a loaded key can sign").der().to_vec()
+    }
+
+    pub(crate) fn certify_device(
+        &self,
+        identity: &Identity,
+        issuance: Issuance,
+        key: &SubjectPublicKeyInfo,
+    ) -> Vec<u8> {
+        let badge = Badge::issue(identity, issuance.edition, key.der_bytes(), self.issuer.key());
+        self.sign(&certificate::for_device(identity, issuance, badge), key)
     }
 
     fn blocks(&self) -> [Pem; 2] {

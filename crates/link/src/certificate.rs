@@ -8,11 +8,13 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
-    KeyUsagePurpose, NameConstraints, SanType,
+    KeyUsagePurpose, NameConstraints, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::CertificateDer;
 use seamline_core::{Identity, Incarnation, Issuance, ServerId, codec};
 use webpki::EndEntityCert;
+
+use crate::notary::Badge;
 
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
 const SERVER_DOMAIN: &str = "server.seamline.invalid";
@@ -22,6 +24,8 @@ const OPERATOR_NAME: &str = "operator.seamline.invalid";
 const OBSERVER_NAME: &str = "observer.device.seamline.invalid";
 /// A device's certificate carries its encoded [`Identity`] and [`Issuance`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
+/// It carries its [`Badge`] in one that starts with this.
+const BADGE_URI_PREFIX: &str = "seamline:badge:1:";
 /// A server's carries its [`Incarnation`] in one that starts with this.
 const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
 
@@ -80,6 +84,19 @@ pub(crate) fn incarnation(certificate: &CertificateDer<'_>) -> Option<Incarnatio
     number.parse().ok().map(Incarnation)
 }
 
+pub(crate) fn badge(certificate: &[u8]) -> Option<Badge> {
+    let certificate = certificate.into();
+    let certificate = EndEntityCert::try_from(&certificate).ok()?;
+    let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(BADGE_URI_PREFIX))?;
+    codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()
+}
+
+/// A certificate's key, without the name of its algorithm.
+pub(crate) fn public_key(certificate: &[u8]) -> Option<Vec<u8>> {
+    let info = EndEntityCert::try_from(&certificate.into()).ok()?.subject_public_key_info();
+    Some(SubjectPublicKeyInfo::from_der(&info).ok()?.der_bytes().to_vec())
+}
+
 pub(crate) fn server_name(server: ServerId) -> String {
     format!("{server}.{SERVER_DOMAIN}")
 }
@@ -114,13 +131,14 @@ pub(crate) fn for_observer() -> CertificateParams {
     for_holder(OBSERVER_NAME.to_owned())
 }
 
-pub(crate) fn for_device(identity: &Identity, issuance: Issuance) -> CertificateParams {
+pub(crate) fn for_device(identity: &Identity, issuance: Issuance, badge: Option<Badge>) -> CertificateParams {
     let mut params = for_holder(format!("{}.{DEVICE_DOMAIN}", identity.device));
-    let uri = format!(
-        "{IDENTITY_URI_PREFIX}{}",
-        BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&(identity, issuance)))
-    );
-    params.subject_alt_names.push(SanType::URI(uri.try_into().expect("base64 is ASCII")));
+    let uri = |prefix, bytes| {
+        let uri = format!("{prefix}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
+        SanType::URI(uri.try_into().expect("base64 is ASCII"))
+    };
+    params.subject_alt_names.push(uri(IDENTITY_URI_PREFIX, codec::encode(&(identity, issuance))));
+    params.subject_alt_names.extend(badge.map(|badge| uri(BADGE_URI_PREFIX, codec::encode(&badge))));
     params
 }
 

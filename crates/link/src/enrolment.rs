@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
-use crate::{Token, certificate, unix_seconds};
+use crate::{Token, unix_seconds};
 
 /// All that a caller without a certificate can make a server read.
 const REQUEST_BYTES_MAX: usize = 8 << 10;
@@ -169,7 +169,7 @@ impl<'a> Application<'a> {
             issued_unix_s: unix_seconds(self.now),
             edition: topology.roles.edition(identity.role),
         };
-        vec![issuer.sign(&certificate::for_device(identity, issuance), &self.key), issuer.certificate.clone()]
+        vec![issuer.certify_device(identity, issuance, &self.key), issuer.certificate.clone()]
     }
 }
 

@@ -9,7 +9,7 @@
 //! A device makes a [`DeviceKey`], saves it, and trades a [`Token`] for [`Credentials`] with [`enrol`].
 //! From then on it connects with a [`Dialer`], as servers do to each other. The server's [`Acceptor`] says
 //! who the [`Caller`] is, from its certificate and never from its address. Both ends then have a
-//! [`Sender`] and a [`Receiver`] of typed frames.
+//! [`Sender`] and a [`Receiver`] of typed frames. With no connection at all, a [`Notary`] signs and checks statements.
 
 mod authority;
 mod certificate;
@@ -17,6 +17,7 @@ mod credentials;
 mod enrolment;
 mod error;
 mod frame;
+mod notary;
 mod proxy;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub use credentials::{Credentials, DeviceKey, InvalidCredentials};
 pub use enrolment::{Admission, Application, EnrolError, EnrolRefusal, Enrolled, enrol};
 pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};
+pub use notary::{Notary, Signatory, Unproven};
 pub use proxy::{InvalidProxy, Proxy};
 pub use tls::{Acceptor, Dialer, protocol};
 pub use token::{InvalidToken, Token, unix_seconds};

@@ -31,6 +31,7 @@ impl Cluster {
         let topology = Topology {
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
+            revoked: Default::default(),
             version: 1,
             root,
             servers: [(SERVER, info)].into(),
@@ -188,4 +189,26 @@ async fn a_frame_of_the_wrong_type_is_an_error() {
     let (mut sender, mut receiver) = Cluster::new().await.pipe::<[u8; 3], bool>(100).await;
     sender.send(&[9, 9, 9]).await.unwrap();
     assert!(matches!(receiver.receive().await, Err(LinkError::Malformed(_))));
+}
+
+#[tokio::test]
+async fn a_statement_is_believed_only_unchanged_for_its_purpose_and_in_its_cluster() {
+    let notary = async |cluster: &Cluster, token: &Token| {
+        Notary::new(&cluster.enrol(token, SystemTime::now()).await.unwrap().credentials).unwrap()
+    };
+    let (cluster, other) = (Cluster::new().await, Cluster::new().await);
+    let token = cluster.token();
+    let (till, gate) = (notary(&cluster, &token).await, notary(&cluster, &cluster.token()).await);
+    let signed = till.sign("ticket", b"14C");
+    let (signatory, statement) = gate.verify("ticket", &signed).unwrap();
+    assert_eq!((signatory.device, statement), (token.identity().device, &b"14C"[..]));
+
+    assert_eq!(gate.verify("voucher", &signed), Err(Unproven::Altered));
+    assert_eq!(notary(&other, &other.token()).await.verify("ticket", &signed), Err(Unproven::Foreign));
+    for index in 0..signed.len() {
+        let mut altered = signed.clone();
+        altered[index] ^= 1;
+        assert!(gate.verify("ticket", &altered).is_err(), "byte {index} is not covered");
+        assert_eq!(gate.verify("ticket", &signed[..index]), Err(Unproven::Unreadable));
+    }
 }

@@ -127,6 +127,7 @@ impl Plan {
             topology: Topology {
                 incarnation: Incarnation::FIRST,
                 roles: Default::default(),
+                revoked: Default::default(),
                 version: 1,
                 root: scope("root"),
                 servers: (1..=6).map(server).collect(),
@@ -179,6 +180,7 @@ fn draw_topology(servers: u16, dice: &mut Dice) -> Topology {
     Topology {
         incarnation: Incarnation::FIRST,
         roles: Default::default(),
+        revoked: Default::default(),
         version: 1,
         root: scope("root"),
         scopes: names.map(place).collect(),

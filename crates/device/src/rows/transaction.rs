@@ -4,6 +4,7 @@ use std::ops::Deref;
 
 use seamline_core::rights::{Return, Spend};
 use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, key};
+use serde::Serialize;
 
 use super::{Entry, Kind, View};
 use crate::Error;
@@ -100,7 +101,12 @@ impl<'a> Transaction<'a> {
     /// Leaves a memo on this device alone, saved with the group or not at all. It is how a device that writes
     /// rows which it doesn't watch can tell later that it has: see [`View::has_memo`].
     pub fn memo(&mut self, name: &str) {
-        self.memos.put(Table::Memos.key_at(0, name), &());
+        self.memo_with(name, &());
+    }
+
+    /// Like [`Self::memo`], with a value for [`View::memos`] to return, encoded by [`seamline_core::codec`].
+    pub fn memo_with(&mut self, name: &str, value: &impl Serialize) {
+        self.memos.put(Table::Memos.key_at(0, name), value);
     }
 
     /// Writes a value, or with none removes, in place of the versions named.

@@ -66,11 +66,16 @@ impl<'a> View<'a> {
 
     /// The name of the first memo that has a prefix.
     pub fn first_memo(&self, prefix: &str) -> Result<Option<String>, Error> {
+        Ok(self.memos(prefix, 1)?.pop().map(|(name, _)| name))
+    }
+
+    /// The first `limit` memos whose names have a prefix, each with its value.
+    pub fn memos(&self, prefix: &str, limit: usize) -> Result<Vec<(String, Vec<u8>)>, Error> {
         let first = Table::Memos.key_at(0, prefix);
         // No byte of UTF-8 is this large.
         let end = [&first[..], &[u8::MAX]].concat();
-        let Some((key, _)) = self.storage.scan(&first..&end, 1)?.pop() else { return Ok(None) };
-        Ok(Some(Table::split(&key)?.1.to_owned()))
+        let records = self.storage.scan(&first..&end, limit)?.into_iter();
+        records.map(|(key, value)| Ok((Table::split(&key)?.1.to_owned(), value))).collect()
     }
 
     /// All that there is under a key.

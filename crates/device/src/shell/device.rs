@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use seamline_core::protocol::{Read, RequestId};
 use seamline_core::{Dot, HolderId, Identity, Moment, Scope, Shape, Topology, WriterId};
-use seamline_link::Dialer;
+use seamline_link::{Dialer, Notary, Signatory, Unproven};
 use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::task::JoinHandle;
 
@@ -32,6 +32,7 @@ pub struct Device(Arc<Handle>);
 struct Handle {
     shared: Arc<Shared>,
     identity: Identity,
+    notary: Notary,
     root: Scope,
     first_holder: HolderId,
     first_writer: WriterId,
@@ -69,7 +70,13 @@ impl RowSource for Device {
 }
 
 impl Device {
-    pub(super) fn start(replica: Replica<Store>, started: Instant, dialer: Dialer, disk: Disk) -> Self {
+    pub(super) fn start(
+        replica: Replica<Store>,
+        started: Instant,
+        dialer: Dialer,
+        notary: Notary,
+        disk: Disk,
+    ) -> Self {
         let (identity, root) = (replica.identity().clone(), replica.topology().root);
         let (first_holder, first_writer) = (replica.holder(), replica.writer());
         let shared = Arc::new(Shared::new(replica, started));
@@ -79,6 +86,7 @@ impl Device {
         Self(Arc::new(Handle {
             shared,
             identity,
+            notary,
             root,
             first_holder,
             first_writer,
@@ -115,6 +123,18 @@ impl Device {
     /// The cluster's layout, as last heard.
     pub fn topology(&self) -> Result<Topology, Error> {
         self.shared().look(|replica| Ok(replica.topology().clone()))
+    }
+
+    /// Signs a statement, which any device of the cluster can [verify](Self::verify) with no network. The result is about
+    /// 210 bytes longer than the statement, and good only for this purpose, such as `"ticket"`.
+    pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
+        self.0.notary.sign(purpose, statement)
+    }
+
+    /// Checks that a device of this cluster signed a statement, and returns both. Whether to believe that device is for
+    /// the app to say: [`Self::topology`] has the roles, and the devices that are revoked.
+    pub fn verify<'a>(&self, purpose: &str, signed: &'a [u8]) -> Result<(Signatory, &'a [u8]), Unproven> {
+        self.0.notary.verify(purpose, signed)
     }
 
     /// Commits a transaction's edits as one group, and returns once that is **saved**. This never waits for

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use seamline_core::{Bytes, Moment};
-use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Proxy, Token, enrol};
+use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Notary, Proxy, Token, enrol};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -99,6 +99,7 @@ impl Device {
         let credentials = renewal.and_then(|renewal| credentials.renewed(&renewal)).unwrap_or(credentials);
         let damaged = |what: String| Error::from(StorageError::Damaged(what));
         let dialer = Dialer::new(&credentials, proxy).map_err(|error| damaged(error.to_string()))?;
+        let notary = Notary::new(&credentials).map_err(|error| damaged(error.to_string()))?;
         let identity =
             credentials.identity().ok_or_else(|| damaged("the certificate is not a device's".into()))?;
 
@@ -113,7 +114,7 @@ impl Device {
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
         let replica = unblocked(move || Replica::open(Moment::default(), store, setup)).await?;
-        Ok(Self::start(replica, started, dialer, disk))
+        Ok(Self::start(replica, started, dialer, notary, disk))
     }
 
     /// Makes a closed device usable again after [`StorageError::Damaged`]. Open it afterwards, and let it sync.

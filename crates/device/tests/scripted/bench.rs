@@ -98,6 +98,7 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
         topology: Topology {
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
+            revoked: Default::default(),
             version: 1,
             root: root(),
             servers: servers.into(),

@@ -1,6 +1,7 @@
 //! What operators have ruled about devices. It is part of the placement, so the root's seam agrees it, every server
 //! has it within a round of reports, and one that comes back with an old disk learns it before it serves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seamline_core::{DeviceId, Permissions, Role};
@@ -68,6 +69,12 @@ impl Rulings {
         self.place_of(device).ok().map(|place| self.devices[place].1)
     }
 
+    /// The devices that are revoked, whether or not their uploads were discarded.
+    pub(crate) fn revoked(&self) -> BTreeSet<DeviceId> {
+        let is_revoked = |ruling| matches!(ruling, Ruling::Revoked | Ruling::Discarded);
+        self.devices.iter().filter(|(_, ruling)| is_revoked(*ruling)).map(|(device, _)| *device).collect()
+    }
+
     fn rule(&mut self, device: DeviceId, ruling: Ruling) -> Result<(), AccessRefusal> {
         match (self.on(device), ruling) {
             (Some(Ruling::Discarded), Ruling::Revoked | Ruling::Discarded) => return Ok(()),
@@ -98,7 +105,10 @@ impl AccessOrder {
                     defined.map_err(|error| AccessRefusal::Role(error.to_string()))?;
                 }
             }
-            Self::Rule(device, ruling) => placement.rulings.rule(*device, *ruling)?,
+            Self::Rule(device, ruling) => {
+                placement.rulings.rule(*device, *ruling)?;
+                placement.topology.revoked = placement.rulings.revoked();
+            }
             Self::CertificateLife(life) => placement.rulings.certificate_life = *life,
         }
         Ok(())

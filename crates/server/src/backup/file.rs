@@ -89,6 +89,7 @@ mod tests {
             servers: BTreeMap::new(),
             scopes: BTreeMap::new(),
             roles: Default::default(),
+            revoked: Default::default(),
         };
         let label = Label { cut: genesis(Incarnation::FIRST), topology, digests: BTreeMap::new() };
         let path = directory.path().join("backup");

@@ -112,6 +112,7 @@ impl Backup {
         if let Some(value) = decided_value(&self.state.row(topology.root, PLACEMENT_KEY)?) {
             placement.rulings = codec::decode::<Placement>(value).map_err(Volume::State.damaged())?.rulings;
         }
+        placement.topology.revoked = placement.rulings.revoked();
         placement.topology.roles = self.label.topology.roles.followed_by(&topology.roles);
         placement.topology.version += u64::from(placement != founding);
         Ok(placement)

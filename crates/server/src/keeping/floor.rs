@@ -171,6 +171,7 @@ mod tests {
         let topology = Topology {
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
+            revoked: Default::default(),
             version: 1,
             root: tour,
             servers: (1..=4).map(|id| (ServerId(id), info(id))).collect(),

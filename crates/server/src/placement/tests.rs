@@ -22,7 +22,15 @@ fn topology(version: u64) -> Topology {
     let root = "root".parse().unwrap();
     let servers = (1..=5).map(|id| (ServerId(id), info(id))).collect();
     let scopes = [(root, ids([2, 3, 4])), (site(), ids([1, 2, 3]))].into();
-    Topology { incarnation: Default::default(), roles: Default::default(), version, root, servers, scopes }
+    Topology {
+        incarnation: Default::default(),
+        roles: Default::default(),
+        revoked: Default::default(),
+        version,
+        root,
+        servers,
+        scopes,
+    }
 }
 
 /// Every server says that it has both scopes, so only checkpoints hold a move back.
