@@ -91,7 +91,7 @@ pub struct Action {
     pub source: Source,
     /// Whether a confirmed sale had to wait for a grant, if its till said.
     pub has_claimed: Option<bool>,
-    /// Each unit that it was sold: its item, and its number. A sale whose device died before answering may have some.
+    /// Each unit that it was sold: its item, and its number. One whose device died before saying so may have some.
     pub taken: Vec<(ItemIndex, u64)>,
     /// Each unit that it gave back: the sale that had it, its item, and its number.
     pub returned: Vec<ReturnedUnit>,

@@ -63,7 +63,7 @@ pub(super) struct OfferAgain<'a> {
 #[derive(Deserialize)]
 pub(super) struct FoundOrder<'a> {
     #[serde(borrow)]
-    pub order: Option<Order<'a>>,
+    pub order: Order<'a>,
 }
 
 #[derive(Deserialize)]
@@ -92,6 +92,9 @@ pub(super) struct HeldBy<'a> {
 /// Some units of one item: a line of a sale, or a right.
 #[derive(Deserialize)]
 pub(super) struct Units<'a> {
+    /// A line's id, and for an upgrade's line the id of the one that it replaces.
+    pub line: Option<&'a str>,
+    pub replaces: Option<&'a str>,
     pub item: &'a str,
     /// Ranges, each as its first unit and its length.
     pub units: Vec<(u64, u64)>,

@@ -1,7 +1,7 @@
 //! Which customers were *due* their units: those whom one shop with all the stock would have served.
 //!
-//! Every request is replayed in the order of the taps against one counter for each item. What the store answered
-//! makes no difference, so refusing a customer, or hiding an item from one, cannot make another's request any less due.
+//! Every request is replayed in the order of the taps against one counter for each item. A request that the
+//! store refused takes its units like any other, so each unit goes to a customer who was served or who counts against the store.
 
 use foldhash::HashMap;
 use rayon::prelude::*;

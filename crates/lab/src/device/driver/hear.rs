@@ -135,6 +135,9 @@ impl Driver {
             (.., Some(_)) => Answer::Confirmed,
             _ => Answer::Failed,
         };
+        if answer != Answer::Pending {
+            self.undecided.remove(&number);
+        }
         let is_trade = matches!(action.kind, Kind::Sale | Kind::Upgrade | Kind::Backlog);
         if answer == Answer::Confirmed && !action.is_confirmed() {
             action.confirmed_s = now_s;

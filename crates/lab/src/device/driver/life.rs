@@ -13,7 +13,7 @@ use crate::host::Count;
 use crate::machine::{Blow, Exit};
 use crate::timings::Spell;
 use crate::workload::{Cause, Harm};
-use crate::world::{ActionId, Job, Node};
+use crate::world::{Job, Node};
 
 impl Driver {
     pub(super) async fn start(&mut self) -> Result<()> {
@@ -71,7 +71,7 @@ impl Driver {
         if let Some(preparation) = self.trader.preparation(&self.venue.world) {
             self.send(preparation, Purpose::StartUp, false);
         }
-        self.look_up_unanswered();
+        self.look_up_undecided();
         self.close_spells();
         self.announce_if_idle();
     }
@@ -102,18 +102,8 @@ impl Driver {
     }
 
     pub(super) fn end_run(&mut self) {
-        let Some(run) = self.run.take() else { return };
-        if run.is_connected {
+        if self.run.take().is_some_and(|run| run.is_connected) {
             self.venue.progress.add(Count::Connected, -1);
-        }
-        for (purpose, _) in run.open.into_values() {
-            match purpose {
-                Purpose::Action { number, sale } if sale == (ActionId { device: self.index, number }) => {
-                    self.unanswered_sales.push(number)
-                }
-                Purpose::LookUp { number } => self.unanswered_sales.push(number),
-                _ => {}
-            }
         }
     }
 

@@ -48,8 +48,8 @@ pub(super) struct Driver {
     braced: BTreeMap<Cause, Holdings>,
     /// While it is cut off, how many units of each item the tally has as stranded with it.
     stranded: Option<BTreeMap<ItemIndex, u64>>,
-    /// The sales that had no answer when its process ended.
-    unanswered_sales: Vec<u32>,
+    /// The requests for units that are unanswered or pending, by their numbers, with the sale that each is about.
+    undecided: BTreeMap<u32, ActionId>,
     /// Whether the report needs to know when it showed each sale and scan.
     are_sightings_kept: bool,
     /// When its disk was copied for each rollback, on the record's clock.
@@ -79,7 +79,7 @@ enum Purpose {
     Dialect,
     /// A request whose answer changes nothing.
     Unheeded,
-    /// Finding out what became of the sale with this number.
+    /// Finding out what became of the action with this number.
     LookUp {
         number: u32,
     },
@@ -105,7 +105,7 @@ impl Driver {
             receipts: Receipts::default(),
             braced: BTreeMap::new(),
             stranded: None,
-            unanswered_sales: Vec::new(),
+            undecided: BTreeMap::new(),
             copied_us: BTreeMap::new(),
             timings: DeviceTimings::new(index),
         })
@@ -191,6 +191,9 @@ impl Driver {
             return;
         };
         self.send(request, Purpose::Action { number: id.number, sale }, true);
+        if !action.wanted.is_empty() {
+            self.undecided.insert(id.number, sale);
+        }
         action.issued_s = venue.clock.now_s();
         venue.progress.add(Count::Issued, 1);
         self.timings.actions.push(action);

@@ -1,16 +1,15 @@
 //! What a till's app does about stock besides selling, and what the lab's tally learns from that till.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
 
 use super::{Driver, Purpose};
 use crate::device::output::{FoundOrder, OfferAgain, items_in};
 use crate::timings::{Holdings, Reason};
 use crate::workload::{Cause, Harm};
-use crate::world::{ActionId, ItemIndex, Line};
+use crate::world::{ActionId, ItemIndex, Kind, Line};
 
 impl Driver {
     fn is_connected(&self) -> bool {
@@ -100,24 +99,27 @@ impl Driver {
         }
     }
 
-    /// Asks after the sales that had no answer when the process ended. One may have been saved, and if the lab took its
-    /// units for unsold, every later refusal of those items would seem false.
-    pub(super) fn look_up_unanswered(&mut self) {
-        for number in std::mem::take(&mut self.unanswered_sales) {
-            let sale = self.venue.world.sale_name(ActionId { device: self.index, number });
-            self.send(json!({"op": "order", "sale": sale}), Purpose::LookUp { number }, false);
+    /// Asks after the sales and upgrades whose fate was unknown when the process ended. One may have been saved, and if
+    /// the lab took its units for unsold, every later refusal of those items would seem false.
+    pub(super) fn look_up_undecided(&mut self) {
+        for (number, sale) in self.undecided.clone() {
+            let request = json!({"op": "order", "sale": self.venue.world.sale_name(sale)});
+            self.send(request, Purpose::LookUp { number }, false);
         }
     }
 
+    /// A sale that turns out to be still pending stays undecided.
     pub(super) fn note_found(&mut self, number: u32, answer: &str) -> Result<()> {
-        let venue = Arc::clone(&self.venue);
-        let FoundOrder { order } = serde_json::from_str(answer)?;
-        let action = self.timings.actions.get(number as usize).context("the device made no such sale")?;
-        if let Some(order) = order.filter(|order| order.state == "confirmed" && action.taken.is_empty()) {
-            // The sale's own lines come before any that an upgrade added.
-            let lines = &order.lines[..action.wanted.len().min(order.lines.len())];
-            let units = items_in(lines, &venue.world.catalog).map(|(item, units)| (item, units.start));
-            self.note_taken(number, units.collect());
+        let FoundOrder { mut order } = serde_json::from_str(answer)?;
+        if order.state == "confirmed" && self.undecided.remove(&number).is_some() {
+            let upgrade = ActionId { device: self.index, number };
+            let is_upgrade = self.timings.actions[number as usize].kind == Kind::Upgrade;
+            order.lines.retain(|line| match line.replaces {
+                Some(_) => line.line.and_then(ActionId::in_name) == Some(upgrade),
+                None => !is_upgrade,
+            });
+            let units = items_in(&order.lines, &self.venue.world.catalog);
+            self.note_taken(number, units.map(|(item, units)| (item, units.start)).collect());
         }
         Ok(())
     }
