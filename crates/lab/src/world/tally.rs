@@ -95,9 +95,10 @@ impl Tally {
     }
 
     /// For how long an item has had no unsold, unstranded unit, as of the last round.
-    pub fn gone_for_s(&self, item: ItemIndex) -> f64 {
+    pub fn gone_for_s(&self, item: ItemIndex, catalog: &Catalog) -> f64 {
         let totals = self.totals.read().expect("no holder of the lock panics");
-        totals.gone_since_s.get(&item).map_or(0.0, |since_s| totals.as_of_s - since_s)
+        let never_stocked = (catalog[item].stock == 0).then_some(&0.0);
+        totals.gone_since_s.get(&item).or(never_stocked).map_or(0.0, |since_s| totals.as_of_s - since_s)
     }
 }
 
@@ -113,7 +114,7 @@ mod tests {
         let (here, there) = (Tally::default(), Tally::default());
         let gone_for_s = |at_s| {
             here.add_round(&[here.share(), there.share()], at_s, &catalog);
-            here.gone_for_s(item)
+            here.gone_for_s(item, &catalog)
         };
         here.take(item, catalog[item].stock - 1);
         assert_eq!([1.0, 2.0].map(gone_for_s), [0.0, 0.0]);

@@ -27,7 +27,7 @@ impl Driver {
         let Some(shelf) = self.trader.shelf() else { return };
         shelf.put_back_overdue(now_s);
         if may_restock {
-            shelf.withdraw_gone(|item| self.venue.tally.gone_for_s(item));
+            shelf.withdraw_gone(|item| self.venue.tally.gone_for_s(item, &self.venue.world.catalog));
             self.trader.refill(&self.venue.world);
         }
     }
