@@ -56,6 +56,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Judging a record](judging-a-record.md)
 - [The lab's network, and many hosts](lab-network.md)
 - [What the first full-size runs showed](lab-first-runs.md)
+- [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [Changes that made a check easier to pass](changes-taken-back.md)
 - [An hour of random faults](random-faults.md)
 
