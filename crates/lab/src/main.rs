@@ -111,6 +111,9 @@ struct WorkloadChoice {
     /// Replace the workload's faults with a schedule drawn from the seed
     #[arg(long)]
     random_faults: bool,
+    /// Give tills and gates the roles in docs/roles.toml, whatever the workload says
+    #[arg(long)]
+    shipped_roles: bool,
 }
 
 #[derive(Args)]
@@ -199,6 +202,7 @@ impl WorkloadChoice {
     fn read(&self) -> Result<Workload> {
         let mut workload = Workload::read(&self.file)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.fleet.shipped_roles |= self.shipped_roles;
         if self.random_faults {
             workload.faults = draw_faults(&workload, workload.seed);
         }
