@@ -59,9 +59,12 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [Changes that made a check easier to pass](changes-taken-back.md)
 - [An hour of random faults](random-faults.md)
+- [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
+- [A verdict at full size](verdict-at-full-size.md)
 
 **Speed**
 
+- [Telling the store from the machine](store-or-machine.md)
 - [What a device costs](cost-of-a-device.md)
 - [One sync for a sale](one-sync-for-a-sale.md)
 - [A thousand devices fail over at once](failing-over-together.md)

@@ -38,7 +38,7 @@ A generated record, not one from a real run: 500,000 sales, as many preloaded an
 
 The guess was that the walks would be the cost. They are the largest single item in the profile, but run on all cores. The wait was
 the one thread that builds the history, fighting the parsers for the allocator's locks. That thread still sets the pace.
-Walks cost watches times edges, so a larger fleet should record a sample of its watches. Ten times this size has not been tried.
+Walks cost watches times edges, so a larger fleet should record a sample of its watches. [A later change](verdict-at-full-size.md) replaced most of them.
 
 ## What it cannot see
 

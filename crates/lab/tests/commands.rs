@@ -54,6 +54,33 @@ fn two_hosts_run_every_fault_and_their_merged_record_keeps_the_promises() {
 }
 
 #[test]
+fn servers_run_on_a_host_and_a_core_of_their_own_and_the_figures_come_before_the_verdict() {
+    let directory = tempfile::tempdir().unwrap();
+    let lab = |arguments: &[&str]| lab(directory.path(), arguments);
+    let workload = std::fs::read_to_string(WORKLOAD).unwrap().replace("duration_s = 16", "duration_s = 4");
+    std::fs::write(directory.path().join("calm.toml"), workload.split("[backlog]").next().unwrap()).unwrap();
+    let network = rand::random_range(1..255);
+    let [devices, servers] = [2, 3].map(|host| format!("127.1.{network}.{host}"));
+    let prepare = ["prepare", "calm.toml", "--hosts", &devices, "--server-hosts", &servers, "--into", "plan"];
+    assert!(lab(&prepare).status().unwrap().success());
+
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    let core = (0..).find(|&core| allowed.is_set(core)).unwrap().to_string();
+    let hosts = [
+        lab(&["host", "plan", "--index", "0", "--record", "0"]),
+        lab(&["host", "plan", "--index", "1", "--record", "1", "--server-cores", &core]),
+    ];
+    let running = hosts.map(|mut host| host.spawn().unwrap());
+    assert_eq!(running.map(|mut host| host.wait().unwrap().success()), [true, true]);
+    let has_server_log = |host: &str| directory.path().join(host).join("logs/server-1.log").exists();
+    assert_eq!(["0", "1"].map(has_server_log), [false, true]);
+
+    let output = lab(&["merge", "0", "1", "--report", "out.json"]).output().unwrap();
+    let output = String::from_utf8(output.stdout).unwrap();
+    assert!(output.find("server_starved_share").unwrap() < output.find("PASSED").expect(&output));
+}
+
+#[test]
 fn an_interrupted_run_leaves_no_process_and_no_disk() {
     let (directory, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let arguments = ["run", WORKLOAD, "--report", "out.json", "--scratch", scratch.path().to_str().unwrap()];

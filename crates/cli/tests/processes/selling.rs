@@ -64,6 +64,15 @@ async fn a_basket_across_two_seams_has_one_outcome() {
 }
 
 #[tokio::test]
+async fn a_sale_says_whether_it_waited_for_a_grant() {
+    let cluster = Cluster::start(3).await;
+    let mut till = Staff::open_shop(&cluster, "till", north()).await;
+    till.until(json!({ "op": "hold", "item": "arena", "seats": ["1A"] }), json!({ "outcome": "held" })).await;
+    assert_has(&till.sell("held", &[line("1A", 100)]).await, json!({ "claimed": false }));
+    assert_has(&till.sell("claimed", &[line("1B", 100)]).await, json!({ "claimed": true }));
+}
+
+#[tokio::test]
 async fn only_a_valid_line_that_admits_gets_its_holder_in() {
     let cluster = Cluster::start(3).await;
     let mut till = Staff::open_shop(&cluster, "till", north()).await;

@@ -19,10 +19,13 @@ use super::{Count, Venue};
 use crate::device::{DeviceHandle, line_request};
 use crate::random::{Stream, seeded};
 use crate::workload::RoundTrips;
-use crate::world::{ActionId, ItemIndex, Line, World, customer, past_sales};
+use crate::world::{ActionId, ItemIndex, Job, Line, World, customer, past_sales};
 
 const ROUND_SALES_MIN: usize = 16;
 const ROUND_SALES_MAX: usize = 512;
+/// All loaders together always have this many in flight, which swamps no cluster. On a machine that is busy with other
+/// work every round is slow, and a few loaders would otherwise crawl.
+const FLEET_SALES_MIN: usize = 2048;
 /// How long a round may queue, beyond its round trips. It is well within a slice's patience with a claim.
 const QUEUEING_MS_MAX: f64 = 200.0;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -47,7 +50,9 @@ pub(super) async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
         sales.buffer_unordered(in_flight).try_collect::<()>().await?;
     } else {
         let attempts_max = PATIENCE.div_duration_f64(RETRY_DELAY) as u32;
-        let mut round_sales = ROUND_SALES_MIN;
+        let loaders = world.fleet.devices_where(|device| device.job == Job::Loader).len();
+        let fewest = (FLEET_SALES_MIN / loaders).clamp(ROUND_SALES_MIN, ROUND_SALES_MAX / 4);
+        let mut round_sales = fewest;
         while let round @ [_, ..] = &mut Vec::from_iter(requests.by_ref().take(round_sales))[..] {
             let began = Instant::now();
             try_join_all(
@@ -57,7 +62,7 @@ pub(super) async fn load(venue: &Venue, loader: DeviceHandle) -> Result<()> {
             )
             .await?;
             sync().await?;
-            round_sales = next_round_sales(round_sales, began.elapsed(), world.workload.network);
+            round_sales = next_round_sales(round_sales, began.elapsed(), world.workload.network).max(fewest);
         }
     }
     loader.call_unrecorded(json!({"op": "hand_back"})).await?;

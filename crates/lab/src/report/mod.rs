@@ -30,18 +30,21 @@ use run::Run;
 
 /// Judges the record in a folder, and writes the report to a file and the page beside it.
 ///
-/// The figures need only the timings, so they are written and given to `show_early` before the record is checked.
+/// The figures need only the timings, so they are written and given to `show_early` while the record is being checked.
 /// Until then `violations` is null.
 pub fn judge(record: &Path, output: &Path, show_early: impl FnOnce(&Report)) -> Result<(Report, Verdict)> {
     let write =
         |path: &Path, text| fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
     let run = Run::read(record)?;
+    // The checker begins with the work of one core, which leaves the others to the figures.
+    let folder = record.to_owned();
+    let checking = std::thread::spawn(move || seamline_check::check(&folder));
     let arrivals = Arrivals::new(&run);
     let mut report = Report::of(&run, &arrivals);
     write(output, serde_json::to_string_pretty(&report)? + "\n")?;
     show_early(&report);
 
-    let verdict = seamline_check::check(record)?;
+    let verdict = checking.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     report.violations = Some(verdict.violation_count());
     (report.converged, report.stranded_units) = (verdict.converged, verdict.stranded_units);
     report.leaked_units = verdict.leaked_units;
