@@ -67,6 +67,7 @@ impl Read {
 impl Hello {
     fn check(&self) -> Result<(), OverLimit> {
         at_most(RUNS_MAX, "runs on a connection", self.runs.len())?;
+        at_most(RUNS_MAX, "late runs on a connection", self.late_runs.len())?;
         at_most(SHAPES_MAX, "shapes", self.shapes.len())?;
         for watched in &self.shapes {
             check_key(&watched.shape.prefix)?;
