@@ -18,8 +18,6 @@ use serde::de::DeserializeOwned;
 
 use crate::disk::{Result, Snapshot, Volume};
 
-pub(super) const FORMAT_VERSION: u32 = 1;
-
 pub(super) const VERSION: &[u8] = b"version";
 pub(super) const CUT: &[u8] = b"cut";
 pub(super) const EARLIER: &[u8] = b"earlier";

@@ -80,8 +80,8 @@ pub(crate) struct State {
 
 impl State {
     pub fn open(mut store: Box<dyn Store>, tombstones: u64) -> Result<Self> {
-        let version = layout::load(&*store, layout::VERSION)?.unwrap_or(layout::FORMAT_VERSION);
-        if version != layout::FORMAT_VERSION {
+        let version = layout::load(&*store, layout::VERSION)?.unwrap_or(codec::FORMAT);
+        if version != codec::FORMAT {
             return Err(DiskError::UnknownVersion(Volume::State, version));
         }
         let mut history: History = layout::load(&*store, layout::CUT)?.unwrap_or_default();
