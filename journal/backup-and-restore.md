@@ -80,3 +80,11 @@ Any change moves a seed's timing, so seed 52235 passing proves nothing. The simu
 ## A wrong guess
 
 The test on real processes found that `Device::holder` was read once, at opening, so it went on naming the old holder after a restore.
+
+## A receipt for groups that no server had
+
+**Problem.** A late run's mark was its last merged group, and a device takes a mark to cover everything before it. So when a later copy of a device had uploaded group 1,001,
+an earlier copy reported 1 to 1,000 as received and deleted them. The servers had 256.
+
+**Options.** Letting a late group leave the outbox only after its own receipt needs no new message, but a cut that already has the group would count its additions twice until then.
+So the greeting now says which late groups the outbox holds, and the server gives a mark only as far as it has merged every one of them. It costs a lookup for each late group.

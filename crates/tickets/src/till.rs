@@ -197,7 +197,7 @@ impl Till {
         Ok(self.device.forget_memos(&orders.prefix).await?)
     }
 
-    /// Checks all that could keep a sale from being written later, since a pending one would never settle.
+    /// Checks all that could keep a sale from being written later, since a pending one would then be declined.
     fn begin(&self, name: &SaleName, gate: &GateList) -> Result<UnderWay<'_>, Error> {
         if name.site != self.device.home() {
             return Err(Error::OtherSite(self.device.home()));
