@@ -8,6 +8,8 @@ None of what follows has yet been run at full size.
 A longer limit would make a stuck read cost as much, and [trying a read again](changes-taken-back.md) hides a failure. Pages would need a new request, which older builds lack. So a read is still made once, and is waited for
 while the proxy delivers at least 1 MiB to its device in every 120 s, for 30 minutes at most. A read that has stalled fails at 120 s as before. A slow one that is moving no longer fails, so the verdict says nothing of how quickly a large read ends.
 
+One run with 180,000 items of the root, 40 sites and three servers passed. Its final reads took about 45 s in all, so only a unit test has yet waited beyond the first 120 s.
+
 ## Past sales
 
 640 loaders kept 128 sales each in flight, and did not wait for receipts. That is over a second of the cluster's work, more than a slice's patience, so claims poured onto the root. A smaller fixed number would suit one
@@ -36,4 +38,4 @@ A store that breaks it in most views still costs all the walks.
 That has `brightwater.toml`'s numbers: 6.6 million actions, 10 million past sales and 2 million items. On 8 cores that others also used, `seamline-lab check` took **203 s** and 13 GB, of which 158 s was loading. One run.
 It has three times as many watches as the real thing, which is harder. Its copies share the names of items and scans, and have no causes between them, which is easier. So we expect three to four minutes, and have not seen it.
 
-The figures need only the timings. They are now printed first, and worked out while the record loads.
+The figures need only the timings. They are now printed first, and worked out while the record loads. For the 206,000 actions they took 0.6 s, which scales to about 20 s.
