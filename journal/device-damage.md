@@ -25,3 +25,6 @@ So opening fails, and `salvage` is a call of its own. It needs no network, so an
 
 **Gaps in the outbox.** Servers take a run's groups only in order. Committing the survivors afresh under a new run would merge twice any that had already been
 uploaded. So they keep their dots, and each lost group gets an empty stand-in, which is held back until a cut has shown that the servers lack that group.
+
+**The key.** We flipped 300 random bits, one at a time, in the database of a till with 400 offline sales, and salvaged each. At first 16 flips destroyed the block with the
+device's key, so that nothing could be uploaded. With a second copy at the far end of the keys, none did: 127 flips were harmless, and the other 173 kept at least 376 groups.

@@ -86,6 +86,8 @@ pub(crate) enum Table {
     Outbox = b'j',
     LateRuns = b'k',
     Memos = b'm',
+    /// A copy for a salvage, far enough from the first to be in another block.
+    SpareCredentials = b'y',
     Certificate = b'z',
 }
 

@@ -99,3 +99,16 @@ async fn a_flipped_bit_in_the_database_costs_at_most_one_block_of_sales() {
         assert!(if loses_sales { (SALES / 2..SALES).contains(&sold) } else { sold == SALES }, "{sold}");
     }
 }
+
+#[tokio::test]
+async fn the_block_with_the_devices_key_is_not_the_only_one() {
+    let cluster = Cluster::start(3).await;
+    sell_offline(&cluster).await.close().await;
+    let lose = "DELETE FROM blocks WHERE first = CAST('a' AS BLOB)";
+    assert_eq!(rusqlite::Connection::open(cluster.path("till/device.db")).unwrap().execute(lose, []), Ok(1));
+
+    output_of(&mut cluster.command("salvage", "--data till")).await;
+    let reader = cluster.device("reader", north()).await;
+    in_time("a sync", reader.sync()).await.unwrap();
+    assert!(count(&reader, north(), "sold") > SALES / 2);
+}

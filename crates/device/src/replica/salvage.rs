@@ -11,8 +11,9 @@ use seamline_core::{Dot, RunId, codec};
 
 use super::GroupNumber;
 use super::outbox::Queued;
+use crate::Error;
 use crate::rows::Shapes;
-use crate::storage::{Record, StorageError, Table, WriteBatch};
+use crate::storage::{Record, Table, WriteBatch};
 
 /// What was found in a damaged outbox.
 #[derive(Debug, Default)]
@@ -23,8 +24,11 @@ pub(crate) struct Tally {
 }
 
 /// The whole contents of the new storage. `records` are in key order.
-pub(crate) fn rebuild(records: Vec<Record>) -> Result<(WriteBatch, Tally), StorageError> {
+pub(crate) fn rebuild(records: Vec<Record>) -> Result<(WriteBatch, Tally), Error> {
     let (mut batch, mut groups, mut late_runs) = (WriteBatch::default(), Vec::new(), Vec::new());
+    let copies = [Table::Credentials.key(), Table::SpareCredentials.key()];
+    let (_, credentials) = records.iter().find(|(key, _)| copies.contains(key)).ok_or(Error::KeyLost)?;
+    batch.changes.extend(copies.map(|key| (key, Some(credentials.clone()))));
     for (key, value) in records {
         let is_in = |table: Table| key.starts_with(&table.key());
         if is_in(Table::Outbox) {

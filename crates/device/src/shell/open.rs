@@ -12,7 +12,7 @@ use super::Device;
 use super::disk::{self, Disk, Store};
 use crate::replica::salvage;
 use crate::storage::{self, Table};
-use crate::{Error, Record, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
+use crate::{Error, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
 
 const ENROLMENT_TIME: Duration = Duration::from_secs(60);
 const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
@@ -124,13 +124,7 @@ impl Device {
     /// damaged, it changes nothing and returns none.
     pub async fn salvage(options: &Options) -> Result<Option<Salvage>, Error> {
         let (directory, witness_path) = (options.directory.clone(), options.witness_path());
-        let rebuild = |records: Vec<Record>| {
-            if !records.iter().any(|(key, _)| *key == Table::Credentials.key()) {
-                return Err(Error::KeyLost);
-            }
-            Ok(salvage::rebuild(records)?)
-        };
-        let salvaged = unblocked(move || disk::salvage(&directory, &witness_path, rebuild)).await?;
+        let salvaged = unblocked(move || disk::salvage(&directory, &witness_path, salvage::rebuild)).await?;
         Ok(salvaged.map(|(damaged_files, tally)| Salvage {
             groups_kept: tally.kept,
             groups_lost: tally.lost,
@@ -142,6 +136,7 @@ impl Device {
 fn save(store: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
     let mut batch = WriteBatch::default();
     batch.put(Table::Credentials.key(), membership);
+    batch.put(Table::SpareCredentials.key(), membership);
     store.write(&batch)?;
     disk.sync(None)
         .map_err(|(SyncFailure::Database(error) | SyncFailure::Witness(error))| StorageError::Failed(error))
