@@ -47,6 +47,8 @@ pub const CLAIMS_PER_S_DEFAULT: u32 = 10_000;
 pub const CONNECTIONS_MAX: usize = 4;
 /// How many changes one stock request may carry.
 pub const STOCK_CHANGES_MAX: usize = 2000;
+/// How many seats those may name between them.
+pub const STOCK_SEATS_MAX: usize = 8 * SEATS_MAX;
 /// The most seats in one item. A larger venue is one item per section.
 pub const SEATS_MAX: usize = 10_000;
 
@@ -55,6 +57,9 @@ pub const OPEN_LOANS_MAX: u64 = SEATS_MAX as u64;
 /// How many more runs of consecutive units a right's sales may be split into than the right itself is. A device
 /// sells a right's lowest units first, and leaves a gap only for a basket that is still open, or between seats.
 pub const SCATTER_MAX: usize = 16_384;
+/// The same for all the rights that one group uses, since each is rewritten whole. Only named seats leave so many gaps,
+/// and this is more than a dozen of the largest seat maps can have.
+pub const GROUP_SCATTER_MAX: usize = 4 * SCATTER_MAX;
 
 /// A server with nothing to tell a device says so this often, so that silence means failure.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use seamline_core::limits::*;
 use seamline_core::protocol::*;
 use seamline_core::rights::{Claim, ClaimId, Right, SeatMap, StockChange, StockRequest, Supply, Want};
-use seamline_core::{Dot, Edit, Op, RunId, Shape, Units, WriterId, codec};
+use seamline_core::{Dot, Edit, Op, RunId, Shape, Units, WriterId};
 use seamline_device::Device;
 
 use crate::harness::*;
@@ -16,7 +16,7 @@ const HUGE_ROWS: u64 = 32;
 /// The versions of the row `crowd`.
 const CROWD: u64 = 8 * GROUP_DOTS_MAX as u64;
 /// How many rights are sold in as many separate runs of units as may be.
-const SCATTERED_RIGHTS: usize = GROUP_EDITS_MAX;
+const SCATTERED_RIGHTS: usize = 128;
 
 pub struct Attack {
     pub name: &'static str,
@@ -47,7 +47,7 @@ pub const ATTACKS: &[Attack] = &[
         let huge = (0..HUGE_ROWS).map(|row| format!("huge/{row}")).chain(["giant".into(), "crowd".into()]);
         upload(number, huge.chain(full_rows()).take(GROUP_EDITS_MAX).map(|key| add(north(), &key)))
     }),
-    attack("upload: the most edits, each of which spills or refills a row", 32, |_, number| {
+    attack("upload: the most edits, each across the spill line", 32, |_, number| {
         let remove = |key| Edit { scope: north(), key, op: Op::Remove { replaces: Vec::new() } };
         let edit =
             |key: String| if number % 2 == 0 { blind_write(north(), &key, Vec::new()) } else { remove(key) };
@@ -59,10 +59,11 @@ pub const ATTACKS: &[Attack] = &[
     }),
     Attack {
         role: None,
-        ..attack("upload: a sale from each of the most scattered rights", 32, |rows, number| {
+        ..attack("upload: sales from the most scattered rights", UPLOAD_WINDOW_GROUPS, |rows, number| {
             let spend =
                 |(key, first): &(String, u64)| spend(key, [first + 2 * number + 1].into_iter().collect());
-            upload(number, rows.rights.iter().map(spend))
+            let rights = rows.rights.chunks(GROUP_SCATTER_MAX / SCATTER_MAX).cycle().nth(number as usize)?;
+            upload(number, rights.iter().map(spend))
         })
     },
     attack("upload: a frame of edits, over the limit", 1, |_, _| {
@@ -110,10 +111,12 @@ pub const ATTACKS: &[Attack] = &[
     }),
     attack("cancel: a flood", 0, |_, number| Some(ToServer::Cancel(north(), ClaimId(number)))),
     attack("heartbeat: a flood", 0, |_, _| Some(ToServer::Heartbeat)),
-    attack("stock: a frame of seats, from a role that may not", 1, |_, number| stock(number)),
+    attack("stock: a frame of seats, from a role that may not", 1, |_, number| stock(number, 34)),
     Attack {
         role: Some("operator"),
-        ..attack("stock: the same from an operator", 1, |_, number| stock(number))
+        ..attack("stock: the most seats, from an operator", 1, |_, number| {
+            stock(number, STOCK_SEATS_MAX / SEATS_MAX)
+        })
     },
 ];
 
@@ -283,8 +286,7 @@ fn arena() -> Supply {
     Supply::Seats(SeatMap(seats.chunks(100).map(<[_]>::to_vec).collect()))
 }
 
-fn stock(number: u64) -> Option<ToServer> {
-    let items = UPLOAD_FRAME_BYTES_MAX / (codec::encoded_len(&arena()) + 32);
+fn stock(number: u64, items: usize) -> Option<ToServer> {
     let changes = (0..items).map(|item| (format!("arena-{number}-{item}"), StockChange::Create(arena())));
     let (id, changes) = (RequestId(number), changes.collect());
     Some(ToServer::Stock(StockRequest { id, scope: north(), changes, dry_run: false }))

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use seamline_core::limits::{
     FRAME_BYTES_MAX, GROUP_DOTS_MAX, GROUP_EDITS_MAX, KEY_BYTES_MAX, READ_TARGETS_MAX,
-    ROW_VERSIONS_SHOWN_MAX, SHAPES_NESTED_MAX, VALUE_BYTES_MAX,
+    ROW_VERSIONS_SHOWN_MAX, SHAPES_NESTED_MAX, STOCK_SEATS_MAX, VALUE_BYTES_MAX,
 };
 use seamline_core::protocol::{
     Bookmark, Goodbye, Hello, Read, RequestId, ShapeId, ToDevice, ToServer, Watched,
 };
+use seamline_core::rights::{StockChange, Want};
 use seamline_core::{Dot, Edit, Op, Row, Shape, WriterId};
 use seamline_device::{Device, Error};
 
@@ -149,6 +150,11 @@ async fn what_no_honest_device_sends_is_rejected() {
     assert!(
         matches!(session.goodbye().await, Goodbye::Rejected(reason) if reason.contains("inside one another"))
     );
+
+    let operator = cluster.operator("operator", north()).await;
+    let seats = StockChange::Withdraw(Want::Seats(vec!["a".into(); STOCK_SEATS_MAX + 1]));
+    let changed = operator.change_stock(north(), vec![("arena".into(), seats)]).await;
+    assert!(changed.unwrap_err().to_string().contains("too large"));
 
     // The library keeps to the same limit. It already watches the empty prefix.
     (1..SHAPES_NESTED_MAX).for_each(|length| till.watch(north(), &"x".repeat(length)).unwrap());

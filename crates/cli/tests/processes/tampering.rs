@@ -93,4 +93,6 @@ async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made
         eventually("a second use to be kept", is_taken).await;
     }
     refused(4, vec![scattered_sale(&made_up, 1 << 21, 1)], "too many runs").await;
+    let several = (1..=5).map(|number| scattered_sale(&format!("{real}{number}"), 0, SCATTER_MAX));
+    refused(4, several.collect(), "the rights that one group uses").await;
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::SeatMap;
 use crate::Scope;
 use crate::id::RequestId;
+use crate::limits::{STOCK_CHANGES_MAX, STOCK_SEATS_MAX};
 
 /// Changes to the items of one scope, made all together or not at all.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +21,14 @@ pub struct StockRequest {
     pub dry_run: bool,
 }
 
+impl StockRequest {
+    /// Whether it has too many changes, or too many seats, for one decision.
+    pub fn is_too_large(&self) -> bool {
+        self.changes.len() > STOCK_CHANGES_MAX
+            || self.changes.iter().map(|(_, change)| change.seats()).sum::<usize>() > STOCK_SEATS_MAX
+    }
+}
+
 /// One change to one item.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StockChange {
@@ -33,6 +42,21 @@ pub enum StockChange {
     Release(super::Want),
     /// The same for all of the item's frozen units.
     ReleaseAll,
+}
+
+impl StockChange {
+    /// How many seats it names.
+    pub fn seats(&self) -> usize {
+        match self {
+            Self::Create(Supply::Seats(map)) | Self::Add(Supply::Seats(map)) => {
+                map.0.iter().map(Vec::len).sum()
+            }
+            Self::Withdraw(super::Want::Seats(labels)) | Self::Release(super::Want::Seats(labels)) => {
+                labels.len()
+            }
+            _ => 0,
+        }
+    }
 }
 
 /// Units to put on sale.

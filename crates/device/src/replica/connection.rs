@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rand::Rng;
-use seamline_core::limits::{CLAIMS_MAX, STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::limits::{CLAIMS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Bar, Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Upload};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{Moment, Scope, Topology, codec, key};
@@ -110,7 +110,7 @@ impl<S: Storage> Replica<S> {
         self.check_not_barred()?;
         let id = RequestId(self.random.random());
         let request = StockRequest { id, scope, changes, dry_run };
-        if request.changes.len() > STOCK_CHANGES_MAX || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
+        if request.is_too_large() || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
             return Err(StockError::TooLarge.into());
         }
         self.requests.add(now, id, ToServer::Stock(request)).map(|()| id)

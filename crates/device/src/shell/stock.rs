@@ -1,7 +1,7 @@
 //! An operator's changes to stock.
 
 use futures::{StreamExt, stream};
-use seamline_core::limits::{STOCK_CHANGES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::rights::{StockChange, StockError, Supply, Want};
 use seamline_core::{Scope, codec};
 
@@ -78,12 +78,14 @@ impl Device {
 
 /// Stops well short of a full frame, to leave room for one last change with a large seat map.
 fn next_chunk(changes: &mut impl Iterator<Item = (String, StockChange)>) -> StockChanges {
-    let (mut chunk, mut bytes) = (Vec::new(), 0);
+    let (mut chunk, mut bytes, mut seats) = (Vec::new(), 0, 0);
     while chunk.len() < STOCK_CHANGES_MAX
         && bytes < UPLOAD_FRAME_BYTES_MAX / 8
+        && seats + SEATS_MAX <= STOCK_SEATS_MAX
         && let Some(change) = changes.next()
     {
         bytes += codec::encoded_len(&change);
+        seats += change.1.seats();
         chunk.push(change);
     }
     chunk

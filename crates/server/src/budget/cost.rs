@@ -1,13 +1,13 @@
 //! What a device's message is taken to cost.
 //!
 //! Costs are counted and not timed. So the simulator replays them, a busy machine blames no device, and a group can be
-//! charged for its merge before it enters a lane. `journal/device-budgets.md` compares the prices with real times.
+//! charged for its merge before it enters a lane. `journal/device-budgets.md` says how the prices were set.
 
 use std::ops::Add;
 use std::time::Duration;
 
 use seamline_core::protocol::ToServer;
-use seamline_core::rights::Want;
+use seamline_core::rights::{Claim, Want};
 use seamline_core::{Edit, Op, codec};
 
 use crate::state::Surcharge;
@@ -20,8 +20,10 @@ const LOOKUP_NS: usize = 4_000;
 const SCAN_NS: usize = 20_000;
 /// To start or stop following a shape.
 const SHAPE_NS: usize = 100_000;
-/// What a range of units or a seat's label counts as, since they are decoded and searched rather than copied.
-const UNIT_BYTES: usize = 16;
+/// To find one seat by its label.
+const SEAT_NS: usize = 400;
+/// To search a seat map for seats side by side.
+const TOGETHER_NS: usize = 50_000;
 
 /// The bytes that a server must keep or send for something, and the time that it takes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -50,13 +52,16 @@ impl Cost {
                     + Self::of_bytes(codec::encoded_len(read))
             }
             ToServer::Claims(claims) => {
-                let seats = |want: &Want| if let Want::Seats(labels) = want { labels.len() } else { 0 };
-                let seats: usize = claims.iter().map(|claim| seats(&claim.want)).sum();
-                Self::of_time(claims.len() * LOOKUP_NS)
-                    + Self::of_bytes(codec::encoded_len(claims) + seats * UNIT_BYTES)
+                let time = |claim: &Claim| match &claim.want {
+                    Want::Count(_) => LOOKUP_NS,
+                    Want::Seats(labels) => LOOKUP_NS + labels.len() * SEAT_NS,
+                    Want::Together(_) => TOGETHER_NS,
+                };
+                Self::of_time(claims.iter().map(time).sum()) + Self::of_bytes(codec::encoded_len(claims))
             }
             ToServer::Stock(request) => {
-                Self::of_time(request.changes.len() * LOOKUP_NS) + Self::of_bytes(codec::encoded_len(request))
+                let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
+                Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
             ToServer::Applied(_) | ToServer::Heartbeat | ToServer::Cancel(..) => Self::default(),
         };

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::limits::SCATTER_MAX;
+use seamline_core::limits::{GROUP_SCATTER_MAX, SCATTER_MAX};
 use seamline_core::rights::{REFUND_PREFIX, RETURN_PREFIX, Return, Right};
 use seamline_core::{Edit, Identity, Op, Permit, Units, codec};
 
@@ -17,6 +17,9 @@ use super::Trouble;
 use crate::disk::{Result as DiskResult, Volume};
 use crate::event::Context;
 use crate::state::may_be_lost;
+
+/// A run of units in a right costs as much to merge as reading this many bytes.
+const RUN_BYTES: usize = 12;
 
 /// One session's uses of rights that no cut has yet.
 #[derive(Default)]
@@ -28,7 +31,7 @@ pub(super) struct Uses {
 impl Uses {
     /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
     pub fn check(&mut self, edits: &[Edit], identity: &Identity, context: &Context) -> Result<(), Trouble> {
-        let mut used = BTreeSet::new();
+        let (mut used, mut scatter) = (BTreeSet::new(), 0);
         for Edit { key, op, .. } in edits {
             match op {
                 Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
@@ -37,7 +40,14 @@ impl Uses {
                 Op::Spend(units) | Op::HandBack(units) if units.is_empty() => {
                     return Err(format!("a use of {key} names no units").into());
                 }
-                Op::Spend(units) | Op::HandBack(units) => self.check_use(key, units, identity, context)?,
+                Op::Spend(units) | Op::HandBack(units) => {
+                    scatter += self.check_use(key, units, identity, context)?;
+                    if scatter > GROUP_SCATTER_MAX {
+                        return Err(
+                            "the rights that one group uses are split into too many runs of units".into()
+                        );
+                    }
+                }
                 Op::Write { value, .. }
                     if key.starts_with(RETURN_PREFIX) && !key.starts_with(REFUND_PREFIX) =>
                 {
@@ -50,13 +60,14 @@ impl Uses {
         Ok(())
     }
 
+    /// Returns how many more runs of units the right's row has than it was granted.
     fn check_use(
         &mut self,
         key: &str,
         units: &Units,
         identity: &Identity,
         context: &Context,
-    ) -> Result<(), Trouble> {
+    ) -> Result<usize, Trouble> {
         let row = context.state.row(identity.home, key)?;
         let right = row.value().map(|value| codec::decode::<Right>(value));
         let granted_runs = match right.transpose().map_err(Volume::State.damaged())? {
@@ -67,8 +78,10 @@ impl Uses {
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
         let stored = row.usage.iter().flat_map(|usage| [&usage.spent, &usage.handed_back, &usage.twice]);
-        let stored_runs = stored.map(|units| units.ranges().len()).max().unwrap_or(0);
-        let mut scatter = stored_runs.saturating_sub(granted_runs);
+        let stored = stored.map(|units| units.ranges().len().saturating_sub(granted_runs));
+        let (mut scatter, stored_scatter) = (stored.clone().max().unwrap_or(0), stored.sum::<usize>());
+        // The merge will go through them all, several times.
+        context.state.meter.count(0, (granted_runs + stored_scatter) * RUN_BYTES);
         if let more @ 1.. = units.ranges().len().saturating_sub(granted_runs) {
             let unmerged = self.scatter.entry(key.to_owned()).or_default();
             *unmerged += more;
@@ -77,7 +90,7 @@ impl Uses {
         if scatter > SCATTER_MAX {
             return Err(format!("the uses of {key} are split into too many runs of units").into());
         }
-        Ok(())
+        Ok(stored_scatter + self.scatter.get(key).unwrap_or(&0))
     }
 }
 

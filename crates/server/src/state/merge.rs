@@ -17,6 +17,9 @@ use super::layout::{self, Changes};
 use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, late, uses};
 use crate::disk::Result;
 
+/// What a [note](super::orphans) is charged as. It is dear because one group may have to remove all that have piled
+/// up, and an honest device leaves few.
+const NOTE_ENTRIES: usize = 256;
 const CACHED_MARKS_MAX: usize = 1 << 18;
 
 /// What some groups changed.
@@ -55,7 +58,12 @@ impl State {
             let (dot, is_late) = (group.dot, late::is_late(&group));
             let fresh = self.note_group(&group, scopes, &mut marks, &mut applied)?;
             if self.incarnation.is_restored() {
-                self.adopt(&mut group, &fresh, &marks, &mut rows)?;
+                let entries = self.adopt(&mut group, &fresh, &marks, &mut rows)? * NOTE_ENTRIES;
+                applied.surcharges.extend((entries > 0).then_some(Surcharge {
+                    writer: dot.writer,
+                    entries,
+                    bytes: 0,
+                }));
             }
             for mut edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
                 let dot = if is_late { self.put_in_order(dot, &mut edit, &mut marks)? } else { dot };

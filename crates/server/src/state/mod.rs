@@ -43,8 +43,9 @@ use crate::disk::{DiskError, Result, Store, Volume};
 use crate::frontier::Frontier;
 use crate::placement::Atlas;
 
-/// The seam's own books come and go all the time. Nobody may watch them, so they leave no tombstones.
-pub(crate) const UNWATCHABLE_PREFIXES: [&str; 4] = [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX, NOTICE_PREFIX];
+/// The seam's own books and a restore's notes come and go all the time. Nobody may watch them, so they leave no tombstones.
+pub(crate) const UNWATCHABLE_PREFIXES: [&str; 5] =
+    [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX, NOTICE_PREFIX, orphans::NOTES_PREFIX];
 
 /// A cut that changes this row of a scope voids what any device was shown of it before. See `keeping::mend`.
 pub(crate) const MENDED_KEY: &str = "$mended";

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX};
+use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest, Supply, Want};
 use seamline_core::{DeviceId, Units, codec};
 
@@ -108,7 +108,7 @@ impl Draft<'_> {
     }
 
     fn try_changes(&mut self, request: &StockRequest) -> Result<(), StockError> {
-        if request.changes.len() > STOCK_CHANGES_MAX {
+        if request.is_too_large() {
             return Err(StockError::TooLarge);
         }
         let mut staged = BTreeMap::<&str, Option<Staged>>::new();

@@ -30,7 +30,7 @@ pub(crate) struct Unread {
     bytes: usize,
 }
 
-/// What a spilled row cost a step, which could not be told from the groups alone.
+/// What a spilled row or a note cost a step, which could not be told from the groups alone.
 pub(crate) struct Surcharge {
     /// The last to edit the row.
     pub writer: WriterId,
