@@ -14,6 +14,7 @@ mod attacks;
 mod harness;
 
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use seamline_device::Device;
@@ -36,6 +37,7 @@ async fn main() -> ExitCode {
     stock_up(&till, north()).await;
     hold_shirts(&till, north(), 100_000).await;
     let rows = Rows::fill(&cluster, &till).await;
+    let honest = Arc::new((till, gate));
     sleep(AFTERMATH).await;
 
     println!("{:<58} {:>5} {:>6} {:>22} {:>9}", "", "", "", "tap to gate, ms", "turn, ms");
@@ -49,16 +51,18 @@ async fn main() -> ExitCode {
             Some(role) => &RawDevice::join_as(&cluster, north(), role).await,
             None => &rows.holder,
         };
-        let (mut sent, mut waits, mut turn) = (0, Vec::new(), Duration::ZERO);
+        let (mut sent, mut turn) = (0, Duration::ZERO);
+        // On a thread of its own, so that it does not wait while the attacker's messages are made.
+        let selling = tokio::spawn(sell(honest.clone(), Instant::now() + ATTACK_TIME + AFTERMATH));
         let attacking = async {
             timeout(ATTACK_TIME, attack.run(thief, &rows, &cluster, &mut sent)).await.ok();
             sleep(AFTERMATH).await;
         };
         tokio::select! {
             () = attacking => {}
-            () = sell(&till, &gate, &mut waits) => {}
             () = watch_turns(&cluster, &mut turn) => {}
         }
+        let mut waits = selling.await.unwrap();
         waits.sort();
         let ms = |time: Duration| time.as_secs_f64() * 1e3;
         let (sales, median, longest) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
@@ -77,8 +81,9 @@ async fn open(cluster: &Cluster, name: &str, server: u16) -> Device {
     device
 }
 
-async fn sell(till: &Device, gate: &Device, waits: &mut Vec<Duration>) {
-    loop {
+async fn sell(honest: Arc<(Device, Device)>, until: Instant) -> Vec<Duration> {
+    let ((till, gate), mut waits) = (&*honest, Vec::new());
+    while Instant::now() < until {
         let (tapped_at, sold) = (Instant::now(), count(till, north(), "sold"));
         sell_held_shirt(till, north()).await;
         while count(gate, north(), "sold") <= sold {
@@ -87,6 +92,7 @@ async fn sell(till: &Device, gate: &Device, waits: &mut Vec<Duration>) {
         waits.push(tapped_at.elapsed());
         sleep(SALE_INTERVAL).await;
     }
+    waits
 }
 
 async fn watch_turns(cluster: &Cluster, longest: &mut Duration) {

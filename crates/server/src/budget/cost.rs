@@ -51,14 +51,7 @@ impl Cost {
                 Self::of_time(read.keys.len() * LOOKUP_NS + read.prefixes.len() * SCAN_NS)
                     + Self::of_bytes(codec::encoded_len(read))
             }
-            ToServer::Claims(claims) => {
-                let time = |claim: &Claim| match &claim.want {
-                    Want::Count(_) => LOOKUP_NS,
-                    Want::Seats(labels) => LOOKUP_NS + labels.len() * SEAT_NS,
-                    Want::Together(_) => TOGETHER_NS,
-                };
-                Self::of_time(claims.iter().map(time).sum()) + Self::of_bytes(codec::encoded_len(claims))
-            }
+            ToServer::Claims(claims) => claims.iter().map(Self::of_claim).fold(Self::default(), Add::add),
             ToServer::Stock(request) => {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
@@ -80,6 +73,15 @@ impl Cost {
             };
         }
         Self::of_time(lookups * LOOKUP_NS) + Self::of_bytes(bytes)
+    }
+
+    pub fn of_claim(claim: &Claim) -> Self {
+        let nanoseconds = match &claim.want {
+            Want::Count(_) => LOOKUP_NS,
+            Want::Seats(labels) => LOOKUP_NS + labels.len() * SEAT_NS,
+            Want::Together(_) => TOGETHER_NS,
+        };
+        Self::of_time(nanoseconds) + Self::of_bytes(codec::encoded_len(claim))
     }
 
     pub fn of_surcharge(surcharge: &Surcharge) -> Self {

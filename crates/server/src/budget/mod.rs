@@ -4,7 +4,7 @@
 //! here, in order, until it has paid for the earlier ones. To the rest of the server that is a slow network, so it can
 //! break no promise. The account is the device's and not the connection's, so calling again gains nothing.
 //!
-//! What a device may spend at once is small, and an upload is let in a few groups at a time. So no turn of the server
+//! What a device may spend at once is small, and groups and claims are let in a few at a time. So no turn of the server
 //! has much more of one device's work than its dearest single group or message.
 
 mod cost;
@@ -141,25 +141,42 @@ impl Budgets {
         Some(admitted)
     }
 
-    /// Charges for a message, or for the first groups of an upload if the device cannot afford them all.
+    /// Charges for a message, or for its first groups or claims if the device cannot afford them all.
     fn pay(&mut self, device: DeviceId, message: ToServer, now: Moment) -> (ToServer, Option<ToServer>) {
-        let ToServer::Upload(mut upload) = message else {
-            self.charge(device, Cost::of_message(&message), now);
-            return (message, None);
-        };
-        if self.accounts.entry(device).or_default().run.replace(upload.run) != Some(upload.run) {
-            self.authors[0].insert(WriterId::of_run(device, upload.run), device);
+        match message {
+            ToServer::Upload(mut upload) => {
+                if self.accounts.entry(device).or_default().run.replace(upload.run) != Some(upload.run) {
+                    self.authors[0].insert(WriterId::of_run(device, upload.run), device);
+                }
+                let costs = upload.groups.iter().take(GROUPS_AT_ONCE_MAX).map(|edits| Cost::of_group(edits));
+                let paid = self.pay_for_some(device, costs, now);
+                let first = upload.first.saturating_add(paid as u64);
+                let rest = Upload { run: upload.run, first, groups: upload.groups.split_off(paid) };
+                (ToServer::Upload(upload), (!rest.groups.is_empty()).then_some(ToServer::Upload(rest)))
+            }
+            ToServer::Claims(mut claims) => {
+                let rest =
+                    claims.split_off(self.pay_for_some(device, claims.iter().map(Cost::of_claim), now));
+                (ToServer::Claims(claims), (!rest.is_empty()).then_some(ToServer::Claims(rest)))
+            }
+            _ => {
+                self.charge(device, Cost::of_message(&message), now);
+                (message, None)
+            }
         }
+    }
+
+    /// Charges for a message and its parts, up to the first that takes the device over its budget. Returns how many.
+    fn pay_for_some(&mut self, device: DeviceId, parts: impl Iterator<Item = Cost>, now: Moment) -> usize {
         self.charge(device, Cost::MESSAGE, now);
-        let mut groups = upload.groups.iter().take(GROUPS_AT_ONCE_MAX);
-        let paid = groups.position(|edits| self.charge(device, Cost::of_group(edits), now) > now);
-        let paid = Some(paid.map_or(GROUPS_AT_ONCE_MAX, |index| index + 1))
-            .filter(|&count| count < upload.groups.len());
-        let rest = paid.map(|count| {
-            let first = upload.first.saturating_add(count as u64);
-            ToServer::Upload(Upload { run: upload.run, first, groups: upload.groups.split_off(count) })
-        });
-        (ToServer::Upload(upload), rest)
+        let mut paid = 0;
+        for cost in parts {
+            paid += 1;
+            if self.charge(device, cost, now) > now {
+                break;
+            }
+        }
+        paid
     }
 
     /// Adds to what a device owes. Returns when it may next be served.
@@ -245,7 +262,8 @@ fn weighed(message: ToServer) -> (ToServer, usize) {
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::limits::{GROUP_EDITS_MAX, VALUE_BYTES_MAX};
+    use seamline_core::limits::{GROUP_EDITS_MAX, SEATS_MAX, VALUE_BYTES_MAX};
+    use seamline_core::rights::{Claim, ClaimId, Want};
     use seamline_core::{Edit, Op, RunId};
 
     use super::*;
@@ -298,6 +316,18 @@ mod tests {
         let start = Moment(Duration::from_secs(5));
         let times = drain(&mut budgets, upload(41, 1, VALUE_BYTES_MAX), start);
         assert_eq!((times[40] - start).as_secs(), 4);
+    }
+
+    #[test]
+    fn dear_claims_go_in_a_few_at_a_time() {
+        let (scope, want) = ("north".parse().unwrap(), Want::Seats(vec!["1A".into(); SEATS_MAX]));
+        let claim = Claim { id: ClaimId(1), scope, item: "arena".into(), want, extra: 0, for_later: false };
+        let admitted = Budgets::new(&Tuning::default()).admit(
+            THIEF,
+            ToServer::Claims(vec![claim; 30]),
+            Moment::default(),
+        );
+        assert!(matches!(admitted, Ok(Some(ToServer::Claims(claims))) if claims.len() <= 3));
     }
 
     #[test]
