@@ -7,6 +7,7 @@
 mod area;
 mod bounds;
 pub mod codec;
+pub mod fail_points;
 mod group;
 mod id;
 mod incarnation;

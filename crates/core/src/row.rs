@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Dot, Op, Units};
+use crate::{Dot, Op, Units, fail_point};
 
 /// The merged value of one key. An absent row and a default one are the same thing.
 ///
@@ -85,7 +85,8 @@ impl Row {
             }
             Op::Retire => {
                 self.versions.clear();
-                let twice = self.usage.take().map(|usage| usage.twice).filter(|twice| !twice.is_empty());
+                let usage = self.usage.take().filter(|_| !fail_point!("retirement-clears-alarm"));
+                let twice = usage.map(|usage| usage.twice).filter(|twice| !twice.is_empty());
                 self.usage = twice.map(|twice| Box::new(Usage { twice, ..Usage::default() }));
             }
         }

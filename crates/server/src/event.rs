@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::Enrolment;
-use seamline_core::{Identity, Moment, Position, ServerId, Topology};
+use seamline_core::{Identity, Moment, Position, ServerId, Topology, fail_point};
 
 use crate::disk::Volume;
 use crate::frontier::Frontier;
@@ -100,7 +100,7 @@ impl Context<'_> {
     /// Without that, a quiet server with no reason of its own to seal would keep the waiter waiting for ever.
     pub fn await_position(&mut self, position: Position) -> bool {
         let included = self.state.includes(position);
-        if !included {
+        if !included && !fail_point!("no-seal-for-a-waiter") {
             self.output.awaited.advance(position);
         }
         included

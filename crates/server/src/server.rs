@@ -1,7 +1,7 @@
 //! The server's parts, wired together.
 
 use seamline_core::protocol::Goodbye;
-use seamline_core::{LaneId, Moment, Scope, ServerId, Topology};
+use seamline_core::{LaneId, Moment, Scope, ServerId, Topology, fail_point};
 
 use crate::backup::{self, Backups};
 use crate::cuts::read_page;
@@ -69,7 +69,9 @@ impl Server {
         let seams = Seams::open(&settings, &atlas, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
         let keeping = Keeping::new(&state, topology.root, tuning.clone(), now)?;
-        let lane = LaneId { server: id, nonce: seed };
+        let nonce =
+            if fail_point!("lane-id-from-disk") { disk.lanes.list()?.pop().unwrap_or(0) } else { seed };
+        let lane = LaneId { server: id, nonce };
         let lanes = Lanes::open(lane, disk.lanes, &state, tuning.clone(), now)?;
         let mut server = Self {
             id,

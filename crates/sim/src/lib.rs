@@ -14,6 +14,7 @@
 //! | `machine` | the clock and the disks under one process |
 //! | `workload` | an app, on the device library's public API |
 //! | `oracle` | what really happened, and whether the store agrees |
+//! | `fail_points` | known bugs, and the runs that must catch them |
 //! | `metadata` | a calm run that measures what causality costs |
 //! | `scenes` | tests of troubles that the oracle does not judge, or that no seed is sure to reach |
 //! | `schisms` | tests of a root that is forced while its old voters run |
@@ -22,6 +23,7 @@ mod churn;
 mod coverage;
 mod dice;
 mod disaster;
+mod fail_points;
 mod forgery;
 mod machine;
 mod metadata;
@@ -46,6 +48,7 @@ mod workload;
 mod world;
 
 pub use coverage::Coverage;
+pub use fail_points::{Catch, Guard, Miss};
 pub use metadata::{Metadata, measure_metadata};
 pub use story::{Outcome, run};
 pub use theme::Theme;

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
-use seamline_sim::{Coverage, Outcome, Rule};
+use seamline_core::fail_points;
+use seamline_sim::{Coverage, Guard, Outcome};
 use tracing::Level;
 
 /// How many failing seeds are printed.
 const FAILURES_SHOWN_MAX: usize = 50;
+const NOT_BUILT: &str = "this build has no fail points; use scripts/fail-points";
 
 /// Runs Seamline's servers and devices under a seeded network, disk and clock, and checks every promise.
 #[derive(Parser)]
@@ -23,15 +25,15 @@ struct Arguments {
     /// The first of them.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// Look only for the first seed that breaks one of these rules.
-    #[arg(long, value_delimiter = ',')]
-    until: Vec<Rule>,
     /// Replay one seed, and print what happens in it.
-    #[arg(long, conflicts_with_all = ["seeds", "from", "until"])]
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
     /// With --seed: also print the devices' messages; twice, the servers' too.
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
+    /// Commit this bug in every run. Only the build of `scripts/fail-points` can.
+    #[arg(long, value_parser = guard)]
+    fail_point: Option<&'static Guard>,
 }
 
 #[derive(Subcommand)]
@@ -41,6 +43,15 @@ enum Command {
         /// How many devices share the same traffic.
         #[arg(long, value_parser = clap::value_parser!(u16).range(1..=54_000))]
         writers: u16,
+    },
+    /// Check that each fail point is caught. `scripts/fail-points` builds and runs this.
+    FailPoints {
+        /// Which to check. By default, all.
+        #[arg(value_parser = guard)]
+        names: Vec<&'static Guard>,
+        /// How many seeds to try before giving up on one.
+        #[arg(long, default_value_t = 5000)]
+        seeds: u64,
     },
 }
 
@@ -56,21 +67,25 @@ struct Summary {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    if let Some(Command::Metadata { writers }) = arguments.command {
-        let measured = seamline_sim::measure_metadata(writers.into());
-        let measured =
-            measured.inspect(|metadata| print!("{metadata}")).inspect_err(|error| eprintln!("{error}"));
-        return if measured.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    match arguments.command {
+        Some(Command::Metadata { writers }) => measure_metadata(writers),
+        Some(Command::FailPoints { names, seeds }) if names.is_empty() => {
+            check_fail_points(Guard::ALL.iter().collect(), seeds)
+        }
+        Some(Command::FailPoints { names, seeds }) => check_fail_points(names, seeds),
+        None => run_seeds(&arguments),
     }
+}
+
+fn run_seeds(arguments: &Arguments) -> ExitCode {
+    let run = |seed| match arguments.fail_point {
+        Some(guard) => fail_points::with(guard.name, || seamline_sim::run(seed)),
+        None => seamline_sim::run(seed),
+    };
     let seeds = (arguments.from..arguments.from.saturating_add(arguments.seeds)).into_par_iter();
     let summary = match arguments.seed {
-        Some(seed) => replay(seed, arguments.verbose),
-        None if !arguments.until.is_empty() => {
-            return first_failure(arguments.from, arguments.seeds, &arguments.until);
-        }
-        None => {
-            seeds.map(|seed| Summary::of(seamline_sim::run(seed))).reduce(Summary::default, Summary::merge)
-        }
+        Some(seed) => replay(|| run(seed), arguments.verbose),
+        None => seeds.map(run).map(Summary::of).reduce(Summary::default, Summary::merge),
     };
     println!("{}", summary.coverage);
     println!("sum of trace hashes {:016x}", summary.traces);
@@ -81,7 +96,7 @@ fn main() -> ExitCode {
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, verbose: u8) -> Summary {
+fn replay(run: impl FnOnce() -> Outcome, verbose: u8) -> Summary {
     let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
     tracing_subscriber::fmt()
         .with_max_level(level)
@@ -90,25 +105,42 @@ fn replay(seed: u64, verbose: u8) -> Summary {
         .with_ansi(false)
         .log_internal_errors(false)
         .init();
-    let outcome = seamline_sim::run(seed);
+    let outcome = run();
     println!("trace hash {:016x}", outcome.trace_hash);
     Summary::of(outcome)
 }
 
-/// Goes through the seeds in lots, so that the failure it finds is the lowest. The first lots are tiny, since a
-/// run that never goes quiet is slow.
-fn first_failure(from: u64, count: u64, rules: &[Rule]) -> ExitCode {
-    let breaks = |outcome: &Outcome| {
-        outcome.violation.as_ref().is_some_and(|violation| rules.contains(&violation.rule))
-    };
-    let (mut done, mut failure) = (0, None);
-    while done < count && failure.is_none() {
-        let lot = done.clamp(1, 8 * rayon::current_num_threads() as u64).min(count - done);
-        failure = (from + done..from + done + lot).into_par_iter().map(seamline_sim::run).find_first(breaks);
-        done += lot;
+fn measure_metadata(writers: u16) -> ExitCode {
+    let measured = seamline_sim::measure_metadata(writers.into());
+    let measured =
+        measured.inspect(|metadata| print!("{metadata}")).inspect_err(|error| eprintln!("{error}"));
+    if measured.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn guard(name: &str) -> Result<&'static Guard, &'static str> {
+    let guard = Guard::ALL.iter().find(|guard| guard.name == name);
+    let guard = guard.ok_or("no fail point has that name; see the simulator's src/fail_points/table.rs")?;
+    if fail_points::ARE_BUILT { Ok(guard) } else { Err(NOT_BUILT) }
+}
+
+fn check_fail_points(guards: Vec<&Guard>, seeds_max: u64) -> ExitCode {
+    if !fail_points::ARE_BUILT {
+        eprintln!("{NOT_BUILT}");
+        return ExitCode::FAILURE;
     }
-    failure.iter().for_each(report);
-    if failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    // A panic is one way of being caught, and its message is then in the violation.
+    std::panic::set_hook(Box::new(|_| {}));
+    let is_missed = |guard: &&&Guard| {
+        let result = guard.check(seeds_max);
+        match &result {
+            Ok(catch) => println!("{}: {:.240}", guard.name, catch.to_string()),
+            Err(miss) => println!("{}: {miss}", guard.name),
+        }
+        result.is_err()
+    };
+    let missed = guards.par_iter().with_max_len(1).filter(is_missed).count();
+    println!("{} fail points, {missed} not caught", guards.len());
+    if missed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn report(outcome: &Outcome) {

@@ -58,12 +58,17 @@ pub fn run(seed: u64) -> Outcome {
     let plan = Theme::of(seed).draw_plan(&mut dice.fork());
     tracing::warn!(?plan);
     let mut world = World::new(plan, dice);
-    let verdict = catch_unwind(AssertUnwindSafe(|| tell(&mut world))).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        Err(Rule::Soundness.broken(format!("panic: {}", message.unwrap_or("no message"))))
-    });
+    let verdict = survive(|| tell(&mut world));
     let (ended_at, trace_hash) = (world.now, world.trace_hash());
     Outcome { seed, violation: verdict.err(), ended_at, trace_hash, coverage: world.coverage }
+}
+
+/// Turns a panic into a violation.
+pub(crate) fn survive(story: impl FnOnce() -> Verdict) -> Verdict {
+    catch_unwind(AssertUnwindSafe(story)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Rule::Soundness.broken(format!("panic: {}", message.unwrap_or("no message"))))
+    })
 }
 
 fn tell(world: &mut World) -> Verdict {

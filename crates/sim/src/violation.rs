@@ -1,7 +1,7 @@
 //! The ways in which a run can fail.
 
 /// A promise, or a property that the promises rest on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
 pub enum Rule {
     #[error("a group shows whole, and never before its causes")]

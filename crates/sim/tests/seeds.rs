@@ -1,7 +1,5 @@
 //! A few hundred seeds, and every seed that ever failed. `seamline-sim --seed N` replays one.
 
-use std::process::Command;
-
 use rayon::prelude::*;
 use seamline_sim::{Coverage, Theme, run};
 
@@ -123,11 +121,4 @@ fn a_seed_replays_exactly() {
     let first: Vec<_> = (0..12).into_par_iter().map(run).collect();
     assert_eq!(first, (0..12).into_par_iter().map(run).collect::<Vec<_>>());
     assert!(first.windows(2).all(|pair| pair[0].trace_hash != pair[1].trace_hash));
-}
-
-#[test]
-fn every_mutant_still_matches_the_code() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/mutants");
-    let output = Command::new(script).arg("--check").output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

@@ -11,7 +11,7 @@
 //! the run too, and every open moves it to the new run.
 
 use seamline_core::rights::ClaimId;
-use seamline_core::{LifeId, RunId};
+use seamline_core::{LifeId, RunId, fail_point};
 use serde::{Deserialize, Serialize};
 
 /// Each run has this many bits of claim ids to itself, so that a claim needs no disk.
@@ -44,12 +44,15 @@ pub(super) struct Life {
 impl Life {
     /// The life that a new run belongs to: the stored one if the witness vouches for it, or else `fresh`.
     pub fn resume(stored: Option<Self>, witness: Option<Witness>, run: RunId, fresh: LifeId) -> Self {
-        let vouched = stored.filter(|life| witness.is_some_and(|witness| life.is_abreast_of(witness)));
+        let is_abreast = |life: &Self| witness.is_some_and(|witness| life.is_abreast_of(witness));
+        let vouched = stored.filter(|life| is_abreast(life) || fail_point!("witness-ignored"));
+        let earlier_runs = stored.map_or(0, |life| life.earlier_runs.saturating_add(1));
+        let run = if fail_point!("run-id-from-disk") { RunId(earlier_runs) } else { run };
         Self {
             id: vouched.map_or(fresh, |life| life.id),
             witness: Witness { run, groups: 0 },
             inherited: witness,
-            earlier_runs: stored.map_or(0, |life| life.earlier_runs.saturating_add(1)),
+            earlier_runs,
         }
     }
 

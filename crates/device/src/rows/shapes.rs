@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_core::protocol::{Progress, ShapeId, Stage, Watched};
-use seamline_core::{Row, Scope, Shape, codec};
+use seamline_core::{Row, Scope, Shape, codec, fail_point};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{self, Record, Storage, StorageError, Table, WriteBatch};
@@ -167,7 +167,7 @@ impl Shapes {
         if let Some(stack) = self.stacks.values_mut().find(|stack| stack.layers.len() > 1) {
             let records = next_records(stack.layers[1])?;
             let (bottom, empty) = (stack.layers[0], codec::encode(&Row::default()));
-            if records.len() < rows_max {
+            if records.len() < rows_max || fail_point!("layer-dropped-half-filed") {
                 stack.layers.remove(1);
             }
             for (key, value) in records {
@@ -216,7 +216,9 @@ impl Stack {
     /// Stores a row of a cut. It goes to the bottom, so that upper layers only ever shrink.
     pub fn put(&self, key: &str, row: &Row, batch: &mut WriteBatch) {
         let (bottom, upper) = self.layers.split_first().expect("a cut makes a shape held before it has rows");
-        upper.iter().for_each(|layer| batch.delete(layer.key(key)));
+        if !fail_point!("unfiled-row-outranks-cut") {
+            upper.iter().for_each(|layer| batch.delete(layer.key(key)));
+        }
         if row.is_empty() { batch.delete(bottom.key(key)) } else { batch.put(bottom.key(key), row) }
     }
 }

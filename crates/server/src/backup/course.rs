@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_core::{Position, Scope, Topology};
+use seamline_core::{Position, Scope, Topology, fail_point};
 
 use super::contents::{Content, Label, Piece};
 use super::{Answer, Ask, BackupAnswer, BackupRequest};
@@ -76,7 +76,9 @@ impl Course {
                 self.sources.insert(line, Source { digest, frontier, through });
             }
             (Some(Answer::Groups { groups, through }), _, Some(scope)) => {
-                self.tail.push(Piece(Content::Groups(scope, groups)));
+                if !fail_point!("backup-of-several-cuts") {
+                    self.tail.push(Piece(Content::Groups(scope, groups)));
+                }
                 self.sources.entry(scope).and_modify(|source| source.frontier = through);
             }
             (Some(Answer::Rows { entries, through }), Some(source), None) => {

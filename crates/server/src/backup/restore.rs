@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Item, Loan, NOTICE_PREFIX, Slice};
-use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId, codec};
+use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId, codec, fail_point};
 
 use super::contents::{BackupError, Content, Label, Piece, damaged};
 use super::genesis;
@@ -184,7 +184,8 @@ impl Rebirth<'_> {
         };
         // Slices go first, so that they are not counted as items.
         self.decide_each(&Item::key(&Slice::name(topology.root, "")), freeze)?;
-        let items = self.decide_each(ITEM_PREFIX, freeze)?;
+        let items =
+            if fail_point!("restore-leaves-units-free") { 0 } else { self.decide_each(ITEM_PREFIX, freeze)? };
         let is_root = self.scope == topology.root;
         self.decide(|draft, _| {
             draft.note_restoration(topology.incarnation);

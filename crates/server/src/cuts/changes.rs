@@ -12,7 +12,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use seamline_core::protocol::KeyedRow;
 use seamline_core::rights::{RIGHT_PREFIX, Right};
-use seamline_core::{Row, codec};
+use seamline_core::{Row, codec, fail_point};
 
 use crate::state::Stamp;
 
@@ -72,7 +72,9 @@ impl Changes {
     /// Adds a change of the latest cut.
     pub fn push(&mut self, stamp: Stamp, row: &KeyedRow) {
         let (hash, number) = (self.hasher.hash_one(&row.0), self.first_number + self.slots.len() as i64);
-        if let Some(earlier) = self.find(hash, &row.0) {
+        if let Some(earlier) = self.find(hash, &row.0)
+            && !fail_point!("piece-has-stale-rows")
+        {
             self.empty(earlier);
         }
         let slot = self.fill(stamp, hash, number, row);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use seamline_core::limits::CUT_WINDOW;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
-use seamline_core::{Dot, Moment, Scope, WriterId, codec};
+use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point};
 
 use super::follower::{Age, Follower, Next};
 use super::late::LateGroups;
@@ -120,7 +120,7 @@ impl Feed {
                 }
                 Next::Scan => served.needs_scan = true,
             }
-            is_whole &= !follower.is_held;
+            is_whole &= !follower.is_held || fail_point!("cut-leaves-a-shape-behind");
         }
         stages.into_iter().for_each(|stage| self.send_stage(stage, context));
         if is_whole {

@@ -9,8 +9,8 @@
 
 use std::sync::Arc;
 
-use seamline_core::Shape;
 use seamline_core::protocol::{Bookmark, KeyedRow, Progress, ShapeId, Stage, Watched};
+use seamline_core::{Shape, fail_point};
 
 use super::changes::is_used_up;
 use super::page::scan_page;
@@ -72,9 +72,12 @@ impl Follower {
         };
         let (since, pass) = match &staged {
             Some(progress) => resumed(progress).unwrap_or((None, None)),
-            None => (shown.filter(|_| held).and_then(age), None),
+            None => {
+                (shown.filter(|_| held || fail_point!("new-shape-gets-only-changes")).and_then(age), None)
+            }
         };
-        Self { id, shape, is_held: held, is_staged: staged.is_some(), since, pass }
+        let is_staged = staged.is_some() || (fail_point!("new-shape-gets-only-changes") && !held);
+        Self { id, shape, is_held: held, is_staged, since, pass }
     }
 
     /// The cut after which it needs the shape's changes, if it has rows.
@@ -109,7 +112,8 @@ impl Follower {
         let Some(stamp) = stopped_at else { return Next::Ready(recent.rows) };
         // What this cut includes of other hosts' is no longer known. So a device that is cut off again and again
         // resumes on each host from where that one had brought it.
-        *since = Age { stamp, bookmark: Arc::new(state.advance_bookmark(&since.bookmark, stamp)) };
+        let reached = if fail_point!("bookmark-ahead-of-piece") { Stamp(stamp.0 + 1) } else { stamp };
+        *since = Age { stamp, bookmark: Arc::new(state.advance_bookmark(&since.bookmark, reached)) };
         Next::Stage(Box::new(self.stage(false, recent.rows, latest)))
     }
 
@@ -122,7 +126,7 @@ impl Follower {
         budget_bytes: &mut usize,
     ) -> Result<Option<Stage>> {
         let is_forgotten = |age: &Age| age.stamp < state.horizon(self.shape.scope);
-        if self.since.as_ref().is_some_and(is_forgotten) {
+        if self.since.as_ref().is_some_and(is_forgotten) && !fail_point!("resume-past-lost-tombstones") {
             (self.since, self.pass) = (None, None);
         }
         let since = self.since();

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use seamline_core::Shape;
 use seamline_core::protocol::KeyedRow;
+use seamline_core::{Shape, fail_point};
 
 use super::changes::Changes;
 use super::page::scan_page;
@@ -68,7 +68,9 @@ impl LookBack {
         let older =
             self.found.iter().rev().flat_map(|(&stamp, (rows, _))| rows.iter().map(move |row| (stamp, row)));
         if changes.reaches(self.began) {
-            changes.reach_back(self.since.max(horizon), older);
+            let since =
+                if fail_point!("look-back-past-horizon") { self.since } else { self.since.max(horizon) };
+            changes.reach_back(since, older);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
-use seamline_core::{Dot, Moment, Position, Row, ServerId, WriterId, key};
+use seamline_core::{Dot, Moment, Position, Row, ServerId, WriterId, fail_point, key};
 use serde::{Deserialize, Serialize};
 
 use super::Cuts;
@@ -146,7 +146,9 @@ impl Reads {
         }
         self.asked.retain(|_, asked| {
             let Asked { session, request, id, .. } = *asked;
-            if let Some((page, _)) = asked.answer.take_if(|(_, at)| context.await_position(*at)) {
+            if let Some((page, _)) =
+                asked.answer.take_if(|(_, at)| fail_point!("read-before-cut") || context.await_position(*at))
+            {
                 cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), now);
                 return false;
             }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use seamline_core::protocol::KeyedRow;
-use seamline_core::{Row, Scope, Shape, key};
+use seamline_core::{Row, Scope, Shape, fail_point, key};
 
 use crate::state::Stamp;
 
@@ -45,7 +45,8 @@ impl Wake {
             under.filter(|(_, row)| key::has_prefix(&row.0, &shape.prefix)).map(|(_, row)| (*stamp, row))
         };
         let later = self.cuts.iter().rev().take_while(move |(stamp, _)| *stamp > since);
-        (self.cuts.front()?.0.0 <= since.0 + 1).then(|| later.flat_map(in_shape))
+        let next = since.0 + if fail_point!("resume-past-dropped-changes") { 2 } else { 1 };
+        (self.cuts.front()?.0.0 <= next).then(|| later.flat_map(in_shape))
     }
 }
 

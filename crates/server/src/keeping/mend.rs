@@ -15,7 +15,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId};
+use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId, fail_point};
 
 use super::Checkpoint;
 use crate::disk::Result;
@@ -142,7 +142,7 @@ fn winner_over(me: ServerId, digests: &BTreeMap<ServerId, Digest>) -> Option<Ser
     let votes = |digest: &Digest| digests.values().filter(|&other| other == digest).count();
     let (&winner, rows) = digests.iter().min_by_key(|(_, digest)| Reverse(votes(digest)))?;
     let (&loser, _) = digests.iter().rfind(|(_, digest)| *digest != rows)?;
-    (loser == me).then_some(winner)
+    (loser == me && !fail_point!("outvoted-host-never-yields")).then_some(winner)
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 pub(crate) use copy::CopyMessage;
 pub(crate) use floor::{Checkpoint, FLOOR_KEY, Floor};
-use seamline_core::{Edit, Moment, Scope, ServerId, Topology};
+use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point};
 
 use self::copy::{Ask, Copier};
 use self::doubt::Doubts;
@@ -126,7 +126,10 @@ impl Keeping {
         let topology = atlas.topology();
         let has_skipped = lanes.take_skipped();
         let is_spare = |scope| !state.hosts(scope) || self.is_safe_elsewhere(scope, topology, lanes, now);
-        let is_unwanted = |&scope: &Scope| has_skipped || (!wanted.contains(&scope) && is_spare(scope));
+        let mended = self.mender.scope().filter(|_| fail_point!("outvoted-host-drops-rows-first"));
+        let is_unwanted = |&scope: &Scope| {
+            has_skipped || Some(scope) == mended || (!wanted.contains(&scope) && is_spare(scope))
+        };
         for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
             tracing::info!(%scope, "dropping a scope");
             progress.has_dropped |= state.hosts(scope);

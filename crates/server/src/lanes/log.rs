@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{LaneId, Position, codec};
+use seamline_core::{LaneId, Position, codec, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
@@ -59,7 +59,7 @@ impl LaneLog {
         let mut has_loss = false;
         let records = Records::open(Volume::Lanes, files, |record| {
             let entry = codec::decode(record.body).map_err(Volume::Lanes.damaged())?;
-            has_loss |= record.is_after_loss;
+            has_loss |= record.is_after_loss && !fail_point!("base-hides-lost-batches");
             match &entry {
                 // It would pass over what was lost, which a peer may well have.
                 Entry::Base(base) if has_loss && !index.held.covers(base) => return Ok(()),

@@ -27,7 +27,7 @@ use std::time::Duration;
 pub(crate) use batch::{Batch, Contents};
 pub(crate) use exchange::LaneMessage;
 pub(crate) use limp::Shedding;
-use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId};
+use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point};
 pub(crate) use slowdown::Slowdown;
 
 use self::batch::Packer;
@@ -165,7 +165,7 @@ impl Lanes {
         self.lag.on_synced();
         let (held, durable) = (self.log.held(), self.log.durable());
         self.acks_owed.retain(|&lane| {
-            let number = durable.number(lane);
+            let number = if fail_point!("ack-before-sync") { held } else { durable }.number(lane);
             context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }).into());
             number < held.number(lane) || self.early.has(lane)
         });

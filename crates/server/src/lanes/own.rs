@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::{Group, LaneId, Moment, Position};
+use seamline_core::{Group, LaneId, Moment, Position, fail_point};
 
 use super::Batch;
 use crate::Tuning;
@@ -153,6 +153,7 @@ impl OwnLane {
         let is_awaited = awaited
             .beyond(&self.named)
             .any(|Position { lane, .. }| lane != self.id && held.number(lane) > self.named.number(lane));
+        let is_awaited = is_awaited || (fail_point!("seal-for-empty-batches") && !self.unnamed.is_empty());
         if has_groups || is_awaited || is_unnamed(self.last_news) {
             Some(self.sealed_at + tuning.seal_interval)
         } else {
@@ -200,7 +201,8 @@ impl OwnLane {
     /// The next batch to apply: one that is on a peer's disk and on this server's.
     pub fn take_safe(&mut self, durable: &Frontier, now: Moment) -> Option<Sealed> {
         let oldest = self.sealed.front()?.position;
-        if oldest.number > self.acknowledged || !durable.includes(oldest) {
+        let is_acknowledged = oldest.number <= self.acknowledged || fail_point!("receipt-from-one-disk");
+        if !is_acknowledged || !durable.includes(oldest) {
             return None;
         }
         self.progress_at = now;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Moment, Position, Scope, ServerId};
+use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
@@ -91,7 +91,7 @@ impl Peers {
             compare_digests(from, &report, context);
             peer.report = report;
         }
-        if is_behind {
+        if is_behind && !(fail_point!("no-pull-after-gossip") && self.has_caught_up_with(from, held)) {
             self.pull(from, held, context);
         }
     }
@@ -161,7 +161,11 @@ impl Peers {
         let serving = rivals().filter(|peer| peer.is_serving).map(|peer| peer.slowdown).min();
         // With nowhere for devices to go, it waits both for itself and for whoever must acknowledge it.
         let patient = rivals().map(|peer| peer.slowdown).min().map_or(own, |quickest| quickest.max(own));
-        self.slowdown = serving.unwrap_or(patient);
+        self.slowdown = if fail_point!("timeouts-never-stretch") {
+            Slowdown::default()
+        } else {
+            serving.unwrap_or(patient)
+        };
     }
 
     /// Whether `applied` has all that the peer held when this server came back.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::{Scope, ServerId, Topology, codec};
+use seamline_core::{Scope, ServerId, Topology, codec, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::plan::PLACEMENT_KEY;
@@ -62,7 +62,8 @@ impl Atlas {
     }
 
     pub fn is_voter(&self, server: ServerId) -> bool {
-        self.charters.values().any(|charter| charter.voters.contains(&server))
+        !fail_point!("removed-voter-ignored")
+            && self.charters.values().any(|charter| charter.voters.contains(&server))
     }
 
     /// Whether a server is a member, or once was.

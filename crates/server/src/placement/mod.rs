@@ -31,7 +31,7 @@ pub(crate) use majority::{Mandate, is_majority};
 pub use orders::{Order, OrderRefusal, Progress};
 pub use overview::{Overview, Standing};
 pub use plan::{FOUNDING_VERSION, Placement};
-use seamline_core::{Moment, Scope, ServerId};
+use seamline_core::{Moment, Scope, ServerId, fail_point};
 use serde::{Deserialize, Serialize};
 pub use vouch::{Start, Unsound};
 
@@ -158,7 +158,9 @@ impl Placing {
             for peer in context.peers() {
                 context.tell_peer(peer, PlacementMessage::Report(standing.clone()).into());
                 // With an empty disk and an old configuration, it may know of nobody who is still here to report to.
-                if self.silent_since.contains_key(&peer) && self.report_at <= context.now {
+                let is_silent =
+                    self.silent_since.contains_key(&peer) && !fail_point!("no-atlas-for-silent-member");
+                if is_silent && self.report_at <= context.now {
                     context.tell_peer(peer, PlacementMessage::Atlas(Box::new(context.atlas.clone())).into());
                 }
             }
@@ -326,7 +328,7 @@ fn count_overruled_decisions(context: &mut Context) -> Result<()> {
     let hosted = context.atlas.charters.iter().filter(|(scope, _)| context.state.hosts(**scope));
     let late = hosted.map(|(&scope, charter)| charter.overruled_decisions(context.state, scope));
     let decisions = late.sum::<Result<u64>>()?;
-    if decisions > context.output.counters.overruled_decisions {
+    if decisions > context.output.counters.overruled_decisions && !fail_point!("no-alarm-for-overruled") {
         tracing::error!(decisions, "alarm: a forced seam's old voters decided more; units may be sold twice");
         context.output.counters.overruled_decisions = decisions;
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use seamline_core::rights::{ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return};
-use seamline_core::{Group, Moment, Row, Scope, ServerId};
+use seamline_core::{Group, Moment, Row, Scope, ServerId, fail_point};
 
 use super::charter::{CHARTER_KEY, Charter};
 use super::decide::{Book, Draft, Outcome, Rows, Shelf};
@@ -262,7 +262,9 @@ impl Requests {
                 }
                 match outcome {
                     Outcome::Granted => Answer::Granted,
-                    Outcome::Waiting if was_sold_out => {
+                    Outcome::Waiting
+                        if was_sold_out || (fail_point!("held-told-as-sold-out") && now >= until) =>
+                    {
                         return self.refuse(sender, claim.item, Refusal::SoldOut);
                     }
                     Outcome::Waiting if now < until && self.waiting_claims() < WAITING_CLAIMS_MAX => {

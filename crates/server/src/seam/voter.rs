@@ -9,7 +9,7 @@
 //!   So it comes after the returns that it used, whichever server's lane it ends up in.
 //! - A new leader decides nothing until its cut includes every decision in its log.
 
-use seamline_core::{Group, Moment, Position, Scope, ServerId, codec};
+use seamline_core::{Group, Moment, Position, Scope, ServerId, codec, fail_point};
 
 use super::leader::Leader;
 use super::message::{Answers, Body, Epoch, VoterMessage};
@@ -327,7 +327,7 @@ fn emit(node: &Node, mut emitted: u64, post: &mut Post, context: &mut Context) -
         if sequence == emitted + 1 {
             let (made_at, group) =
                 codec::decode_front::<Position>(decision).map_err(Volume::Seams.damaged())?;
-            if !context.await_position(made_at) {
+            if !fail_point!("decision-before-its-causes") && !context.await_position(made_at) {
                 break;
             }
             post.groups

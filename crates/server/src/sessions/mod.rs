@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
-use seamline_core::{Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec};
+use seamline_core::{
+    Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec, fail_point,
+};
 
 use self::contacts::Departures;
 pub use self::contacts::{Contact, Presence};
@@ -295,8 +297,10 @@ impl Sessions {
         let Phase::Waiting(hello) = &session.phase else { unreachable!("the session is waiting") };
         let staged = hello.shapes.iter().filter_map(|watched| Some(watched.staged.as_ref()?.latest));
         let mut seen = hello.shown.iter().map(|shown| shown.position).chain(staged);
+        let is_behind =
+            !fail_point!("cut-behind-device") && !seen.all(|position| context.await_position(position));
         // A device that knows a later topology may have edited scopes that this server has never heard of.
-        if !seen.all(|position| context.await_position(position))
+        if (is_behind && !fail_point!("upload-before-causes"))
             || hello.topology_version > context.topology.version
         {
             return Ok(());
@@ -314,6 +318,9 @@ impl Sessions {
         }
         let home = session.identity.home;
         let Some(writers) = self.answer_hello(id, &hello, context)? else { return Ok(()) };
+        if fail_point!("upload-before-causes") && is_behind {
+            return Ok(());
+        }
         self.cuts.open(id, home, writers, hello.late_runs, context)?;
         for watched in hello.shapes {
             self.cuts.watch(id, watched, hello.shown.as_ref(), context)?;

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::{GROUP_SCATTER_MAX, SCATTER_MAX};
 use seamline_core::rights::{REFUND_PREFIX, RETURN_PREFIX, Return, Right};
-use seamline_core::{Edit, Identity, Op, Permit, Units, codec};
+use seamline_core::{Edit, Identity, Op, Permit, Units, codec, fail_point};
 
 use super::Trouble;
 use crate::disk::{Result as DiskResult, Volume};
@@ -102,7 +102,8 @@ fn may_be_gone(key: &str, identity: &Identity, context: &Context) -> DiskResult<
         return Ok(false);
     }
     Ok(may_be_lost(key, context.topology.incarnation)
-        || context.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
+        || !fail_point!("use-of-retired-right-rejected")
+            && context.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
 }
 
 /// Every return is work for a seam, so it must come with a use, or tell of a sale from before a restore. No server can

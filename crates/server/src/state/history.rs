@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use seamline_core::{LaneId, Position, ServerId};
+use seamline_core::{LaneId, Position, ServerId, fail_point};
 use serde::{Deserialize, Serialize};
 
 use crate::frontier::Frontier;
@@ -32,7 +32,8 @@ pub(super) struct History {
 impl History {
     pub fn step(&mut self, position: Position, causes: &[Position]) {
         let earlier = self.own.back().map(|&(last, _)| last).filter(|last| last.lane == position.lane);
-        self.stamp.0 += position.number - earlier.map_or(0, |last| last.number);
+        let batches = position.number - earlier.map_or(0, |last| last.number);
+        self.stamp.0 += if fail_point!("stamps-miscount-batches") { 2 * batches } else { batches };
         for &cause in causes {
             self.advanced.advance(cause);
             self.latest_lanes.insert(cause.lane.server, cause.lane);

@@ -13,7 +13,7 @@
 //! Each is a mark in its own right: it only rises, and is copied and compared like the rest. There are only as many as
 //! the outboxes held at the restore, since a device that hears of one begins a new run.
 
-use seamline_core::{Dot, Edit, Group, Op, Scope, WriterId};
+use seamline_core::{Dot, Edit, Group, Op, Scope, WriterId, fail_point};
 
 use super::State;
 use super::merge::Marks;
@@ -78,7 +78,9 @@ impl State {
     pub(super) fn put_in_order(&self, dot: Dot, edit: &mut Edit, marks: &mut Marks) -> Result<Dot> {
         let (Op::Write { replaces, .. } | Op::Remove { replaces }) = &mut edit.op else { return Ok(dot) };
         let writer = of_key(dot.writer, &edit.key);
-        if self.coming_mark(edit.scope, writer, marks)? > dot.sequence {
+        if !fail_point!("late-write-undoes-newer")
+            && self.coming_mark(edit.scope, writer, marks)? > dot.sequence
+        {
             edit.op = Op::Remove { replaces: std::mem::take(replaces) };
             return Ok(Dot { writer, ..dot });
         }

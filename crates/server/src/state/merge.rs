@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use seamline_core::protocol::KeyedRow;
 use seamline_core::rights::TWICE_PREFIX;
-use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec};
+use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec, fail_point};
 
 use super::large::{Surcharge, Unread};
 use super::layout::{self, Changes};
@@ -77,7 +77,9 @@ impl State {
         for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
             self.change_rows(rows, &mut changes)?;
             if voids_what_was_shown(rows) {
-                self.kept_mut(rows[0].0).graveyard.horizon = self.history.stamp;
+                if !fail_point!("devices-keep-mended-rows") {
+                    self.kept_mut(rows[0].0).graveyard.horizon = self.history.stamp;
+                }
                 applied.mended.push(rows[0].0);
             }
         }
@@ -100,7 +102,11 @@ impl State {
             if *is_forged.get_or_insert_with(|| self.namesakes.meet(group)) {
                 applied.forged.push((scope, dot));
             }
-            let note = if is_late { Self::note_late } else { Self::advance_mark };
+            let note = if is_late && !fail_point!("late-group-skipped") {
+                Self::note_late
+            } else {
+                Self::advance_mark
+            };
             if note(self, scope, dot, marks)? {
                 fresh.push(scope);
             }
@@ -127,6 +133,7 @@ impl State {
             Entry::Occupied(_) => return Ok(false),
             Entry::Vacant(entry) => match self.mark(scope, dot.writer)? {
                 mark if dot.sequence > mark => drop(entry.insert((mark, dot.sequence))),
+                mark if fail_point!("group-merged-twice") => drop(entry.insert((mark, mark))),
                 _ => return Ok(false),
             },
         }

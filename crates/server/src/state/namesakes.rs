@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
-use seamline_core::{Group, codec};
+use seamline_core::{Group, codec, fail_point};
 
 use super::State;
 
@@ -38,7 +38,7 @@ impl Namesakes {
         self.buffer = codec::encode_onto(std::mem::take(&mut self.buffer), &group.edits);
         let (name, edits) = (self.key.hash_one(group.dot), self.key.hash_one(&self.buffer));
         let first = self.older.get(&name).unwrap_or_else(|| self.newer.entry(name).or_insert(edits));
-        *first != edits
+        *first != edits && !fail_point!("forgery-unnoticed-in-log")
     }
 }
 

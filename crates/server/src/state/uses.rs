@@ -9,12 +9,14 @@
 //! from before a restore are therefore never retired, and their uses are always merged as they are.
 
 use seamline_core::rights::{Grant, Right};
-use seamline_core::{Dot, Incarnation, Op, Row, Units, codec};
+use seamline_core::{Dot, Incarnation, Op, Row, Units, codec, fail_point};
 
 /// Whether a key is that of a right which was granted before the cluster's last restore.
 pub(crate) fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
     let is_earlier = |(_, number): (_, u64)| number >> Grant::PLACE_BITS < incarnation.first_sequence();
-    incarnation.is_restored() && Right::parse_key(key).is_some_and(is_earlier)
+    !fail_point!("lost-right-taken-for-retired")
+        && incarnation.is_restored()
+        && Right::parse_key(key).is_some_and(is_earlier)
 }
 
 /// Whether an edit adds to a seam's list of the units that are out in two places.
@@ -28,7 +30,7 @@ pub(super) fn lists_more_twice(row: &Row, op: &Op) -> bool {
 pub(super) fn merge(row: &mut Row, dot: Dot, op: &Op, may_be_lost: bool) -> bool {
     let mut is_second = false;
     if let Op::Spend(units) | Op::HandBack(units) = op {
-        if row.versions.is_empty() && !may_be_lost {
+        if row.versions.is_empty() && !may_be_lost && !fail_point!("no-alarm-after-retirement") {
             if !units.is_empty() {
                 let usage = row.usage.get_or_insert_default();
                 usage.twice = &usage.twice | units;

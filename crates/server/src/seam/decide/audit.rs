@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::rights::{Grant, Item, Lent, Loan, Slice, Terms};
-use seamline_core::{Units, codec};
+use seamline_core::{Units, codec, fail_point};
 
 use super::claims::count_in;
 use super::dealing::{Outlook, take_back};
@@ -63,7 +63,7 @@ impl Draft<'_> {
     fn report_lent_too(&mut self, name: &str, item: &mut Item, loans: &[Entry]) {
         let (Some(slice), Some((owner, item))) = (&mut item.slice, Slice::parse_name(name)) else { return };
         let lent_too = &slice.given_back & &loans.iter().flat_map(|(loan, _)| loan.out.ranges()).collect();
-        if lent_too != slice.lent_too {
+        if lent_too != slice.lent_too && !fail_point!("root-sells-what-site-lent") {
             (slice.lent_too, slice.reply.sequence) = (lent_too, self.sequence());
             self.notify(owner, item.to_owned(), Slice::clone(slice));
         }

@@ -1,7 +1,7 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
 use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms, Want};
-use seamline_core::{DeviceId, HolderId, Scope, Units, codec};
+use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::dealing::Outlook;
@@ -39,7 +39,7 @@ impl Draft<'_> {
         if self.value(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_some() {
             return Outcome::Granted;
         }
-        if self.is_cancelled(claimant.holder, claim.id) {
+        if self.is_cancelled(claimant.holder, claim.id) && !fail_point!("cancelled-claim-granted") {
             return Outcome::Refused(Refusal::Unavailable);
         }
         if self.has_too_many_loans(&claim.item, claimant.device) {

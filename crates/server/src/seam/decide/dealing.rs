@@ -3,8 +3,8 @@
 //! [`Slice`] has the safety argument. Here units leave the item's free set only as they join a slice's `dealt`, and
 //! come back only as they join its `given_back`.
 
-use seamline_core::Scope;
 use seamline_core::rights::{Call, Deal, Item, Slice, Totals};
+use seamline_core::{Scope, fail_point};
 
 use super::{Draft, policy};
 
@@ -76,7 +76,8 @@ pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
 /// Takes in a copy of a site's slice, and frees what that shows to have been given back since.
 pub(super) fn take_back(item: &mut Item, site: Scope, copy: &Slice) {
     let slice = item.deal.slice_mut(site);
-    item.free = &item.free | &(&copy.given_back - &slice.given_back);
+    let fresh = &copy.given_back - &slice.given_back;
+    item.free = &item.free | if fail_point!("given-back-frees-twice") { &copy.given_back } else { &fresh };
     slice.merge(copy);
     withhold(item);
     item.recalling &= Outlook::of(item).is_owed();
@@ -106,10 +107,13 @@ impl Draft<'_> {
             return;
         }
         // What the site has given back it will never lend again, so that would be lost to both seams.
-        let units = (&item.free - &slice.dealt).lowest(count);
+        let fresh = &item.free - &slice.dealt;
+        let units = if fail_point!("dealt-again-to-a-site") { &item.free } else { &fresh }.lowest(count);
         if !units.is_empty() {
             let item = self.item_mut(name);
-            item.free = &item.free - &units;
+            if !fail_point!("dealt-stays-free") {
+                item.free = &item.free - &units;
+            }
             let slice = item.deal.slice_mut(site);
             (slice.dealt, slice.call) = (&slice.dealt | &units, Call::to_lend(sequence, units.len()));
             self.notify_site(name, site);

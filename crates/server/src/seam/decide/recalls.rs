@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use seamline_core::Units;
-use seamline_core::rights::{Item, Lent, Loan, Terms};
+use seamline_core::rights::{Item, Lent, Loan, Return, Terms};
+use seamline_core::{Units, fail_point};
 
 use super::Draft;
 use super::book::DECISION_BYTES_MAX;
@@ -49,6 +49,12 @@ impl Draft<'_> {
 
     /// Stops customers from waiting for rights that have not come back. Those stay with their holders.
     pub fn end_recall(&mut self, name: &str) {
+        if fail_point!("timeout-frees-rights") {
+            let loans = self.read_all::<Loan>(&Loan::open_prefix(name));
+            for loan in loans.into_iter().filter(|loan| loan.terms == Terms::Recalled) {
+                self.take_return(&Return::new(loan.grant, loan.out, true));
+            }
+        }
         if self.item(name).is_some_and(|item| item.recalling) {
             self.item_mut(name).recalling = false;
         }

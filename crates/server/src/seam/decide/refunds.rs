@@ -9,7 +9,7 @@
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 
 use seamline_core::rights::{EARLY_REFUND_PREFIX, Return, Right};
-use seamline_core::{Op, Scope, Units, codec};
+use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::Draft;
 
@@ -21,7 +21,7 @@ impl Draft<'_> {
             let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
             let units = &refund.units | &kept;
             let (sold, early) = (&units & &row.usage.unwrap_or_default().spent, &units & &left);
-            if early != kept {
+            if early != kept && !fail_point!("early-refund-dropped") {
                 self.keep_early_refund(key, &Return::new(refund.grant.clone(), early, false));
             }
             self.vouch_for(&Return { units: sold, ..refund });

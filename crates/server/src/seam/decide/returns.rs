@@ -12,7 +12,7 @@
 use seamline_core::rights::{
     CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return,
 };
-use seamline_core::{Op, Scope, Units, codec};
+use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::claims::{count_in, count_out};
 use super::dealing::{Outlook, withhold};
@@ -50,7 +50,9 @@ impl Draft<'_> {
                     self.take_refund(returned);
                 } else if key.starts_with(CHECKED_REFUND_PREFIX) {
                     self.take_return(&returned);
-                } else if let Some((home, freed)) = self.take_return(&returned) {
+                } else if let Some((home, freed)) = self.take_return(&returned)
+                    && !fail_point!("hand-back-unconfirmed")
+                {
                     self.confirm_hand_back(home, &returned.grant, &freed);
                 }
             }
@@ -85,7 +87,8 @@ impl Draft<'_> {
         // Reading the item first lets an audit put its loans straight.
         self.item(name);
         let (mut loan, was_open) = self.loan(&returned.grant)?;
-        let freed = &returned.units & &loan.out;
+        let out = if fail_point!("return-frees-twice") && !was_open { &returned.units } else { &loan.out };
+        let freed = &returned.units & out;
         if freed.is_empty() && !(was_open && returned.closes) {
             return None;
         }
@@ -110,10 +113,14 @@ impl Draft<'_> {
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
         if !loan.out.is_empty() {
             self.write(if is_open { open_key } else { closed_key }, &loan);
-        } else if !is_from_before_a_restore {
+        }
+        let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);
+        if is_settled && !is_from_before_a_restore {
             self.retire(&loan);
         }
-        self.audit_if_out_twice(name, &freed);
+        if !fail_point!("unit-out-twice-freed") {
+            self.audit_if_out_twice(name, &freed);
+        }
         (!freed.is_empty() && !is_from_before_a_restore).then_some((loan.home, freed))
     }
 }

@@ -4,7 +4,7 @@
 //! on any other. But it never keeps a customer waiting: a claim that it refuses goes on to the root.
 
 use seamline_core::rights::{Claim, Item, Notice, Reply, Slice, Totals};
-use seamline_core::{Scope, codec};
+use seamline_core::{Scope, codec, fail_point};
 
 use super::book::decided_value;
 use super::dealing::take_back;
@@ -14,7 +14,8 @@ use super::{Booked, Draft, policy};
 /// Takes in a copy of the site's slice, and frees what that shows to have been dealt since.
 pub(super) fn take_dealt(item: &mut Item, copy: &Slice) {
     let slice = item.slice.get_or_insert_default();
-    let fresh = &copy.dealt - &slice.dealt;
+    let fresh =
+        if fail_point!("dealt-frees-twice") { copy.dealt.clone() } else { &copy.dealt - &slice.dealt };
     slice.merge(copy);
     item.free = &(&item.free | &fresh) - &slice.given_back;
     item.stock = slice.units().len();

@@ -21,7 +21,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::ServerId;
+use seamline_core::{ServerId, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::Memory;
@@ -112,7 +112,7 @@ impl Restart {
 
     /// The memory with which the voter may take part, if there is one yet.
     pub fn outcome(&self) -> Option<Memory> {
-        if self.is_vouched_for {
+        if self.is_vouched_for || (fail_point!("voter-trusts-its-disk") && self.own.memory.is_some()) {
             return self.own.memory.clone();
         }
         let answers = self.others.values().map(Option::as_ref).chain([Some(&self.own)]);

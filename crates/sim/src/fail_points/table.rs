@@ -1,0 +1,136 @@
+//! Every fail point, under the rule that it breaks, and what must catch it.
+
+use super::Guard;
+use crate::theme::Theme::*;
+use crate::violation::Rule::*;
+
+#[rustfmt::skip]
+pub(super) const GUARDS: &[Guard] = &[
+    // == Replication ==
+    // A receipt waits for a peer's acknowledgement.
+    Guard::seeds("receipt-from-one-disk", General, &[Durability]),
+    // A peer acknowledges only what it has synced.
+    Guard::seeds("ack-before-sync", General, &[Durability]),
+    // A running server pulls what gossip shows it to lack. (A starting one still does.)
+    Guard::seeds("no-pull-after-gossip", General, &[Progress, Convergence]),
+    // A server seals a batch when something waits for a position that it holds.
+    Guard::seeds("no-seal-for-a-waiter", General, &[Progress]),
+    // An empty batch of another lane is no reason to seal.
+    Guard::seeds("seal-for-empty-batches", General, &[Quiet]),
+    // A lane's id is drawn at random at every start. A counter on the disk goes back with the disk, and the
+    // server then meets its own earlier batches. Its log's assertion stops it before any device can see the harm.
+    Guard::seeds("lane-id-from-disk", General, &[Soundness]),
+    // After a gap in the lane log, the base that opens a later file does not stand in for what was lost.
+    Guard::seeds("base-hides-lost-batches", Outage, &[Progress]),
+    // Timeouts stretch when every server is slow.
+    Guard::seeds("timeouts-never-stretch", General, &[Progress]),
+
+    // == Merging ==
+    // A group at or below its writer's mark is skipped.
+    Guard::seeds("group-merged-twice", General, &[Exactness]),
+    // A step of several batches counts for as many stamps.
+    Guard::seeds("stamps-miscount-batches", General, &[Causality, Exactness, Convergence, Soundness]),
+    // A group from before a restore is merged even if a later one of its writer's came first.
+    Guard::seeds("late-group-skipped", Twins, &[Convergence]),
+    // And it then does not undo that one.
+    Guard::seeds("late-write-undoes-newer", Twins, &[Convergence]),
+    // Also if the odd host is lost before any digests differ.
+    Guard::seeds("forgery-unnoticed-in-log", Forgery, &[Convergence]),
+    // A host that is outvoted copies the scope afresh.
+    Guard::seeds("outvoted-host-never-yields", Forgery, &[Convergence]),
+    // An outvoted host keeps its rows until it has the new ones.
+    Guard::seeds("outvoted-host-drops-rows-first", Forgery, &[Progress]),
+    // After that, devices are sent their shapes afresh, whichever host they use.
+    Guard::seeds("devices-keep-mended-rows", Forgery, &[Convergence]),
+
+    // == Sessions and cuts ==
+    // A server takes uploads only once it has applied all that the device has seen. (The device gets no cut, so that
+    // only its uploads can do harm.)
+    Guard::seeds("upload-before-causes", General, &[Causality, Exactness]),
+    // A device is never sent a cut that lacks its position.
+    Guard::seeds("cut-behind-device", General, &[Causality, Exactness]),
+    // A new shape gets all its rows, not just those changed since the device's last cut.
+    Guard::seeds("new-shape-gets-only-changes", General, &[Causality, Exactness]),
+    // A cut waits until every held shape can be brought to it.
+    Guard::seeds("cut-leaves-a-shape-behind", General, &[Causality, Exactness]),
+    // A device that has missed collected tombstones is sent its shapes afresh.
+    Guard::seeds("resume-past-lost-tombstones", General, &[Causality, Exactness]),
+    // A detached read is answered only after a cut that includes it.
+    Guard::seeds("read-before-cut", General, &[Causality, Exactness]),
+    // A piece of a catch-up has each row as it is now, not as it was at the piece's end.
+    Guard::seeds("piece-has-stale-rows", Chase, &[Causality, Exactness]),
+    // A look back goes only as far as there are tombstones.
+    Guard::seeds("look-back-past-horizon", General, &[Causality, Exactness, Convergence]),
+    // A piece moves a device's bookmark on only as far as the piece goes.
+    Guard::seeds("bookmark-ahead-of-piece", Chase, &[Causality, Exactness]),
+    // A device is resumed from the last seconds' changes only if none of those that it needs has been dropped.
+    Guard::seeds("resume-past-dropped-changes", General, &[Causality, Exactness, Convergence]),
+
+    // == The device ==
+    // A run's id is drawn at random at every open. A counter on the disk would go back with the disk.
+    Guard::seeds("run-id-from-disk", General, &[Durability]),
+    // A database that is behind its witness gives up its rights.
+    Guard::seeds("witness-ignored", General, &[NoOversell]),
+    // A cut's row takes the place of any that is still waiting to be filed.
+    Guard::seeds("unfiled-row-outranks-cut", Chase, &[Causality, Exactness]),
+    // A layer stays until all its rows have been filed.
+    Guard::seeds("layer-dropped-half-filed", Chase, &[Causality, Exactness]),
+
+    // == Seams ==
+    // A starting voter learns from all the others whatever it could have promised, and does not trust its own disk.
+    Guard::seeds("voter-trusts-its-disk", General, &[NoOversell, NoLeak, Convergence]),
+    // A decision enters a lane only after the returns that it used.
+    Guard::seeds("decision-before-its-causes", General, &[Causality, Convergence, NoLeak]),
+    // A customer who has waited in vain for a recall is not told "sold out".
+    Guard::seeds("held-told-as-sold-out", General, &[TrueRefusal]),
+
+    // == Loans ==
+    // No timeout frees a right.
+    Guard::seeds("timeout-frees-rights", General, &[NoOversell]),
+    // A seam grants no claim that was cancelled at the end of a shift.
+    Guard::seeds("cancelled-claim-granted", General, &[NoLeak]),
+    // A return frees only what is still out on its grant.
+    Guard::seeds("return-frees-twice", General, &[NoOversell]),
+    // A refund that comes before its sale is kept until the sale does.
+    Guard::seeds("early-refund-dropped", General, &[NoLeak]),
+    // A right is retired only when its last unit is back.
+    Guard::seeds("right-retired-early", General, &[NoOversell, NoLeak]),
+    // A use of a right that has been retired is a second one.
+    Guard::seeds("no-alarm-after-retirement", General, &[Alarm, Convergence]),
+    // An alarm outlasts its right.
+    Guard::seeds("retirement-clears-alarm", General, &[Alarm, Convergence]),
+    // A second use of a right that has been retired is kept.
+    Guard::seeds("use-of-retired-right-rejected", General, &[Soundness, Progress]),
+    // A hand-back that only the lender merged raises the alarm.
+    Guard::seeds("hand-back-unconfirmed", Forgery, &[Alarm]),
+
+    // == Dealing to sites ==
+    // What the root deals to a site stops being free at the root.
+    Guard::seeds("dealt-stays-free", General, &[NoOversell]),
+    // The root frees only what a site has given back since its last notice.
+    Guard::seeds("given-back-frees-twice", General, &[NoOversell]),
+    // A site frees only what it was dealt since the root's last notice.
+    Guard::seeds("dealt-frees-twice", General, &[NoOversell]),
+    // No unit is dealt to the same site twice.
+    Guard::seeds("dealt-again-to-a-site", General, &[NoLeak]),
+
+    // == Changing the cluster, and forcing a seam ==
+    // A removed server takes part for as long as it votes.
+    Guard::seeds("removed-voter-ignored", Ousting, &[Progress]),
+    // A member that is silent is sent the atlas, since it may know of nobody to ask.
+    Guard::seeds("no-atlas-for-silent-member", Churn, &[Progress]),
+    // A unit that a forced seam finds to be out twice is not freed by its return from one place.
+    Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
+    // Overruled decisions raise an alarm when they turn up.
+    Guard::seeds("no-alarm-for-overruled", Ousting, &[NoOversell]),
+    // The root keeps off sale what a forced site has lent, although its old voters gave it back.
+    Guard::seeds("root-sells-what-site-lent", Ousting, &[NoOversell]),
+
+    // == Backup and restore ==
+    // A restore freezes the units that were free.
+    Guard::seeds("restore-leaves-units-free", General, &[NoOversell]),
+    // A backup brings each site's snapshot to the cut of the root's.
+    Guard::seeds("backup-of-several-cuts", General, &[Causality, Exactness]),
+    // A right that a restore lost is not taken for a retired one.
+    Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
+];
