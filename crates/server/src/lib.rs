@@ -17,6 +17,8 @@ mod access;
 mod backup;
 mod budget;
 mod calls;
+mod context;
+mod counters;
 mod cuts;
 pub mod disk;
 mod event;
@@ -52,17 +54,20 @@ pub use access::{
 pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Course, Label, Piece};
 pub use budget::SlowedDevice;
 pub use calls::{DiskReport, OperatorAnswer, OperatorCall};
-pub use event::{Action, EnrolError, Event, SessionId};
+pub use context::{EnrolError, SessionId};
+pub use counters::Counters;
+pub use event::{Action, Event};
 pub use inquiry::{Finding, Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
+pub use lanes::{Condition, PeerStatus};
 pub use message::PeerMessage;
 pub use placement::{
-    Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Start, Unsound,
-    Verdict,
+    Edition, FOUNDING_VERSION, Order, OrderRefusal, Overview, Placement, Progress, Standing, Start, Verdict,
 };
 pub use probe::{Phase, Probe, Wait};
-pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, decide};
+pub use seam::{Charter, Epoch, SeamCondition, SeamStatus, Unsound, decide};
 pub use server::Server;
 pub use sessions::{Contact, Presence};
 pub use settings::{InvalidTuning, Settings, Tuning};
-pub use status::{Condition, Counters, PeerStatus, ScopeStatus, Status};
+pub use state::ScopeStatus;
+pub use status::Status;
 pub use wire::{PeerDecoder, PeerEncoder, Traffic};

@@ -3,15 +3,15 @@
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology, fail_point};
 
-use crate::backup::{self, Backups};
+use crate::backup::{Backups, genesis};
+use crate::context::{Context, Output, TICK_INTERVAL};
 use crate::cuts::read_page;
 use crate::disk::{Disk, DiskError, Result, Volume};
-use crate::event::{Context, Output, TICK_INTERVAL};
 use crate::frontier::Frontier;
 use crate::keeping::{CopyMessage, Keeping};
 use crate::lanes::Lanes;
 use crate::message::Topic;
-use crate::placement::{self, Atlas, PlacementMessage, Placing};
+use crate::placement::{Atlas, PlacementMessage, Placing, has_news, next_step};
 use crate::seam::Seams;
 use crate::sessions::Sessions;
 use crate::state::State;
@@ -43,6 +43,7 @@ pub struct Server {
     backups: Backups,
     /// What the start found in the logs.
     damage: Vec<DiskError>,
+    actions: Vec<Action>,
     output: Output,
     tick_at: Moment,
 }
@@ -50,12 +51,13 @@ pub struct Server {
 /// Borrows all that the parts share, and leaves the parts themselves free to be borrowed beside it.
 macro_rules! context {
     ($server:ident, $now:expr) => {
-        &mut Context {
+        Context {
             now: $now,
             me: $server.id,
             atlas: &$server.atlas,
             topology: $server.atlas.topology(),
             state: &$server.state,
+            actions: &mut $server.actions,
             output: &mut $server.output,
         }
     };
@@ -81,6 +83,7 @@ impl Server {
             lanes,
             sessions: Sessions::new(lane, &tuning),
             seams,
+            actions: Vec::new(),
             output: Output::default(),
             tick_at: now,
             keeping,
@@ -91,7 +94,7 @@ impl Server {
         };
         if topology.incarnation.is_restored() {
             server.state.expect_orphans(topology.incarnation);
-            server.lanes.skip_to(&[backup::genesis(topology.incarnation)].into_iter().collect())?;
+            server.lanes.skip_to(&[genesis(topology.incarnation)].into_iter().collect())?;
         }
         server.damage = server.lanes.damage(&server.state).into_iter().chain(server.seams.damage()).collect();
         // A crash can come between a cut and the atlas that follows it, and no peer need know better.
@@ -113,37 +116,41 @@ impl Server {
     /// Takes in one event.
     pub fn handle(&mut self, event: Event, now: Moment) -> Result<()> {
         let unfitness = self.unfitness();
-        let context = context!(self, now);
         match event {
             Event::Connected(session, identity, presented) => {
-                let unfitness = unfitness.or(self.lanes.is_in_doubt(context).then_some(Goodbye::Isolated));
-                match unfitness.filter(|_| context.topology.is_host(self.id, identity.home)) {
-                    None => self.sessions.on_connected(session, identity, presented, context),
-                    Some(reason) => self.sessions.dismiss(session, reason, context),
+                let unfitness =
+                    unfitness.or(self.lanes.is_in_doubt(&context!(self, now)).then_some(Goodbye::Isolated));
+                match unfitness.filter(|_| self.topology().is_host(self.id, identity.home)) {
+                    None => {
+                        self.sessions.on_connected(session, identity, presented, &mut context!(self, now))
+                    }
+                    Some(reason) => self.sessions.dismiss(session, reason, &mut context!(self, now)),
                 }
             }
             Event::Device(session, message) => {
-                self.sessions.on_message(session, message, &mut self.seams, context)?
+                self.sessions.on_message(session, message, &mut self.seams, &mut context!(self, now))?
             }
             Event::Disconnected(session) => {
                 self.sessions.forget(session);
                 self.backups.forget(session);
             }
-            Event::Enrol(session, enrolment) => self.seams.on_enrol(session, enrolment, context),
+            Event::Enrol(session, enrolment) => {
+                self.seams.on_enrol(session, enrolment, &mut context!(self, now))
+            }
             Event::Peer(from, message) => match message.0 {
                 // A server whose disk and configuration are both old may know none of today's members.
                 Topic::Placement(PlacementMessage::Atlas(atlas)) => self.learn(Some(*atlas), now)?,
                 Topic::Placement(PlacementMessage::Report(standing)) => {
-                    self.placing.on_report(from, standing, context)
+                    self.placing.on_report(from, standing, &mut context!(self, now))
                 }
-                _ if !context.atlas.knows(from) => {}
+                _ if !self.atlas.knows(from) => {}
                 Topic::Placement(PlacementMessage::Vouch(start)) => {
                     self.placing.on_vouch(start, &mut self.seams)
                 }
-                Topic::Lanes(message) => self.lanes.on_message(from, message, context)?,
-                Topic::Seam(message) => self.seams.on_message(from, message, context),
+                Topic::Lanes(message) => self.lanes.on_message(from, message, &mut context!(self, now))?,
+                Topic::Seam(message) => self.seams.on_message(from, message, &context!(self, now)),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
-                    self.keeping.on_ask(from, scope, ask, context)
+                    self.keeping.on_ask(from, scope, ask, &mut context!(self, now))
                 }
                 Topic::Copies(message) => {
                     let is_done = self.keeping.on_answer(from, message, &mut self.state, now)?;
@@ -151,7 +158,7 @@ impl Server {
                 }
                 Topic::Reads(message) => self.sessions.on_read_message(from, message, now),
             },
-            Event::Synced(Volume::Lanes) => self.lanes.on_synced(context),
+            Event::Synced(Volume::Lanes) => self.lanes.on_synced(&mut context!(self, now)),
             Event::Synced(Volume::Seams) => self.seams.on_synced()?,
             Event::Synced(Volume::State) => self.keeping.on_checkpoint(),
         }
@@ -169,24 +176,25 @@ impl Server {
             self.tick(now)?;
         }
         self.output.probe.enter(Phase::Devices);
-        let held_at = self.sessions.release_held(&mut self.seams, context!(self, now))?;
+        let held_at = self.sessions.release_held(&mut self.seams, &mut context!(self, now))?;
         self.output.probe.enter(Phase::Cuts);
-        let cuts_at = self.sessions.poll(|peer| self.lanes.is_present(peer, now), context!(self, now))?;
+        let cuts_at =
+            self.sessions.poll(|peer| self.lanes.is_present(peer, now), &mut context!(self, now))?;
         self.output.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none() && !self.lanes.is_aside(now);
-        let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), context!(self, now))?;
+        let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &mut context!(self, now))?;
         self.output.probe.enter(Phase::Lanes);
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
             let divisor = if self.lanes.is_busy() { BUSY_BATCH_DIVISOR } else { 1 };
             groups.extend(self.sessions.take_groups(self.tuning.batch_bytes.div_ceil(divisor), now));
-            let position = self.lanes.seal(groups, self.keeping.floor(), context!(self, now))?;
+            let position = self.lanes.seal(groups, self.keeping.floor(), &mut context!(self, now))?;
             self.sessions.on_sealed(position);
         }
-        let lanes_at = self.lanes.poll(context!(self, now))?;
+        let lanes_at = self.lanes.poll(&mut context!(self, now))?;
 
         self.output.probe.enter(Phase::Send);
-        let actions = std::mem::take(&mut self.output.actions);
+        let actions = std::mem::take(&mut self.actions);
         self.sessions.on_sent(&actions, now);
         let wishes =
             [stepped.then_some(now), keeping_at, held_at, cuts_at, Some(seams_at), lanes_at, self.seal_at()];
@@ -195,10 +203,10 @@ impl Server {
 
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
-        let context = context!(self, now);
-        let checkpoints = self.keeping.checkpoints(&self.lanes, context);
-        let verdict = self.placing.on_order(order, &checkpoints, &mut self.seams, context)?;
-        Ok((verdict, self.placing.overview(context)))
+        let checkpoints = self.keeping.checkpoints(&self.lanes, &context!(self, now));
+        let verdict =
+            self.placing.on_order(order, &checkpoints, &mut self.seams, &mut context!(self, now))?;
+        Ok((verdict, self.placing.overview(&context!(self, now))))
     }
 
     /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
@@ -208,7 +216,12 @@ impl Server {
         request: BackupRequest,
         now: Moment,
     ) -> Result<BackupAnswer> {
-        self.backups.answer((session, request), &mut self.lanes, self.tuning.page_bytes, context!(self, now))
+        self.backups.answer(
+            (session, request),
+            &mut self.lanes,
+            self.tuning.page_bytes,
+            &mut context!(self, now),
+        )
     }
 
     /// Answers an operator's call about the devices of one home. Call [`Self::poll`] afterwards.
@@ -216,8 +229,7 @@ impl Server {
         if self.unfitness().is_some() {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)));
         }
-        let context = context!(self, now);
-        call.answer(home, self.sessions.clerk(), context)
+        call.answer(home, self.sessions.clerk(), &context!(self, now))
     }
 
     /// Answers a console's question.
@@ -233,10 +245,7 @@ impl Server {
             }
             Inquiry::Read(_) | Inquiry::Search(_) => Finding::NotAHost,
             Inquiry::Contacts => Finding::Contacts(self.sessions.contacts(&self.seams, now)),
-            Inquiry::Overview => {
-                let context = context!(self, now);
-                Finding::Overview(self.placing.overview(context).into())
-            }
+            Inquiry::Overview => Finding::Overview(self.placing.overview(&context!(self, now)).into()),
         })
     }
 
@@ -256,10 +265,10 @@ impl Server {
             self.seams.follow(self.id, &self.atlas);
         }
         if self.topology().version != version {
-            self.sessions.on_topology(context!(self, now));
+            self.sessions.on_topology(&mut context!(self, now));
         }
         if has_changed {
-            self.sessions.review_entitlements(context!(self, now));
+            self.sessions.review_entitlements(&mut context!(self, now));
         }
         Ok(())
     }
@@ -269,12 +278,12 @@ impl Server {
         let progress =
             self.keeping.advance(&self.kept, &self.atlas, &mut self.lanes, &mut self.state, now)?;
         if progress.has_dropped {
-            self.sessions.dismiss_homeless(context!(self, now));
+            self.sessions.dismiss_homeless(&mut context!(self, now));
         }
         if progress.has_gained {
             self.learn(None, now)?;
         }
-        let copy_at = self.keeping.poll(&self.lanes, context!(self, now))?;
+        let copy_at = self.keeping.poll(&self.lanes, &mut context!(self, now))?;
         Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 
@@ -293,8 +302,8 @@ impl Server {
         self.keeping.on_cut(&applied, self.atlas.topology().root)?;
         self.seams.on_cut(&applied, now);
         self.output.probe.enter(Phase::Cuts);
-        self.sessions.on_cut(&applied, context!(self, now))?;
-        if placement::has_news(&applied) {
+        self.sessions.on_cut(&applied, &mut context!(self, now))?;
+        if has_news(&applied) {
             self.learn(None, now)?;
         }
         Ok(true)
@@ -309,22 +318,27 @@ impl Server {
     fn tick(&mut self, now: Moment) -> Result<()> {
         let delay = now - std::mem::replace(&mut self.tick_at, now + TICK_INTERVAL);
         self.output.awaited = Frontier::default();
-        self.lanes.tick(delay, self.keeping.checkpoint(), self.keeping.floor(), context!(self, now))?;
+        self.lanes.tick(delay, self.keeping.checkpoint(), self.keeping.floor(), &mut context!(self, now))?;
         self.seams.slowdown = self.lanes.slowdown();
         if let Some(reason) = self.unfitness() {
-            self.sessions.dismiss_all(&reason, context!(self, now));
-        } else if let Some((homes, shedding)) = self.lanes.shed(context!(self, now)) {
+            self.sessions.dismiss_all(&reason, &mut context!(self, now));
+        } else if let Some((homes, shedding)) = self.lanes.shed(&mut context!(self, now)) {
             tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
-            self.sessions.shed(&homes, shedding, context!(self, now));
+            self.sessions.shed(&homes, shedding, &mut context!(self, now));
         }
         if self.lanes.is_busy() {
-            self.sessions.reassure(context!(self, now));
+            self.sessions.reassure(&mut context!(self, now));
         }
-        self.sessions.tick(context!(self, now))?;
-        self.keeping.tick(&mut self.lanes, &mut self.state, &mut self.output, now)?;
+        self.sessions.tick(&mut context!(self, now))?;
+        self.keeping.tick(
+            &mut self.lanes,
+            &mut self.state,
+            &mut self.output.counters,
+            &mut self.actions,
+            now,
+        )?;
         if self.sessions.clerk().note.is_none() {
-            let context = context!(self, now);
-            self.sessions.clerk().note = self.keeping.mend(&self.lanes, context)?;
+            self.sessions.clerk().note = self.keeping.mend(&self.lanes, &context!(self, now))?;
         }
         self.govern(now)
     }
@@ -333,14 +347,15 @@ impl Server {
     fn govern(&mut self, now: Moment) -> Result<()> {
         let (root, is_serving) = (self.topology().root, self.unfitness().is_none());
         let unsound = self.unsoundness();
-        let context = context!(self, now);
-        let overview = self.placing.tick(is_serving, unsound, &mut self.seams, context)?;
-        self.lanes.follow(overview.leader(root), context);
+        let overview = self.placing.tick(is_serving, unsound, &mut self.seams, &mut context!(self, now))?;
+        self.lanes.follow(overview.leader(root), &mut context!(self, now));
         if self.seams.leads(root) {
-            let checkpoints = self.keeping.checkpoints(&self.lanes, context);
-            let step = placement::next_step(&overview, self.keeping.floor(), &checkpoints, context)?;
-            if let Some(decree) = step.or_else(|| self.keeping.raise_floor(&self.lanes, context)) {
-                self.seams.decree(root, &decree, context);
+            let checkpoints = self.keeping.checkpoints(&self.lanes, &context!(self, now));
+            let step = next_step(&overview, self.keeping.floor(), &checkpoints, &mut context!(self, now))?;
+            if let Some(decree) =
+                step.or_else(|| self.keeping.raise_floor(&self.lanes, &mut context!(self, now)))
+            {
+                self.seams.decree(root, &decree, &self.atlas);
             }
         }
         Ok(())
@@ -389,7 +404,7 @@ impl Server {
             placement: self.topology().version,
             floor: self.keeping.floor().edition.number,
             lanes: self.state.frontier().positions().count(),
-            sessions: self.sessions.len(),
+            sessions: self.sessions.count(),
             slowed: self.sessions.slowed(),
             log_bytes: self.lanes.log_bytes(),
             peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),

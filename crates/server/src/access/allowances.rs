@@ -13,8 +13,8 @@ use seamline_core::rights::{Claim, ClaimId, RIGHT_PREFIX, Refusal, Right};
 use seamline_core::{DeviceId, HolderId, Identity, Moment, Row};
 
 use crate::SessionId;
+use crate::cuts::Context;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::state::Applied;
 
 /// How long an unanswered claim counts as held, and a departed device is remembered. A desk gives up sooner.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Clerk, QuarantinedRun, Ruling, Unsold, quarantine, release};
 use crate::Progress;
+use crate::cuts::Context;
 use crate::disk::Result;
-use crate::event::Context;
 
 /// How much of a quarantine is shown, or accepted, at a time.
 const PAGE_BYTES: usize = 512 << 10;

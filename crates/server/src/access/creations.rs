@@ -14,8 +14,8 @@
 
 use seamline_core::{Dot, Edit, Forbidden, Identity};
 
+use crate::cuts::Context;
 use crate::disk;
-use crate::event::Context;
 
 /// No honest key is created this often. It bounds what is read of one that has been.
 const VERSIONS_MAX: usize = 16;

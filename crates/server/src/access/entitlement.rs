@@ -10,7 +10,7 @@ use seamline_core::{Edit, Forbidden, Identity, Issuance, Moment, Permit};
 
 use super::Ruling;
 use crate::Placement;
-use crate::event::Context;
+use crate::cuts::Context;
 
 /// A certificate is renewed once this fraction of its life has passed, so a device that goes offline has the rest.
 const RENEWAL_DIVISOR: u32 = 10;

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Clerk, DeviceAnswer, DeviceRefusal, Ruling, quarantine};
 use crate::Progress;
+use crate::cuts::Context;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::state::may_be_lost;
 
 /// About how much is handed back in one group.

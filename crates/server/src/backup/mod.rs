@@ -29,8 +29,8 @@ pub use self::restore::Backup;
 pub use self::take::take_backup;
 use crate::SessionId;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::frontier::Frontier;
+use crate::keeping::Context;
 use crate::lanes::Lanes;
 use crate::state::{Digest, Entries, ScopeSnapshot};
 

@@ -9,8 +9,8 @@ use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point};
 use super::follower::{Age, Follower, Next};
 use super::late::LateGroups;
 use super::watches::Watches;
+use crate::cuts::Context;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::{SessionId, Wait};
 
 /// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,

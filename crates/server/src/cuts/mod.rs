@@ -32,9 +32,10 @@ use self::late::LateGroups;
 use self::wake::Wake;
 use self::watches::Watches;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::state::{Applied, UNWATCHABLE_PREFIXES};
 use crate::{SessionId, Tuning};
+
+pub(crate) type Context<'a> = crate::context::Context<'a, ReadMessage>;
 
 /// A device whose shapes never change still gets a cut this often, so that its bookmark stays usable.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);

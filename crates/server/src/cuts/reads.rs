@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Cuts;
 use crate::SessionId;
+use crate::cuts::Context;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::state::State;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(600);
@@ -141,7 +141,7 @@ impl Reads {
             {
                 let Guest { from, id, read, writers, .. } = self.guests.remove(ready);
                 let page = read_marked_page(&read, &writers, state, self.page_bytes)?;
-                context.tell_peer(from, ReadMessage::Answer { id, page, at }.into());
+                context.tell_peer(from, ReadMessage::Answer { id, page, at });
             }
         }
         self.asked.retain(|_, asked| {
@@ -166,7 +166,7 @@ impl Reads {
             hosts.retain(|&host| host != context.me && is_present(host));
             if let Some(&host) = hosts.get((id.number as usize + asked.attempts) % hosts.len().max(1)) {
                 let ask = ReadMessage::Ask { id, read: asked.read.clone(), writers: asked.writers.clone() };
-                context.tell_peer(host, ask.into());
+                context.tell_peer(host, ask);
             }
             (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
             true

@@ -7,8 +7,8 @@ use seamline_core::{Moment, Position, Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Result;
-use crate::event::Context;
 use crate::frontier::Frontier;
+use crate::keeping::Context;
 use crate::lanes::Lanes;
 use crate::state::{Digest, Entries, Readiness, State};
 
@@ -156,7 +156,7 @@ impl Copier {
         if copy.ask_at <= now {
             copy.ask_at = now.max(copy.paid_until) + RETRY_INTERVAL;
             if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), lanes, context) {
-                context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask }.into());
+                context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask });
             }
         }
         Some(copy.ask_at)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use seamline_core::{Bytes, Edit, Moment, Op, Scope};
 
 use crate::disk::Result;
-use crate::event::Context;
+use crate::keeping::Context;
 use crate::lanes::Lanes;
 use crate::state::DOUBTED_KEY;
 

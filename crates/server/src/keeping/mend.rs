@@ -19,7 +19,7 @@ use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId, fail_point};
 
 use super::Checkpoint;
 use crate::disk::Result;
-use crate::event::Context;
+use crate::keeping::Context;
 use crate::lanes::Lanes;
 use crate::state::{Applied, Digest, MENDED_KEY, State};
 

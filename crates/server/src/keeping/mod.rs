@@ -31,14 +31,18 @@ use self::doubt::Doubts;
 use self::mend::Mender;
 use self::scrub::Scrub;
 use self::source::Source;
+use crate::Counters;
+use crate::Tuning;
+use crate::context::Action;
+use crate::context::Actions;
 use crate::disk::{Result, Volume};
-use crate::event::{Context, Output};
 use crate::frontier::Frontier;
 use crate::lanes::Lanes;
 use crate::placement::{Atlas, Mandate};
 use crate::seam::decide::Decree;
 use crate::state::{Applied, Readiness, State};
-use crate::{Action, Tuning};
+
+pub(crate) type Context<'a> = crate::context::Context<'a, CopyMessage>;
 
 /// The least time between two attempts to raise the floor.
 const RAISE_INTERVAL: Duration = Duration::from_secs(1);
@@ -249,12 +253,13 @@ impl Keeping {
         &mut self,
         lanes: &mut Lanes,
         state: &mut State,
-        output: &mut Output,
+        counters: &mut Counters,
+        actions: &mut dyn Actions<CopyMessage>,
         now: Moment,
     ) -> Result<()> {
         self.source.tick(now);
         self.copier.tick(state, now)?;
-        output.counters.scrubs += u64::from(self.scrub.tick(lanes, state, &self.tuning, now)?);
+        counters.scrubs += u64::from(self.scrub.tick(lanes, state, &self.tuning, now)?);
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
@@ -263,7 +268,7 @@ impl Keeping {
             let (frontier, scopes) = (state.frontier().clone(), state.scopes().collect());
             self.syncing = Some(Checkpoint { frontier, scopes, mandate: self.mandate });
             self.checkpoint_at = now + self.tuning.checkpoint_interval;
-            output.actions.push(Action::Sync(Volume::State));
+            actions.push(Action::Sync(Volume::State));
         }
         // A scope on its way here will replay the log from an earlier cut, and so may one whose arrival a crash undoes.
         if self.arriving().is_empty() && !has_new_scope {

@@ -7,8 +7,8 @@
 use seamline_core::{Moment, Scope};
 
 use crate::Tuning;
+use crate::context::TICK_INTERVAL;
 use crate::disk::Result;
-use crate::event::TICK_INTERVAL;
 use crate::lanes::Lanes;
 use crate::records::Unchecked;
 use crate::state::{Recount, State};

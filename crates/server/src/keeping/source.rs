@@ -8,7 +8,7 @@ use seamline_core::{Moment, Scope, ServerId};
 
 use super::copy::{Ask, CopyMessage, Page};
 use crate::disk::Result;
-use crate::event::Context;
+use crate::keeping::Context;
 use crate::state::ScopeSnapshot;
 
 /// How long a snapshot is kept for a server that has stopped asking. Long enough for it to restart.
@@ -51,7 +51,7 @@ impl Source {
                 after
             }
             Ask::Next { at, .. } => {
-                return context.tell_peer(from, CopyMessage::Lost { scope, at }.into());
+                return context.tell_peer(from, CopyMessage::Lost { scope, at });
             }
         };
         let giving = self.0.get_mut(&key).expect("the snapshot was just found or made");
@@ -73,7 +73,7 @@ impl Source {
             in_flight.extend(through.clone());
             next.clone_from(&through);
             let page = Page { at: snapshot.at, digest: snapshot.digest, after, entries, through, frontier };
-            context.tell_peer(to, CopyMessage::Page { scope, page }.into());
+            context.tell_peer(to, CopyMessage::Page { scope, page });
             has_sent = true;
         }
         Ok(has_sent)

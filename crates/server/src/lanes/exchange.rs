@@ -11,8 +11,8 @@ use super::gossip::Gossip;
 use super::peers::PullId;
 use super::{Batch, Lanes, is_news};
 use crate::disk::Result;
-use crate::event::Context;
 use crate::frontier::Frontier;
+use crate::lanes::Context;
 use crate::{Condition, Edition};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ impl Lanes {
             }
             LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
                 let (lane, held, edition) = (self.own.id, self.log.held().clone(), context.atlas.edition());
-                context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition }.into());
+                context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition });
             }
             LaneMessage::Tell { asker, lane, held, edition }
                 if asker == self.own.id && edition == context.atlas.edition() =>
@@ -134,7 +134,7 @@ impl Lanes {
             } else {
                 LaneMessage::Pruned(pull, self.floor.clone())
             };
-            context.tell_peer(to, answer.into());
+            context.tell_peer(to, answer);
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);
@@ -145,7 +145,7 @@ impl Lanes {
             bytes += codec::encoded_len(&batch);
             batches.push(batch);
         }
-        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: missing.next().is_some() }.into());
+        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: missing.next().is_some() });
         Ok(())
     }
 }

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Batch;
 use super::stranded::Stranded;
-use crate::Action;
 use crate::disk::{DiskError, Files, Result, Volume};
 use crate::frontier::Frontier;
 use crate::records::{Place, Records, Spot};
@@ -198,7 +197,7 @@ impl LaneLog {
         }))
     }
 
-    pub fn start_sync(&mut self) -> Option<Action> {
+    pub fn start_sync(&mut self) -> Option<Volume> {
         self.records.start_sync().inspect(|_| self.syncing.clone_from(&self.index.held))
     }
 

@@ -17,6 +17,7 @@ mod repair;
 mod salvage;
 mod slowdown;
 mod spread;
+mod status;
 mod stranded;
 mod upkeep;
 
@@ -41,12 +42,15 @@ use self::repair::Repair;
 use self::salvage::Refill;
 use self::slowdown::Lag;
 use self::spread::Spread;
+pub use self::status::{Condition, PeerStatus};
+use crate::Tuning;
+use crate::context::Action;
 use crate::disk::{Files, Result, Volume};
-use crate::event::Context;
 use crate::frontier::Frontier;
 use crate::keeping::{Checkpoint, Floor};
 use crate::state::{Digest, State, Step};
-use crate::{Condition, PeerStatus, Tuning};
+
+pub(crate) type Context<'a> = crate::context::Context<'a, LaneMessage>;
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
@@ -166,7 +170,7 @@ impl Lanes {
         let (held, durable) = (self.log.held(), self.log.durable());
         self.acks_owed.retain(|&lane| {
             let number = if fail_point!("ack-before-sync") { held } else { durable }.number(lane);
-            context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }).into());
+            context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }));
             number < held.number(lane) || self.early.has(lane)
         });
     }
@@ -222,11 +226,11 @@ impl Lanes {
     pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
         let has_more = self.append_stranded(context)?;
         if self.needs_sync
-            && let Some(action) = self.log.start_sync()
+            && let Some(volume) = self.log.start_sync()
         {
             self.needs_sync = false;
             self.lag.on_sync_started(context.now);
-            context.output.actions.push(action);
+            context.actions.push(Action::Sync(volume));
         }
         let mut wake_at = self.spread.poll(context);
         for (sender, since) in self.early.senders() {
@@ -267,10 +271,10 @@ impl Lanes {
         for peer in context.peers() {
             // Before its first sync it would claim to hold nothing, and a starting peer would think itself caught up.
             if self.log.has_synced() {
-                context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()).into());
+                context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()));
             }
             if !self.has_caught_up_with(peer) {
-                context.tell_peer(peer, LaneMessage::Ask(self.own.id).into());
+                context.tell_peer(peer, LaneMessage::Ask(self.own.id));
             }
         }
         let condition = self.judge(context);

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::gossip::{Gossip, Report};
 use super::{LaneMessage, Slowdown};
 use crate::PeerStatus;
-use crate::event::Context;
 use crate::frontier::Frontier;
+use crate::lanes::Context;
 
 /// A peer that has not gossiped for this long is taken to be away.
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
@@ -114,7 +114,7 @@ impl Peers {
         peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
         peer.pull = PullId { number: peer.pull.number + 1, streak };
         context.output.counters.pulls += 1;
-        context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()).into());
+        context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()));
         true
     }
 

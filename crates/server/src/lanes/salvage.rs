@@ -12,8 +12,8 @@ use seamline_core::{Moment, Position, ServerId, codec};
 
 use super::Lanes;
 use crate::disk::{DiskError, Result, Volume};
-use crate::event::Context;
 use crate::frontier::Frontier;
+use crate::lanes::Context;
 use crate::state::State;
 
 /// How long the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use seamline_core::{Moment, ServerId, Topology};
 
 use super::{Batch, LaneMessage};
-use crate::event::Context;
+use crate::lanes::Context;
 
 /// How long a batch may wait for others to be sent with.
 const BUNDLE_DELAY: Duration = Duration::from_millis(20);
@@ -73,7 +73,7 @@ impl Spread {
         let asks_all = asked.is_empty();
         for peer in &self.prompt {
             let wants_ack = asks_all || asked.contains(&peer);
-            context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack }.into());
+            context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
         }
         self.bundle.push(batch);
         self.due_at.get_or_insert(context.now + BUNDLE_DELAY);
@@ -99,7 +99,7 @@ impl Spread {
     fn send_bundle(&mut self, wants_ack: bool, context: &mut Context) {
         for &peer in &self.patient {
             for batch in &self.bundle {
-                context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack }.into());
+                context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
             }
         }
         self.bundle.clear();

@@ -23,8 +23,8 @@ use seamline_core::{Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{PLACEMENT_KEY, Placement};
+use crate::context::Context;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::keeping::Checkpoint;
 use crate::seam::decide::{Decree, decided_value};
 use crate::seam::{Charter, Epoch};
@@ -62,9 +62,9 @@ pub(crate) fn is_majority(topology: &Topology, mut passes: impl FnMut(ServerId) 
 }
 
 /// The decree that ratifies a forced root, once a majority has left the old epoch and this server's cut covers them.
-pub(crate) fn ratification(
+pub(crate) fn ratification<Message>(
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
-    context: &mut Context,
+    context: &mut Context<Message>,
 ) -> Result<Option<Decree>> {
     let (topology, forced_at) = (context.topology, context.atlas.mandate().forced_at);
     let mut has_come_over = |at: &Checkpoint| {

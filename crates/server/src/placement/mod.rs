@@ -28,20 +28,22 @@ use std::time::Duration;
 pub(crate) use atlas::Atlas;
 pub use atlas::Edition;
 pub(crate) use majority::{Mandate, is_majority};
-pub use orders::{Order, OrderRefusal, Progress};
+pub use orders::{Order, OrderRefusal};
 pub use overview::{Overview, Standing};
-pub use plan::{FOUNDING_VERSION, Placement};
+pub use plan::{FOUNDING_VERSION, Placement, Progress};
 use seamline_core::{Moment, Scope, ServerId, fail_point};
 use serde::{Deserialize, Serialize};
-pub use vouch::{Start, Unsound};
+pub use vouch::Start;
 
+use self::majority::ratification;
 pub(crate) use self::plan::PLACEMENT_KEY;
 use crate::disk::Result;
-use crate::event::Context;
 use crate::keeping::{Checkpoint, Floor};
 use crate::seam::decide::{Decree, Guard};
-use crate::seam::{CHARTER_KEY, Charter, Epoch, Seams};
+use crate::seam::{CHARTER_KEY, Charter, Epoch, Seams, Unsound};
 use crate::state::Applied;
+
+pub(crate) type Context<'a> = crate::context::Context<'a, PlacementMessage>;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that has not reported for this long is absent.
@@ -89,7 +91,7 @@ impl Placing {
     /// Notes a report, and sends the atlas to a server that may be behind.
     pub fn on_report(&mut self, from: ServerId, standing: Standing, context: &mut Context) {
         if standing.edition != context.atlas.edition() {
-            context.tell_peer(from, PlacementMessage::Atlas(Box::new(context.atlas.clone())).into());
+            context.tell_peer(from, PlacementMessage::Atlas(Box::new(context.atlas.clone())));
         }
         self.reports.insert(from, (standing, context.now));
     }
@@ -156,12 +158,12 @@ impl Placing {
     fn report(&mut self, standing: Standing, context: &mut Context) {
         if self.report_at <= context.now || standing != self.own {
             for peer in context.peers() {
-                context.tell_peer(peer, PlacementMessage::Report(standing.clone()).into());
+                context.tell_peer(peer, PlacementMessage::Report(standing.clone()));
                 // With an empty disk and an old configuration, it may know of nobody who is still here to report to.
                 let is_silent =
                     self.silent_since.contains_key(&peer) && !fail_point!("no-atlas-for-silent-member");
                 if is_silent && self.report_at <= context.now {
-                    context.tell_peer(peer, PlacementMessage::Atlas(Box::new(context.atlas.clone())).into());
+                    context.tell_peer(peer, PlacementMessage::Atlas(Box::new(context.atlas.clone())));
                 }
             }
             (self.own, self.report_at) = (standing, context.now + REPORT_INTERVAL);
@@ -202,7 +204,7 @@ impl Placing {
                 if server == context.me {
                     self.on_vouch(start, seams);
                 } else if overview.present.contains_key(&server) {
-                    context.tell_peer(server, PlacementMessage::Vouch(start).into());
+                    context.tell_peer(server, PlacementMessage::Vouch(start));
                 }
                 Ok(vouch::verdict(server, start, &overview))
             }
@@ -266,7 +268,7 @@ fn change(
     }
     let is_backed = !order.needs_majority() || atlas.mandate().is_backed(checkpoints, context.topology);
     if atlas.is_ratified() && is_backed {
-        seams.decree(context.topology.root, &decree, context);
+        seams.decree(context.topology.root, &decree, context.atlas);
     }
     Ok(Progress::Submitted)
 }
@@ -282,7 +284,7 @@ pub(crate) fn next_step(
 ) -> Result<Option<Decree>> {
     let atlas = context.atlas;
     if !atlas.is_ratified() {
-        return majority::ratification(checkpoints, context);
+        return ratification(checkpoints, context);
     }
     let is_durable = |server, scope| {
         let is_above = |at: &&Checkpoint| at.frontier.covers(&floor.frontier);

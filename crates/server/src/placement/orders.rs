@@ -9,7 +9,8 @@ use seamline_core::{Scope, ServerId, ServerInfo};
 use serde::{Deserialize, Serialize};
 
 use super::majority::is_majority;
-use super::{Overview, Placement, Start, Unsound};
+use super::{Overview, Placement, Start};
+use crate::seam::Unsound;
 use crate::seam::{Charter, Epoch};
 use crate::{AccessOrder, AccessRefusal};
 
@@ -38,15 +39,6 @@ pub enum Order {
     Access(AccessOrder),
     /// Says that a server's disk was not restored before this start, so it need not wait for a dead voter.
     Vouch(ServerId, Start),
-}
-
-/// How far an order has come.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Progress {
-    /// It has been passed on, and may get lost.
-    Submitted,
-    /// The cluster will carry it through by itself.
-    Agreed,
 }
 
 /// Why an order will not be carried out.

@@ -7,8 +7,9 @@ use seamline_core::{Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::plan::are_same;
-use super::{Edition, Placement, Start, Unsound};
+use super::{Edition, Placement, Start};
 use crate::seam::Charter;
+use crate::seam::Unsound;
 
 /// What a server tells every other about itself, twice a second.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

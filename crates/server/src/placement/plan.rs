@@ -42,6 +42,15 @@ pub struct Placement {
     pub rulings: Rulings,
 }
 
+/// How far an operator's order has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It has been passed on, and may get lost.
+    Submitted,
+    /// The cluster will carry it through by itself.
+    Agreed,
+}
+
 impl Placement {
     /// What a configuration file amounts to.
     ///

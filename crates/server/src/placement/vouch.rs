@@ -16,18 +16,6 @@ use super::{OrderRefusal, Overview, Progress, Verdict};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Start(pub u64);
 
-/// Why nobody can vouch for a server's disk.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "each message is its variant's documentation")]
-pub enum Unsound {
-    #[error("it was emptied, or is new to the seam: start the missing voter, or see `force-seam`")]
-    Empty,
-    #[error("it was found damaged: start the missing voter, even with an empty disk, or see `force-seam`")]
-    Damaged,
-    #[error("the server is still catching up or copying a scope: try again when it has finished")]
-    Recovering,
-}
-
 /// What a vouch for one start of a server comes to. It is agreed once none of the server's seams is waiting.
 pub(super) fn verdict(server: ServerId, start: Start, overview: &Overview) -> Verdict {
     let standing = overview.present.get(&server).ok_or(OrderRefusal::Silent(server))?;

@@ -16,7 +16,6 @@ use std::ops::Range;
 pub(crate) use self::frame::Spot;
 use self::frame::{FRAME_BYTES, Found, HEADER_BYTES};
 use self::survey::Survey;
-use crate::Action;
 use crate::disk::{DiskError, Files, Result, Volume};
 
 /// Where a record is. Later records have greater places.
@@ -194,11 +193,11 @@ impl Records {
         self.durable
     }
 
-    /// The action that starts a sync, unless one is under way or none is needed.
-    pub fn start_sync(&mut self) -> Option<Action> {
+    /// The volume to sync, unless a sync is under way or none is needed.
+    pub fn start_sync(&mut self) -> Option<Volume> {
         (self.syncing.is_none() && self.durable < self.appended).then(|| {
             self.syncing = Some(self.appended);
-            Action::Sync(self.volume)
+            self.volume
         })
     }
 

@@ -13,7 +13,6 @@
 use seamline_core::{Dot, Edit, Group, Op, Scope, ServerId, WriterId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::Epoch;
 use super::decide::decided_value;
 use crate::FOUNDING_VERSION;
 use crate::disk::{Result, Volume};
@@ -25,6 +24,10 @@ pub(crate) const CHARTER_KEY: &str = "$seam";
 
 /// More decisions than a seam makes in ten years.
 const FORCED_LEAP: u64 = 1 << 36;
+
+/// Names one of a seam's sets of voters, later ones being greater. Each has a Raft group of its own, and ignores the others' messages.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
 
 /// The terms of one epoch of a seam.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

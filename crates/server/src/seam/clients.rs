@@ -8,8 +8,9 @@ use seamline_core::rights::{Claim, ClaimId, Refusal};
 
 use super::decide::Claimant;
 use super::message::Answer;
-use crate::event::Context;
-use crate::{Action, EnrolError, SessionId, Wait};
+use crate::context::Action;
+use crate::seam::Context;
+use crate::{EnrolError, SessionId, Wait};
 
 /// Who is waiting for an answer.
 pub(super) enum Client {
@@ -55,7 +56,7 @@ pub(super) fn reply(
             }
             (Client::Enrol(session), Some(Answer::Enrolled(is_theirs))) => {
                 let outcome = if is_theirs { Ok(()) } else { Err(EnrolError::TokenUsed) };
-                context.output.actions.push(Action::Enrolled(session, outcome));
+                context.actions.push(Action::Enrolled(session, outcome));
             }
             // A grant is answered by its right. Whatever else is left unanswered is safe to ask again.
             _ => {}

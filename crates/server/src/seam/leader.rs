@@ -13,8 +13,9 @@ use seamline_core::{Group, Moment, Row, Scope, ServerId, fail_point};
 
 use super::charter::{CHARTER_KEY, Charter};
 use super::decide::{Book, Draft, Outcome, Rows, Shelf};
-use super::message::{Answer, Answers, Epoch, Request};
+use super::message::{Answer, Answers, Request};
 use super::queue::{Queue, Sender};
+use crate::Epoch;
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(5);

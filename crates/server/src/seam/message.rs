@@ -6,6 +6,7 @@ use seamline_core::rights::{Claim, ClaimId, Enrolment, Refusal, Slice, StockErro
 use seamline_core::{DeviceId, Scope};
 use serde::{Deserialize, Serialize};
 
+use super::Epoch;
 use super::decide::{Claimant, Decree, Shelf};
 use super::raft::{RaftMessage, Recollection, StartId};
 
@@ -14,10 +15,6 @@ const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
 /// The same for a claim on a slice, which then goes on to the root.
 const SLICE_PATIENCE: Duration = Duration::from_millis(600);
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// Names one of a seam's sets of voters, later ones being greater. Each has a Raft group of its own, and ignores the others' messages.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch(pub u64);
 
 /// One message about one scope's seam.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,16 +27,15 @@ mod voter;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use charter::CHARTER_KEY;
-pub use charter::Charter;
-pub use message::Epoch;
+pub use charter::{Charter, Epoch};
 pub(crate) use message::SeamMessage;
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
     Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Refusal, Return, Slice,
     StockError, StockRequest,
 };
-use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
-pub use status::{SeamCondition, SeamStatus};
+use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, Topology, codec};
+pub use status::{SeamCondition, SeamStatus, Unsound};
 
 use self::clients::{Client, reply};
 use self::decide::{Claimant, Decree, check_claim};
@@ -47,12 +46,16 @@ use self::raft::{Memory, Recollection, StartId, TICK};
 pub(crate) use self::storage::with_rows;
 use self::storage::{GroupId, SeamLog};
 use self::voter::Voter;
+use crate::context::Action;
 use crate::disk::{DiskError, Files, Result};
-use crate::event::Context;
 use crate::lanes::Slowdown;
 use crate::placement::Atlas;
 use crate::state::Applied;
-use crate::{Action, EnrolError, SessionId, Settings, Unsound};
+use crate::{EnrolError, SessionId, Settings};
+
+pub(crate) type Context<'a> = crate::context::Context<'a, SeamMessage>;
+/// For what a session asks of the seams, which sends nothing to a peer until the next poll.
+type AnyContext<'a, Message> = crate::context::Context<'a, Message>;
 
 /// This server's part in every seam.
 pub(crate) struct Seams {
@@ -144,16 +147,17 @@ impl Seams {
         self.post.groups.push_back((group, bytes));
     }
 
-    pub fn on_claims(
+    pub fn on_claims<Message>(
         &mut self,
         session: SessionId,
         claimant: Claimant,
         claims: Vec<Claim>,
-        context: &mut Context,
+        context: &mut AnyContext<Message>,
     ) -> Result<()> {
         context.output.counters.claims += claims.len() as u64;
         for claim in claims {
-            let desk = check_claim(&claim).and(self.desk(claim.scope, context).ok_or(Refusal::UnknownItem));
+            let desk =
+                check_claim(&claim).and(self.desk(claim.scope, context.topology).ok_or(Refusal::UnknownItem));
             let desk = match desk {
                 Ok(desk) => desk,
                 Err(refusal) => {
@@ -180,21 +184,27 @@ impl Seams {
         Ok(())
     }
 
-    pub fn on_cancel(&mut self, scope: Scope, claimant: Claimant, before: ClaimId, context: &Context) {
-        if let Some(desk) = self.desk(scope, context) {
+    pub fn on_cancel<Message>(
+        &mut self,
+        scope: Scope,
+        claimant: Claimant,
+        before: ClaimId,
+        context: &AnyContext<Message>,
+    ) {
+        if let Some(desk) = self.desk(scope, context.topology) {
             desk.request(context.now, Client::Nobody, Request::Cancel(claimant, before));
         }
     }
 
-    pub fn on_stock(
+    pub fn on_stock<Message>(
         &mut self,
         session: SessionId,
         identity: &Identity,
         request: StockRequest,
-        context: &mut Context,
+        context: &mut AnyContext<Message>,
     ) {
         let id = request.id;
-        let error = match self.desk(request.scope, context) {
+        let error = match self.desk(request.scope, context.topology) {
             _ if !context.topology.permit(identity).permissions.change_stock => StockError::NotAnOperator,
             None => StockError::UnknownScope(request.scope),
             Some(desk) => {
@@ -206,16 +216,16 @@ impl Seams {
     }
 
     pub fn on_enrol(&mut self, session: SessionId, enrolment: Enrolment, context: &mut Context) {
-        match self.desk(enrolment.identity.home, context) {
+        match self.desk(enrolment.identity.home, context.topology) {
             Some(desk) => desk.request(context.now, Client::Enrol(session), Request::Enrol(enrolment)),
-            None => context.output.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
+            None => context.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
         }
     }
 
     /// Submits a decree to a scope's seam. It may be lost: watch the rows, and submit it again.
-    pub fn decree(&mut self, scope: Scope, decree: &Decree, context: &mut Context) {
-        let Some(docket) = self.desk(scope, context).map(Desk::take_docket) else { return };
-        for &voter in context.atlas.voters(scope) {
+    pub fn decree(&mut self, scope: Scope, decree: &Decree, atlas: &Atlas) {
+        let Some(docket) = self.desk(scope, atlas.topology()).map(Desk::take_docket) else { return };
+        for &voter in atlas.voters(scope) {
             self.post.send(voter, scope, Body::Requests(vec![(docket, Request::Decree(decree.clone()))]));
         }
     }
@@ -236,7 +246,7 @@ impl Seams {
                 }
             }
             Body::Answers(answers) => {
-                if let Some(desk) = self.desk(message.scope, context) {
+                if let Some(desk) = self.desk(message.scope, context.topology) {
                     desk.receive(context.now, from, answers);
                 }
             }
@@ -316,7 +326,9 @@ impl Seams {
         }
         let memories = self.voters.values().filter_map(|voter| Some((voter.group(), voter.memory()?)));
         let dormant = self.dormant.iter().map(|(&group, memory)| (group, memory));
-        context.output.actions.extend(self.log.poll(memories.chain(dormant))?);
+        if let Some(volume) = self.log.poll(memories.chain(dormant))? {
+            context.actions.push(Action::Sync(volume));
+        }
         Ok(due_at)
     }
 
@@ -364,24 +376,34 @@ impl Seams {
                 self.on_message(to, message, context);
                 was_local = true;
             } else {
-                context.tell_peer(to, message.into());
+                context.tell_peer(to, message);
             }
         }
         was_local
     }
 
-    fn claim(&mut self, client: Client, claimant: Claimant, claim: Claim, context: &Context) -> Result<()> {
-        let Some(desk) = self.desk(claim.scope, context) else { return Ok(()) };
+    fn claim<Message>(
+        &mut self,
+        client: Client,
+        claimant: Claimant,
+        claim: Claim,
+        context: &AnyContext<Message>,
+    ) -> Result<()> {
+        let Some(desk) = self.desk(claim.scope, context.topology) else { return Ok(()) };
         with_cut(context, claim.scope, |cut| desk.claim(context.now, client, claimant, claim, cut))
     }
 
-    fn desk(&mut self, scope: Scope, context: &Context) -> Option<&mut Desk<Client>> {
-        let exists = context.topology.scopes.contains_key(&scope);
+    fn desk(&mut self, scope: Scope, topology: &Topology) -> Option<&mut Desk<Client>> {
+        let exists = topology.scopes.contains_key(&scope);
         exists.then(|| self.desks.entry(scope).or_insert_with(|| Desk::new(self.seed)))
     }
 }
 
-fn with_cut<T>(context: &Context, scope: Scope, read: impl FnOnce(Option<Hosted<'_>>) -> T) -> Result<T> {
+fn with_cut<T, Message>(
+    context: &AnyContext<Message>,
+    scope: Scope,
+    read: impl FnOnce(Option<Hosted<'_>>) -> T,
+) -> Result<T> {
     let state = context.state;
     let Some(charter) = context.atlas.charters.get(&scope).filter(|_| state.hosts(scope)) else {
         return Ok(read(None));

@@ -37,3 +37,15 @@ pub enum SeamCondition {
     /// It makes the seam's decisions.
     Leading,
 }
+
+/// Why nobody can vouch for a server's disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Unsound {
+    #[error("it was emptied, or is new to the seam: start the missing voter, or see `force-seam`")]
+    Empty,
+    #[error("it was found damaged: start the missing voter, even with an empty disk, or see `force-seam`")]
+    Damaged,
+    #[error("the server is still catching up or copying a scope: try again when it has finished")]
+    Recovering,
+}

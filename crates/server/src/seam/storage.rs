@@ -13,9 +13,8 @@ use std::ops::ControlFlow;
 use seamline_core::{Row, Scope, Topology, codec};
 
 use super::decide::Rows;
-use super::message::Epoch;
 use super::raft::{Change, Memory};
-use crate::Action;
+use crate::Epoch;
 use crate::disk::{DiskError, Files, Result, Volume};
 use crate::records::Records;
 use crate::state::State;
@@ -76,7 +75,7 @@ impl SeamLog {
     pub fn poll<'a>(
         &mut self,
         memories: impl Iterator<Item = (GroupId, &'a Memory)>,
-    ) -> Result<Option<Action>> {
+    ) -> Result<Option<Volume>> {
         if self.rewriting.is_none() && self.records.bytes_from(0) >= self.rewrite_at_bytes {
             let file = self.records.start_file()?;
             for (group, memory) in memories {

@@ -12,13 +12,14 @@
 use seamline_core::{Group, Moment, Position, Scope, ServerId, codec, fail_point};
 
 use super::leader::Leader;
-use super::message::{Answers, Body, Epoch, VoterMessage};
+use super::message::{Answers, Body, VoterMessage};
 use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart, StartId};
 use super::storage::{GroupId, SeamLog, with_rows};
 use super::{Charter, Post, SeamCondition, SeamStatus};
+use crate::Epoch;
 use crate::disk::{Result, Volume};
-use crate::event::Context;
 use crate::lanes::Slowdown;
+use crate::seam::Context;
 
 /// A leader pauses while its cut lacks this many of its decisions, or this many bytes of them.
 const DECISIONS_IN_FLIGHT_MAX: usize = 128;

@@ -5,7 +5,7 @@ use seamline_core::{Identity, WriterId};
 
 use super::{Phase, Session, Sessions, Trouble};
 use crate::access::{Custody, Entitlement};
-use crate::event::Context;
+use crate::cuts::Context;
 use crate::{Presented, SessionId};
 
 impl Sessions {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use seamline_core::{DeviceId, Dot, Identity, WriterId};
 
-use crate::event::Context;
+use crate::cuts::Context;
 use crate::state::Applied;
 
 /// How many runs are remembered. Each opening of a device is one.

@@ -26,14 +26,16 @@ pub use self::contacts::{Contact, Presence};
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
 use crate::budget::{Budgets, Cost};
+use crate::context::Action;
+use crate::context::TICK_INTERVAL;
+use crate::cuts::Context;
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::disk::{self, DiskError};
-use crate::event::{Context, TICK_INTERVAL};
 use crate::lanes::Shedding;
 use crate::seam::Seams;
 use crate::seam::decide::Claimant;
 use crate::state::Applied;
-use crate::{Action, SessionId, Tuning};
+use crate::{SessionId, Tuning};
 
 const SILENCE_MAX: Duration = DEVICE_HEARTBEAT_INTERVAL.saturating_mul(3);
 
@@ -113,7 +115,7 @@ impl Sessions {
         }
     }
 
-    pub fn len(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.sessions.len()
     }
 
@@ -168,7 +170,7 @@ impl Sessions {
     pub fn dismiss(&mut self, id: SessionId, reason: Goodbye, context: &mut Context) {
         self.forget(id);
         context.tell_device(id, ToDevice::Goodbye(reason));
-        context.output.actions.push(Action::Close(id));
+        context.actions.push(Action::Close(id));
     }
 
     pub fn dismiss_all(&mut self, reason: &Goodbye, context: &mut Context) {
@@ -378,7 +380,7 @@ impl Sessions {
     }
 
     /// Notes what is going out, since any message does for a heartbeat, and a device pays for what it fetches.
-    pub fn on_sent(&mut self, actions: &[Action], now: Moment) {
+    pub fn on_sent<Message>(&mut self, actions: &[Action<Message>], now: Moment) {
         for action in actions {
             if let Action::Device(id, message) = action
                 && let Some(session) = self.sessions.get_mut(id)
@@ -403,7 +405,7 @@ impl Sessions {
         let mut silent = Vec::new();
         for (&id, session) in &mut self.sessions {
             if matches!(session.phase, Phase::Open(_)) && session.entitlement.take_renewal(context) {
-                context.output.actions.push(Action::Renew(id));
+                context.actions.push(Action::Renew(id));
             }
             if now - session.heard_at > SILENCE_MAX {
                 silent.push(id);
@@ -414,7 +416,7 @@ impl Sessions {
         }
         for id in silent {
             self.forget(id);
-            context.output.actions.push(Action::Close(id));
+            context.actions.push(Action::Close(id));
         }
         self.cuts.tick(context);
         self.allowances.tick(now);

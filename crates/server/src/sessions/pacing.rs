@@ -5,7 +5,7 @@ use seamline_core::protocol::{ToDevice, ToServer};
 
 use super::{Sessions, Trouble};
 use crate::budget::{Cost, SlowedDevice};
-use crate::event::Context;
+use crate::cuts::Context;
 use crate::seam::Seams;
 use crate::{SessionId, disk};
 

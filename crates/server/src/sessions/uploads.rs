@@ -17,7 +17,7 @@ use super::backlogs::{Backlogs, GROUPS_PER_TURN};
 use super::forgers::Forgers;
 use super::uses::Uses;
 use crate::access::{Clerk, Custody, Entitlement, check_creations};
-use crate::event::Context;
+use crate::cuts::Context;
 use crate::state::late_marker;
 use crate::{SessionId, Tuning, Wait};
 

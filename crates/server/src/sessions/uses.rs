@@ -14,8 +14,8 @@ use seamline_core::rights::{REFUND_PREFIX, RETURN_PREFIX, Return, Right};
 use seamline_core::{Edit, Identity, Op, Permit, Units, codec, fail_point};
 
 use super::Trouble;
+use crate::cuts::Context;
 use crate::disk::{Result as DiskResult, Volume};
-use crate::event::Context;
 use crate::state::may_be_lost;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.

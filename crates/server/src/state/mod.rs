@@ -15,6 +15,7 @@ mod namesakes;
 mod orphans;
 mod spare;
 mod spill;
+mod status;
 mod stored;
 mod uses;
 
@@ -39,9 +40,9 @@ use self::history::History;
 use self::kept::Kept;
 use self::large::Spills;
 use self::namesakes::Namesakes;
+pub use self::status::ScopeStatus;
 use crate::disk::{DiskError, Result, Store, Volume};
 use crate::frontier::Frontier;
-use crate::placement::Atlas;
 
 /// The seam's own books and a restore's notes come and go all the time. Nobody may watch them, so they leave no tombstones.
 pub(crate) const UNWATCHABLE_PREFIXES: [&str; 5] =
@@ -137,11 +138,11 @@ impl State {
     }
 
     /// The atlas that was last stored. It is no part of any cut.
-    pub fn atlas(&self) -> Result<Option<Atlas>> {
+    pub fn atlas<Atlas: serde::de::DeserializeOwned>(&self) -> Result<Option<Atlas>> {
         layout::load(&*self.store, layout::ATLAS)
     }
 
-    pub fn store_atlas(&mut self, atlas: &Atlas) -> Result<()> {
+    pub fn store_atlas(&mut self, atlas: &impl serde::Serialize) -> Result<()> {
         self.store.write(vec![(layout::ATLAS.into(), Some(codec::encode(atlas)))])
     }
 

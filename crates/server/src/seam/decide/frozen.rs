@@ -16,7 +16,6 @@ use seamline_core::{DeviceId, Incarnation, Scope, Units, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
-use crate::disk::Result;
 
 /// The row of each restored scope that holds its [`Restoration`].
 const RESTORATION_KEY: &str = "$restored";
@@ -51,7 +50,7 @@ impl Draft<'_> {
     }
 
     /// Closes an item's loans, and freezes all of it that is not known to be sold. The sites must go before the root.
-    pub fn freeze(&mut self, name: &str, spent_of: impl Fn(&Loan) -> Result<Units>) -> Result<()> {
+    pub fn freeze<E>(&mut self, name: &str, spent_of: impl Fn(&Loan) -> Result<Units, E>) -> Result<(), E> {
         let Some(item) = self.item(name).cloned() else { return Ok(()) };
         let mut frozen = &item.frozen | &item.free;
         let open = if item.open_loans > 0 { self.read_all::<Loan>(&Loan::open_prefix(name)) } else { vec![] };

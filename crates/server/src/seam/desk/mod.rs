@@ -18,7 +18,8 @@ use seamline_core::{HolderId, Moment, ServerId, codec};
 pub(super) use self::belief::Hosted;
 use self::filter::{Filter, Triage};
 use super::decide::{Claimant, Seatings};
-use super::message::{Answer, Answers, Docket, Epoch, Request};
+use super::message::{Answer, Answers, Docket, Request};
+use crate::Epoch;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Before a request is first sent again. Each further wait is longer by all the waiting so far, because a leader

@@ -24,8 +24,8 @@ use std::collections::BTreeMap;
 use seamline_core::{ServerId, fail_point};
 use serde::{Deserialize, Serialize};
 
+use super::super::Unsound;
 use super::Memory;
-use crate::Unsound;
 
 /// Drawn at random each time a voter starts, so that it cannot take an old answer or vote for a new one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
