@@ -50,7 +50,7 @@ The restored data is in no log. A position that stands for it lies below the flo
 We expected these to be merely odd to look at. They can make hosts diverge: a write and its replacement may be in two outboxes, and without the lost lanes
 nothing orders them. We considered renaming the backup's versions so that late groups could replace only those, which breaks a device's own overwrites
 across restarts; and a set of barred dots in every row, which all clusters would pay for. Instead a restored cluster keeps
-[notes](../crates/server/src/state/orphans.rs) of versions that were replaced before they came. That costs it one more read for each group and scope, for good.
+[notes](../crates/store/src/state/orphans.rs) of versions that were replaced before they came. That costs it one more read for each group and scope, for good.
 
 A restored cluster also trusts devices a little more, for good: a spend may name a right that is unknown. That lets nobody be granted a unit twice.
 
@@ -66,7 +66,7 @@ Either the two uploads are put in order, or they commute. Only the last of these
 - *A fence.* Before taking a skip, a host writes that the gap is closed, and waits for every host of that home. We wrote here that this looked right. It is not: the gap's groups may be in a dead lane
   that only some other server holds, or on a host that was since removed. So it must wait for every server, and one dead server would hold up every outbox.
 - *The seam allots each copy its numbers.* Then edits with no stock limit wait for consensus.
-- **[Late groups](../crates/server/src/state/late.rs) commute.** We had dismissed this, because group 5 would replace what 43 wrote. That takes only one more number for each key that a late group writes, and one for each group in place
+- **[Late groups](../crates/store/src/state/late.rs) commute.** We had dismissed this, because group 5 would replace what 43 wrote. That takes only one more number for each key that a late group writes, and one for each group in place
   of the writer's mark. Both fit in the table of marks, so copying, backups and digests needed no change.
 
 The cost is a mark for each late group and key, for good: some 2 million for a site that was four hours offline at the restore. It would grow without end for a gateway that ran on through the restore, so a device that hears of one

@@ -32,7 +32,7 @@ We expected to have to keep the root's loans on its voters. The profile did not 
 - **The worst site.** Its servers' machines lost several times as much CPU to the hypervisor as most, and fell behind in the last 100 s. A typical site had a p50 of 70 ms and a p99 of 320 to 550 ms.
   That is still a miss. A claim on the root takes 250 ms from a far region, and once an item's slices are gathered all its claims go there. We reasoned about dealing such an item to the end,
   and estimated that over 1% of sales would still reach the root. It was not built.
-- **Every server stopped for 120 ms about every 15 s,** to move a [layer's](../crates/server/src/storage/layer.rs) heap. That is fixed, and not yet measured at this size.
+- **Every server stopped for 120 ms about every 15 s,** to move a [layer's](../crates/store/src/storage/layer.rs) heap. That is fixed, and not yet measured at this size.
 - **Losers.** Each refunded seat parked every claim for a round trip. A desk now parks no more than there are seats. Not yet measured at this size either.
 - **False refusals.** Nine in ten of those in trade came while two sites were cut off with best-sellers' last units, which were then rightly "held by others". We think that the lab misses a grant
   that was on its way to such a till, since it asks the till what it holds. One such unit makes every refusal of the item false. We did not prove that, or change the lab.
@@ -76,7 +76,7 @@ At one server's share of a flash sale, 8,350 requests a second, its main thread 
 No promise was broken, and no unit leaked. But **one region fell two minutes behind**: the worst site's p99 was 115 s. [The benchmarks](../docs/benchmarks.md#at-full-size) have the other figures.
 
 The servers' logs tell some of it. The busiest server was killed at 170 s, and its two neighbours took its devices. When it came back at 210 s they also fed its catch-up, which took 37 s, and from then on they logged five to nine
-slow turns a second. At the very second that it began to serve, **both found themselves [limping](../crates/server/src/lanes/limp.rs) beside it, and sent their devices away.** It was brisk only because it had none.
+slow turns a second. At the very second that it began to serve, **both found themselves [limping](../crates/log/src/limp.rs) beside it, and sent their devices away.** It was brisk only because it had none.
 Its last slow turns came two minutes later, which is the p99.
 
 We have not proved that this was the cause, and have changed nothing, since we could not measure a change at this size. The next things to try are to count a neighbour as brisk only once it has served for a while, and to send away

@@ -17,7 +17,7 @@ The options were only reasoned about, except the last.
 - **An ordinary removal.** It leaves the usage behind, and a concurrent recall would bring the right back with all its units unsold.
 - **A retirement that leaves only the alarm.** Chosen. The lender emits it in the decision that frees the last unit, so it costs no message of its own.
 
-It needed [some more rules](../crates/server/src/state/uses.rs):
+It needed [some more rules](../crates/store/src/state/uses.rs):
 
 | what can come after a retirement | what happens |
 | --- | --- |

@@ -13,11 +13,11 @@ at the same time on the same cores. They are fit to choose by, not to quote.
 | change | before | after | how measured |
 | --- | --- | --- | --- |
 | The four below, together | 217, 256 us | 195, 234 us | 3 servers, 8,000 sales/s. The profiler was on the later build only, which counts against it. |
-| [A layer](../crates/server/src/storage/layer.rs) over RocksDB, filed in key order by another thread | 35% | about 23% | The store's share of the profile, on the state machine's thread |
+| [A layer](../crates/store/src/storage/layer.rs) over RocksDB, filed in key order by another thread | 35% | about 23% | The store's share of the profile, on the state machine's thread |
 | Decoding only the groups for hosted scopes, and not reading a fresh batch back | | | Not measured alone. Otherwise each of 30 servers decodes every sale. |
 | Buffered appends to the logs | | | Not measured alone. It was a system call for every batch of every lane. |
 | Devices' messages gather for up to 2 ms on a busy server | | | Not measured alone |
-| [Bundles](../crates/server/src/lanes/spread.rs) for peers outside a server's circle | 1,850, 2,109 us | 1,668, 1,777 us | 18 servers, 3,600 sales/s. Tap-to-gate p99 went from 45 and 41 ms to 46 and 42. |
+| [Bundles](../crates/log/src/spread.rs) for peers outside a server's circle | 1,850, 2,109 us | 1,668, 1,777 us | 18 servers, 3,600 sales/s. Tap-to-gate p99 went from 45 and 41 ms to 46 and 42. |
 
 Asking only two peers to acknowledge came with the bundles, and is in both columns. Before it, every server of a region synced for every batch.
 

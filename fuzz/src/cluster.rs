@@ -9,7 +9,7 @@ use seamline_core::{
     DeviceId, Identity, Incarnation, Issuance, Moment, Role, Scope, ServerId, ServerInfo, Topology,
 };
 use seamline_device::{Spend, Witness};
-use seamline_server::disk::Result;
+use seamline_store::disk::Result;
 use seamline_server::{
     Action, Event, FOUNDING_VERSION, PeerMessage, Presented, Server, SessionId, Settings, Tuning,
 };

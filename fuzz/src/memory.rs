@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use seamline_device::{Record, Storage, StorageError, WriteBatch};
-use seamline_server::disk::{Disk, Files, Result, Snapshot, Store, Visit};
+use seamline_store::disk::{Disk, Files, Result, Snapshot, Store, Visit};
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 pub type Log = BTreeMap<u64, Vec<u8>>;

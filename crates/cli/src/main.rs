@@ -30,6 +30,10 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Warnings from everything, and from a server's parts also what an operator may want to look up afterwards.
+const LOG_FILTER_DEFAULT: &str = "warn,seamline_cluster=info,seamline_control=info,seamline_escrow=info,seamline_log=info,\
+    seamline_seam=info,seamline_server=info,seamline_store=info,seamline_sync=info";
+
 /// An offline-first replicated store that never oversells.
 #[derive(Parser)]
 #[command(name = "seamline", version)]
@@ -101,8 +105,7 @@ fn main() -> ExitCode {
 
 /// Standard output is kept for answers, which other programs read.
 fn log_to_standard_error(as_json: bool) {
-    let filter =
-        EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| "warn,seamline_server=info".into());
+    let filter = EnvFilter::try_from_env("SEAMLINE_LOG").unwrap_or_else(|_| LOG_FILTER_DEFAULT.into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     if as_json {
         log.json().flatten_event(true).init()

@@ -1,11 +1,11 @@
 //! What passes over an operator's connection, or an observer's.
 
+use seamline_control::{BackupAnswer, BackupRequest, Order, Overview, Verdict};
 use seamline_core::Scope;
+use seamline_sync::{DeviceAnswer, DeviceCall};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    BackupAnswer, BackupRequest, DeviceAnswer, DeviceCall, Finding, Inquiry, Order, Overview, Status, Verdict,
-};
+use crate::{Finding, Inquiry, Status};
 
 /// What an operator says to a server.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,11 +1,13 @@
 //! What goes into a [`crate::Server`], and what comes out.
 
+use seamline_cluster::SessionId;
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::Enrolment;
 use seamline_core::{Identity, ServerId};
+use seamline_store::disk::Volume;
+use seamline_sync::Presented;
 
-use crate::disk::Volume;
-use crate::{PeerMessage, Presented, SessionId};
+use crate::PeerMessage;
 
 /// Something that happened to a server.
 #[derive(Debug)]
@@ -26,4 +28,4 @@ pub enum Event {
 }
 
 /// Something that a server wants done.
-pub type Action = crate::context::Action<PeerMessage>;
+pub type Action = seamline_cluster::Action<PeerMessage>;

@@ -4,13 +4,13 @@
 
 use std::ops::ControlFlow;
 
+use seamline_control::Overview;
 use seamline_core::protocol::{Page, Read};
 use seamline_core::{Row, Scope};
+use seamline_store::State;
+use seamline_store::disk::Result;
+use seamline_sync::Contact;
 use serde::{Deserialize, Serialize};
-
-use crate::disk::Result;
-use crate::state::State;
-use crate::{Contact, Overview};
 
 /// How many rows one [`Search`] looks at, which takes a millisecond or two.
 pub const SEARCH_ROWS_MAX: usize = 4096;

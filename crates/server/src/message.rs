@@ -1,12 +1,10 @@
 //! What servers say to each other.
 
+use seamline_control::{CopyMessage, PlacementMessage};
+use seamline_log::LaneMessage;
+use seamline_seam::SeamMessage;
+use seamline_sync::ReadMessage;
 use serde::{Deserialize, Serialize};
-
-use crate::cuts::ReadMessage;
-use crate::keeping::CopyMessage;
-use crate::lanes::LaneMessage;
-use crate::placement::PlacementMessage;
-use crate::seam::SeamMessage;
 
 /// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
 #[derive(Debug, Clone)]

@@ -1,24 +1,22 @@
 //! The server's parts, wired together.
 
+use seamline_cluster::{
+    ClusterMap, Context, Output, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
+};
+use seamline_control::{
+    BackupAnswer, BackupRequest, Backups, CopyMessage, Order, Overview, PlacementMessage, Placing, Retention,
+    Verdict, genesis, has_news, next_step,
+};
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology, fail_point};
+use seamline_log::{Condition, Lanes};
+use seamline_seam::{Seams, Unsound};
+use seamline_store::disk::{Disk, DiskError, Result, Volume};
+use seamline_store::{Frontier, State};
+use seamline_sync::{DeviceAnswer, DeviceCall, DeviceRefusal, Sessions, read_page};
 
-use crate::backup::{Backups, genesis};
-use crate::context::{Context, Output, TICK_INTERVAL};
-use crate::cuts::read_page;
-use crate::disk::{Disk, DiskError, Result, Volume};
-use crate::frontier::Frontier;
-use crate::keeping::{CopyMessage, Keeping};
-use crate::lanes::Lanes;
 use crate::message::Topic;
-use crate::placement::{Atlas, PlacementMessage, Placing, has_news, next_step};
-use crate::seam::Seams;
-use crate::sessions::Sessions;
-use crate::state::State;
-use crate::{
-    Action, BackupAnswer, BackupRequest, Condition, DeviceAnswer, DeviceCall, DeviceRefusal, Event, Finding,
-    Inquiry, Order, Overview, Phase, Probe, SessionId, Settings, Status, Tuning, Unsound, Verdict,
-};
+use crate::{Action, Event, Finding, Inquiry, Status};
 
 /// A busy server's batches take this many times less from devices. The excess has to wait somewhere, and in a batch it
 /// would lengthen every host's turns, and with them each acknowledgement, claim and heartbeat.
@@ -30,15 +28,15 @@ const BUSY_BATCH_DIVISOR: usize = 4;
 /// an error it must be dropped. It may then be started again from its disk.
 pub struct Server {
     id: ServerId,
-    atlas: Atlas,
-    /// The scopes that the atlas gives this server.
+    cluster_map: ClusterMap,
+    /// The scopes that the cluster map gives this server.
     kept: Vec<Scope>,
     tuning: Tuning,
     state: State,
     lanes: Lanes,
     sessions: Sessions,
     seams: Seams,
-    keeping: Keeping,
+    retention: Retention,
     placing: Placing,
     backups: Backups,
     /// What the start found in the logs.
@@ -54,8 +52,8 @@ macro_rules! context {
         Context {
             now: $now,
             me: $server.id,
-            atlas: &$server.atlas,
-            topology: $server.atlas.topology(),
+            cluster_map: &$server.cluster_map,
+            topology: $server.cluster_map.topology(),
             state: &$server.state,
             actions: &mut $server.actions,
             output: &mut $server.output,
@@ -67,18 +65,18 @@ impl Server {
     /// Recovers whatever the disk holds, and opens a new lane.
     pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
         let state = State::open(disk.state, settings.tuning.tombstones)?;
-        let atlas = Atlas::open(&state, settings.topology.clone())?;
-        let seams = Seams::open(&settings, &atlas, disk.seams, now)?;
+        let cluster_map = ClusterMap::open(&state, settings.topology.clone())?;
+        let seams = Seams::open(&settings, &cluster_map, disk.seams, now)?;
         let Settings { id, topology, seed, tuning, found: _ } = settings;
-        let keeping = Keeping::new(&state, topology.root, tuning.clone(), now)?;
+        let retention = Retention::new(&state, topology.root, tuning.clone(), now)?;
         let nonce =
             if fail_point!("lane-id-from-disk") { disk.lanes.list()?.pop().unwrap_or(0) } else { seed };
         let lane = LaneId { server: id, nonce };
         let lanes = Lanes::open(lane, disk.lanes, &state, tuning.clone(), now)?;
         let mut server = Self {
             id,
-            kept: atlas.kept_by(id),
-            atlas,
+            kept: cluster_map.kept_by(id),
+            cluster_map,
             state,
             lanes,
             sessions: Sessions::new(lane, &tuning),
@@ -86,7 +84,7 @@ impl Server {
             actions: Vec::new(),
             output: Output::default(),
             tick_at: now,
-            keeping,
+            retention,
             backups: Backups::default(),
             damage: Vec::new(),
             placing: Placing::new(seed, now),
@@ -97,7 +95,7 @@ impl Server {
             server.lanes.skip_to(&[genesis(topology.incarnation)].into_iter().collect())?;
         }
         server.damage = server.lanes.damage(&server.state).into_iter().chain(server.seams.damage()).collect();
-        // A crash can come between a cut and the atlas that follows it, and no peer need know better.
+        // A crash can come between a cut and the cluster map that follows it, and no peer need know better.
         server.learn(None, now)?;
         server.keep(now)?;
         Ok(server)
@@ -139,28 +137,30 @@ impl Server {
             }
             Event::Peer(from, message) => match message.0 {
                 // A server whose disk and configuration are both old may know none of today's members.
-                Topic::Placement(PlacementMessage::Atlas(atlas)) => self.learn(Some(*atlas), now)?,
+                Topic::Placement(PlacementMessage::ClusterMap(cluster_map)) => {
+                    self.learn(Some(*cluster_map), now)?
+                }
                 Topic::Placement(PlacementMessage::Report(standing)) => {
                     self.placing.on_report(from, standing, &mut context!(self, now))
                 }
-                _ if !self.atlas.knows(from) => {}
+                _ if !self.cluster_map.knows(from) => {}
                 Topic::Placement(PlacementMessage::Vouch(start)) => {
                     self.placing.on_vouch(start, &mut self.seams)
                 }
                 Topic::Lanes(message) => self.lanes.on_message(from, message, &mut context!(self, now))?,
                 Topic::Seam(message) => self.seams.on_message(from, message, &context!(self, now)),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
-                    self.keeping.on_ask(from, scope, ask, &mut context!(self, now))
+                    self.retention.on_ask(from, scope, ask, &mut context!(self, now))
                 }
                 Topic::Copies(message) => {
-                    let is_done = self.keeping.on_answer(from, message, &mut self.state, now)?;
+                    let is_done = self.retention.on_answer(from, message, &mut self.state, now)?;
                     self.output.counters.scopes_copied += u64::from(is_done);
                 }
                 Topic::Reads(message) => self.sessions.on_read_message(from, message, now),
             },
             Event::Synced(Volume::Lanes) => self.lanes.on_synced(&mut context!(self, now)),
             Event::Synced(Volume::Seams) => self.seams.on_synced()?,
-            Event::Synced(Volume::State) => self.keeping.on_checkpoint(),
+            Event::Synced(Volume::State) => self.retention.on_checkpoint(),
         }
         Ok(())
     }
@@ -169,7 +169,7 @@ impl Server {
     /// if no event comes first. That may be `now`.
     pub fn poll(&mut self, now: Moment) -> Result<(Vec<Action>, Moment)> {
         self.output.probe.enter(Phase::Upkeep);
-        let keeping_at = self.keep(now)?;
+        let retention_at = self.keep(now)?;
         let stepped = self.apply_step(now)?;
         if self.tick_at <= now {
             self.output.probe.enter(Phase::Upkeep);
@@ -188,7 +188,7 @@ impl Server {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
             let divisor = if self.lanes.is_busy() { BUSY_BATCH_DIVISOR } else { 1 };
             groups.extend(self.sessions.take_groups(self.tuning.batch_bytes.div_ceil(divisor), now));
-            let position = self.lanes.seal(groups, self.keeping.floor(), &mut context!(self, now))?;
+            let position = self.lanes.seal(groups, self.retention.floor(), &mut context!(self, now))?;
             self.sessions.on_sealed(position);
         }
         let lanes_at = self.lanes.poll(&mut context!(self, now))?;
@@ -196,14 +196,21 @@ impl Server {
         self.output.probe.enter(Phase::Send);
         let actions = std::mem::take(&mut self.actions);
         self.sessions.on_sent(&actions, now);
-        let wishes =
-            [stepped.then_some(now), keeping_at, held_at, cuts_at, Some(seams_at), lanes_at, self.seal_at()];
+        let wishes = [
+            stepped.then_some(now),
+            retention_at,
+            held_at,
+            cuts_at,
+            Some(seams_at),
+            lanes_at,
+            self.seal_at(),
+        ];
         Ok((actions, wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now)))
     }
 
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
-        let checkpoints = self.keeping.checkpoints(&self.lanes, &context!(self, now));
+        let checkpoints = self.retention.checkpoints(&self.lanes, &context!(self, now));
         let verdict =
             self.placing.on_order(order, &checkpoints, &mut self.seams, &mut context!(self, now))?;
         Ok((verdict, self.placing.overview(&context!(self, now))))
@@ -249,20 +256,20 @@ impl Server {
         })
     }
 
-    /// Follows any later placement or charter that is in another server's atlas, or else in the latest cut.
-    fn learn(&mut self, heard: Option<Atlas>, now: Moment) -> Result<()> {
+    /// Follows any later placement or charter that is in another server's cluster map, or else in the latest cut.
+    fn learn(&mut self, heard: Option<ClusterMap>, now: Moment) -> Result<()> {
         let version = self.topology().version;
         let has_changed = match heard {
-            Some(atlas) => self.atlas.merge(atlas),
+            Some(cluster_map) => self.cluster_map.merge(cluster_map),
             None => {
-                self.keeping.read_mandate(&self.state, self.atlas.topology().root)?;
-                self.atlas.read_cut(&self.state)?
+                self.retention.read_mandate(&self.state, self.cluster_map.topology().root)?;
+                self.cluster_map.read_cut(&self.state)?
             }
         };
         if has_changed {
-            self.state.store_atlas(&self.atlas)?;
-            self.kept = self.atlas.kept_by(self.id);
-            self.seams.follow(self.id, &self.atlas);
+            self.state.store_cluster_map(&self.cluster_map)?;
+            self.kept = self.cluster_map.kept_by(self.id);
+            self.seams.follow(self.id, &self.cluster_map);
         }
         if self.topology().version != version {
             self.sessions.on_topology(&mut context!(self, now));
@@ -276,14 +283,14 @@ impl Server {
     /// Works towards hosting the scopes that this server should, and no others.
     fn keep(&mut self, now: Moment) -> Result<Option<Moment>> {
         let progress =
-            self.keeping.advance(&self.kept, &self.atlas, &mut self.lanes, &mut self.state, now)?;
+            self.retention.advance(&self.kept, &self.cluster_map, &mut self.lanes, &mut self.state, now)?;
         if progress.has_dropped {
             self.sessions.dismiss_homeless(&mut context!(self, now));
         }
         if progress.has_gained {
             self.learn(None, now)?;
         }
-        let copy_at = self.keeping.poll(&self.lanes, &mut context!(self, now))?;
+        let copy_at = self.retention.poll(&self.lanes, &mut context!(self, now))?;
         Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 
@@ -299,7 +306,7 @@ impl Server {
             tracing::error!(%scope, %dot, "alarm: a device has given one name to two groups");
             self.output.counters.digests_differed += 1;
         }
-        self.keeping.on_cut(&applied, self.atlas.topology().root)?;
+        self.retention.on_cut(&applied, self.cluster_map.topology().root)?;
         self.seams.on_cut(&applied, now);
         self.output.probe.enter(Phase::Cuts);
         self.sessions.on_cut(&applied, &mut context!(self, now))?;
@@ -318,7 +325,12 @@ impl Server {
     fn tick(&mut self, now: Moment) -> Result<()> {
         let delay = now - std::mem::replace(&mut self.tick_at, now + TICK_INTERVAL);
         self.output.awaited = Frontier::default();
-        self.lanes.tick(delay, self.keeping.checkpoint(), self.keeping.floor(), &mut context!(self, now))?;
+        self.lanes.tick(
+            delay,
+            self.retention.checkpoint(),
+            self.retention.floor(),
+            &mut context!(self, now),
+        )?;
         self.seams.slowdown = self.lanes.slowdown();
         if let Some(reason) = self.unfitness() {
             self.sessions.dismiss_all(&reason, &mut context!(self, now));
@@ -330,7 +342,7 @@ impl Server {
             self.sessions.reassure(&mut context!(self, now));
         }
         self.sessions.tick(&mut context!(self, now))?;
-        self.keeping.tick(
+        self.retention.tick(
             &mut self.lanes,
             &mut self.state,
             &mut self.output.counters,
@@ -338,7 +350,7 @@ impl Server {
             now,
         )?;
         if self.sessions.clerk().note.is_none() {
-            self.sessions.clerk().note = self.keeping.mend(&self.lanes, &context!(self, now))?;
+            self.sessions.clerk().note = self.retention.mend(&self.lanes, &context!(self, now))?;
         }
         self.govern(now)
     }
@@ -350,12 +362,12 @@ impl Server {
         let overview = self.placing.tick(is_serving, unsound, &mut self.seams, &mut context!(self, now))?;
         self.lanes.follow(overview.leader(root), &mut context!(self, now));
         if self.seams.leads(root) {
-            let checkpoints = self.keeping.checkpoints(&self.lanes, &context!(self, now));
-            let step = next_step(&overview, self.keeping.floor(), &checkpoints, &mut context!(self, now))?;
+            let checkpoints = self.retention.checkpoints(&self.lanes, &context!(self, now));
+            let step = next_step(&overview, self.retention.floor(), &checkpoints, &mut context!(self, now))?;
             if let Some(decree) =
-                step.or_else(|| self.keeping.raise_floor(&self.lanes, &mut context!(self, now)))
+                step.or_else(|| self.retention.raise_floor(&self.lanes, &mut context!(self, now)))
             {
-                self.seams.decree(root, &decree, &self.atlas);
+                self.seams.decree(root, &decree, &self.cluster_map);
             }
         }
         Ok(())
@@ -366,7 +378,7 @@ impl Server {
         if !self.damage.is_empty() {
             return Some(Unsound::Damaged);
         }
-        let is_whole = self.unfitness().is_none() && self.keeping.is_whole(self.id, &self.atlas);
+        let is_whole = self.unfitness().is_none() && self.retention.is_whole(self.id, &self.cluster_map);
         (!is_whole).then_some(Unsound::Recovering)
     }
 
@@ -382,12 +394,15 @@ impl Server {
 
     /// The cluster as this server knows it.
     pub fn topology(&self) -> &Topology {
-        self.atlas.topology()
+        self.cluster_map.topology()
     }
 
     /// The servers that it may send to, with their addresses.
     pub fn peers(&self) -> impl Iterator<Item = (ServerId, &str)> {
-        self.atlas.participants().chain(self.placing.visitors(&self.atlas)).filter(|(id, _)| *id != self.id)
+        self.cluster_map
+            .participants()
+            .chain(self.placing.visitors(&self.cluster_map))
+            .filter(|(id, _)| *id != self.id)
     }
 
     /// How the server is doing.
@@ -397,12 +412,12 @@ impl Server {
             id: self.id,
             condition: self.lanes.condition(),
             repaired: peers().all(|peer| self.lanes.has_caught_up_with(peer))
-                && self.keeping.is_whole(self.id, &self.atlas)
+                && self.retention.is_whole(self.id, &self.cluster_map)
                 && self.seams.have_rejoined(),
             cut: self.state.position().map(|position| position.to_string()),
             scopes: self.state.statuses().collect(),
             placement: self.topology().version,
-            floor: self.keeping.floor().edition.number,
+            floor: self.retention.floor().edition.number,
             lanes: self.state.frontier().positions().count(),
             sessions: self.sessions.count(),
             slowed: self.sessions.slowed(),

@@ -1,9 +1,12 @@
 //! A server's account of itself, for operators.
 
+use seamline_cluster::Counters;
 use seamline_core::{Identity, ServerId};
+use seamline_log::{Condition, PeerStatus};
+use seamline_seam::SeamStatus;
+use seamline_store::ScopeStatus;
+use seamline_sync::SlowedDevice;
 use serde::{Deserialize, Serialize};
-
-use crate::{Condition, Counters, PeerStatus, ScopeStatus, SeamStatus, SlowedDevice};
 
 /// How a server is doing.
 #[derive(Debug, Clone, Serialize, Deserialize)]

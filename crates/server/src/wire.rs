@@ -7,10 +7,10 @@
 
 use seamline_core::codec::{self, Malformed};
 use seamline_core::{LaneId, Position};
+use seamline_log::{Batch, Contents, LaneMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::PeerMessage;
-use crate::lanes::{Batch, Contents, LaneMessage};
 use crate::message::Topic;
 
 /// Beyond this, both ends start a new table. Only a connection that outlives many restarts gets here.
@@ -172,7 +172,7 @@ mod tests {
     use seamline_core::ServerId;
 
     use super::*;
-    use crate::frontier::Frontier;
+    use seamline_store::Frontier;
 
     fn position(lane: u16, number: u64) -> Position {
         Position { lane: LaneId { server: ServerId(lane % 7), nonce: lane.into() }, number }

@@ -12,7 +12,7 @@ use seamline_core::rights::{
     Want,
 };
 use seamline_core::{HolderId, LifeId, Row, Scope, WriterId};
-use seamline_server::decide::{Book, Claimant, Draft, MemoryCut, Rows};
+use seamline_escrow::{Book, Claimant, Draft, MemoryCut, Rows};
 use seamline_server::{Finding, Inquiry};
 
 use super::Target;

@@ -118,7 +118,7 @@ fn peers(input: &[u8]) {
                 }
             }
         }
-        seamline_server::disk::Result::Ok(())
+        seamline_store::disk::Result::Ok(())
     };
     batches.into_iter().try_for_each(deliver).ok();
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use seamline_core::codec::{FORMAT, decode, encode};
 use seamline_core::protocol::Read;
 use seamline_core::{ServerId, ServerInfo};
-use seamline_server::disk::Result;
+use seamline_store::disk::Result;
 use seamline_server::{
     Backup, Course, DeviceCall, DiskReport, Inquiry, OperatorAnswer, OperatorCall, Order, Search, SessionId,
     Sieve,

@@ -6,8 +6,8 @@ use std::mem;
 use seamline_core::protocol::RequestId;
 use seamline_core::rights::*;
 use seamline_core::{DeviceId, Dot, Edit, Group, HolderId, LifeId, Op, Row, Scope, codec};
+use seamline_escrow::{Book, Claimant, Draft, Outcome, Rows};
 use seamline_lab::world::{DeviceIndex, Line, ROOT, World};
-use seamline_server::decide::{Book, Claimant, Draft, Outcome, Rows};
 
 use crate::{Agenda, Event, Input};
 

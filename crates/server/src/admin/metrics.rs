@@ -2,10 +2,10 @@
 
 use prometheus::core::Collector;
 use prometheus::{GaugeVec, IntCounter, Opts, Registry, Result, TextEncoder};
+use seamline_seam::{SeamCondition, SeamStatus};
 
 use super::Report;
 use crate::shell::Meters;
-use crate::{SeamCondition, SeamStatus};
 
 pub(super) fn render(
     Report { serving, status, disk, traffic, longest_turn_cpu_us }: &Report,

@@ -21,6 +21,7 @@ use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+pub use login::{Logins, Secrets};
 use seamline_core::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -28,11 +29,9 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use self::login::Door;
-pub use self::login::{Logins, Secrets};
-use crate::DiskReport;
 use crate::net::http;
 use crate::shell::{Inbox, Input, Meters};
-use crate::{Status, Traffic};
+use crate::{DiskReport, Status, Traffic};
 
 /// Of operators and monitors, and as many again of strangers.
 const CONNECTIONS_MAX: usize = 128;

@@ -7,19 +7,21 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use seamline_cluster::SessionId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Goodbye, ToDevice, ToServer};
 use seamline_link::{
     Admission, Application, DeviceCertificate, EnrolRefusal, Link, LinkError, Receiver, Sender,
     ServerIdentity, unix_seconds,
 };
+use seamline_sync::Presented;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::lobby::Place;
 use super::outlet;
+use crate::Event;
 use crate::shell::{Inbox, Input};
-use crate::{Event, Presented, SessionId};
 
 /// The state machine keeps only a few messages in flight to a device, so this is a backstop.
 const QUEUED_BYTES_MAX: usize = FRAME_BYTES_MAX;

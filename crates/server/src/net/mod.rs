@@ -13,17 +13,17 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+pub(crate) use devices::Reply;
 use nix::sys::resource::{Resource, getrlimit};
+pub(crate) use peers::PeerLinks;
+use seamline_cluster::SessionId;
 use seamline_core::Topology;
 use seamline_link::{Acceptor, Caller, Link, ServerIdentity};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
-pub(crate) use self::devices::Reply;
 use self::lobby::{Lobby, Place};
-pub(crate) use self::peers::PeerLinks;
 use crate::OperatorCall;
-use crate::SessionId;
 use crate::shell::Inbox;
 
 /// Room for all of a site's devices to call at once.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use seamline_cluster::SessionId;
 use seamline_link::Link;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::shell::{Inbox, Input};
-use crate::{OperatorAnswer, OperatorCall, SessionId};
+use crate::{OperatorAnswer, OperatorCall};
 
 /// The largest call names a position in every lane that there has ever been.
 const CALL_BYTES_MAX: usize = 4 << 20;

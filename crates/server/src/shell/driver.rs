@@ -5,18 +5,21 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use seamline_cluster::{EnrolError, Phase, SessionId};
 use seamline_core::Moment;
 use seamline_core::protocol::ToDevice;
 use seamline_link::EnrolRefusal;
+use seamline_log::Condition;
+use seamline_store::disk::{Result, Volume};
 
+use super::Meters;
 use super::inbox::{Input, Inputs};
 use super::recovery::{self, Recovery};
 use super::turns::Turns;
-use super::{Meters, OperatorAnswer, OperatorCall};
 use crate::admin::Report;
-use crate::disk::{Result, Volume};
+use crate::calls::{OperatorAnswer, OperatorCall};
 use crate::net::{PeerLinks, Reply};
-use crate::{Action, Condition, EnrolError, Event, Phase, Server, SessionId};
+use crate::{Action, Event, Server};
 
 /// A turn or a log's sync that takes longer than this shows in tap-to-gate times, so it is logged.
 pub(super) const SLOW_TURN: Duration = Duration::from_millis(50);

@@ -14,16 +14,18 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use prometheus::Histogram;
+use seamline_cluster::SessionId;
 use seamline_core::ServerId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_store::disk::DiskError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::Meters;
 use super::driver::Clock;
-use super::{Meters, OperatorAnswer, OperatorCall};
 use crate::admin::Report;
-use crate::disk::DiskError;
+use crate::calls::{OperatorAnswer, OperatorCall};
 use crate::net::Reply;
-use crate::{Event, PeerMessage, SessionId};
+use crate::{Event, PeerMessage};
 
 /// What a message costs besides its bytes, so that tiny ones are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
@@ -172,7 +174,7 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Volume;
+    use seamline_store::disk::Volume;
 
     #[tokio::test]
     async fn a_flood_from_devices_is_held_back_and_overtaken() {

@@ -9,10 +9,9 @@ use std::time::Duration;
 use nix::time::{ClockId, clock_gettime};
 use prometheus::core::Collector;
 use prometheus::{Counter, CounterVec, Histogram, HistogramOpts, HistogramVec, Opts, Registry, Result};
+use seamline_cluster::{Phase, Probe, Wait};
+use seamline_store::disk::Volume;
 use strum::IntoEnumIterator;
-
-use crate::disk::Volume;
-use crate::{Phase, Probe, Wait};
 
 /// Finest around the 250 ms that a sale has to reach its gate, and the tens of milliseconds that its steps take.
 const BUCKETS_S: [f64; 18] = [

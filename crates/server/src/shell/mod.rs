@@ -9,6 +9,7 @@
 //! Nothing here knows the protocol, and the driver never waits for a sync or a socket. When the disk fails,
 //! `recovery` takes the driver's place until a new server can be started.
 
+mod backup;
 mod driver;
 mod inbox;
 mod meters;
@@ -21,25 +22,26 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread::{self, Scope};
 
+pub use crate::admin::{Admin, Logins, Report, Secrets};
+pub use crate::net::{http, within_file_limit};
+pub use crate::{DiskReport, OperatorAnswer, OperatorCall};
+pub(crate) use inbox::{Inbox, Input};
+pub(crate) use meters::Meters;
+use seamline_cluster::{Settings, Tuning};
 use seamline_core::{ServerId, Topology};
 use seamline_link::{Acceptor, Dialer, InvalidCredentials, Proxy, ServerIdentity};
+use seamline_store::disk::{DiskError, Volume};
+pub use seamline_store::storage::DirectoryError;
+use seamline_store::storage::{DataDirectory, Syncer};
 use tokio::net::TcpSocket;
 use tokio::runtime::{self, Runtime};
 
+pub use self::backup::take_backup;
 use self::driver::{Clock, Driver, SLOW_TURN};
 use self::inbox::Inputs;
-pub(crate) use self::inbox::{Inbox, Input};
-pub(crate) use self::meters::Meters;
 use self::recovery::{Recovery, Run};
-pub use crate::admin::{Admin, Logins, Report, Secrets};
-pub use crate::backup::take_backup;
-use crate::disk::{DiskError, Volume};
 use crate::net::{self, PeerLinks, Reception};
-pub use crate::net::{http, within_file_limit};
-pub use crate::storage::DirectoryError;
-use crate::storage::{DataDirectory, Syncer};
-pub use crate::{DiskReport, OperatorAnswer, OperatorCall};
-use crate::{Event, Settings, Tuning, admin};
+use crate::{Event, admin};
 
 /// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.
 const NETWORK_THREADS: usize = 2;

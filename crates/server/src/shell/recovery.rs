@@ -13,18 +13,18 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use seamline_cluster::Settings;
 use seamline_core::Moment;
 use seamline_core::protocol::{Goodbye, ToDevice};
+use seamline_store::disk::{DiskError, Result, Volume};
+use seamline_store::storage::{DataDirectory, Syncer};
 
-use super::DiskReport;
 use super::driver::Clock;
 use super::inbox::{Input, Inputs};
-use super::{OperatorAnswer, OperatorCall};
 use crate::admin::Report;
-use crate::disk::{DiskError, Result, Volume};
+use crate::calls::{DiskReport, OperatorAnswer, OperatorCall};
 use crate::net::Reply;
-use crate::storage::{DataDirectory, Syncer};
-use crate::{Server, Settings, Status, Traffic};
+use crate::{Server, Status, Traffic};
 
 /// The pause before a start doubles while runs keep failing, since each opens a lane that all servers must track.
 const PAUSE_MIN: Duration = Duration::from_millis(250);

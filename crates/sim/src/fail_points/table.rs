@@ -117,8 +117,8 @@ pub(super) const GUARDS: &[Guard] = &[
     // == Changing the cluster, and forcing a seam ==
     // A removed server takes part for as long as it votes.
     Guard::seeds("removed-voter-ignored", Ousting, &[Progress]),
-    // A member that is silent is sent the atlas, since it may know of nobody to ask.
-    Guard::seeds("no-atlas-for-silent-member", Churn, &[Progress]),
+    // A member that is silent is sent the cluster map, since it may know of nobody to ask.
+    Guard::seeds("no-cluster_map-for-silent-member", Churn, &[Progress]),
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.
     Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
     // Overruled decisions raise an alarm when they turn up.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use seamline_server::disk::{DiskError, Files, Result};
+use seamline_store::disk::{DiskError, Files, Result};
 
 use crate::dice::Dice;
 

@@ -8,7 +8,7 @@ use std::ops::{Bound, Range};
 use std::rc::Rc;
 
 use seamline_device::{Record, Storage, StorageError, WriteBatch};
-use seamline_server::disk::{self, DiskError, Snapshot, Store, Visit};
+use seamline_store::disk::{self, DiskError, Snapshot, Store, Visit};
 
 use crate::dice::Dice;
 

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId, Topology};
-use seamline_server::disk::Store;
 use seamline_server::{Backup, Course, Event, FOUNDING_VERSION, Label, Piece, SessionId};
+use seamline_store::disk::Store;
 
 use super::servers::Volumes;
 use super::{Happening, Node, World};

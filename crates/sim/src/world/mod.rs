@@ -26,8 +26,8 @@ pub(crate) use forger::FORGER;
 pub(crate) use operator::Change;
 use seamline_core::ServerId;
 use seamline_device::Witness;
-use seamline_server::disk::Volume;
 use seamline_server::{Label, PeerMessage, Piece};
+use seamline_store::disk::Volume;
 
 use self::agenda::Agenda;
 pub(crate) use self::devices::Handheld;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Goodbye, ToDevice};
 use seamline_core::{ServerId, Topology, codec};
-use seamline_server::disk::{Disk, DiskError, Volume};
 use seamline_server::{
     Action, Condition, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
 };
+use seamline_store::disk::{Disk, DiskError, Volume};
 
 use super::forger::is_forgers;
 use super::wires::{End, Packet, WireId};

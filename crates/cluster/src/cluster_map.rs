@@ -1,0 +1,150 @@
+//! The latest placement and charters that this server has heard of.
+//!
+//! Each was in some server's cut before anyone could hear of it, so it is agreed and on two disks. It is therefore
+//! safe to take the later of two from anywhere, and to forget some in a crash: an old placement can only make a
+//! server keep or offer the wrong scope for a moment, and an old epoch can decide nothing more.
+
+use std::collections::BTreeMap;
+
+use seamline_core::{Scope, ServerId, Topology, codec, fail_point};
+use seamline_escrow::Guard;
+use seamline_store::State;
+use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::charter::{CHARTER_KEY, Charter, Epoch};
+use crate::majority::Mandate;
+use crate::placement::{PLACEMENT_KEY, Placement};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub placement: Placement,
+    pub charters: BTreeMap<Scope, Charter>,
+}
+
+/// Changes whenever a cluster map does, so that servers can tell cheaply whether theirs differ.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition(u64, u32);
+
+impl Edition {
+    pub fn of(placement: &Placement, charters: &BTreeMap<Scope, Charter>) -> Self {
+        let epochs: Vec<_> = charters.values().map(|charter| charter.epoch).collect();
+        Self(placement.topology.version, crc32c::crc32c(&codec::encode(&epochs)))
+    }
+}
+
+impl ClusterMap {
+    /// What the disk remembers, or if the cluster has never changed as far as it knows, what was configured.
+    pub fn open(state: &State, configured: Topology) -> Result<Self> {
+        Ok(state.cluster_map()?.unwrap_or_else(|| {
+            let placement = Placement::seed(configured);
+            Self { charters: placement.births.clone(), placement }
+        }))
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.placement.topology
+    }
+
+    /// Who votes in a scope's seam. During a move they are not the topology's.
+    pub fn voters(&self, scope: Scope) -> &[ServerId] {
+        self.charters.get(&scope).map_or(&[], |charter| &charter.voters)
+    }
+
+    /// The members, and any removed server that still votes, each with its address.
+    ///
+    /// A seam may be forced on one side of a partition while the other side removes its new voters. Only they can
+    /// hand it over, so they take part until they have.
+    pub fn participants(&self) -> impl Iterator<Item = (ServerId, &str)> {
+        let members = self.topology().servers.iter().map(|(&id, info)| (id, info.address.as_str()));
+        let voters = self.placement.removed.iter().filter(|(id, _)| self.is_voter(**id));
+        members.chain(voters.map(|(&id, address)| (id, address.as_str())))
+    }
+
+    pub fn is_voter(&self, server: ServerId) -> bool {
+        !fail_point!("removed-voter-ignored")
+            && self.charters.values().any(|charter| charter.voters.contains(&server))
+    }
+
+    /// Whether a server is a member, or once was.
+    pub fn knows(&self, server: ServerId) -> bool {
+        self.topology().servers.contains_key(&server) || self.placement.removed.contains_key(&server)
+    }
+
+    pub fn edition(&self) -> Edition {
+        Edition::of(&self.placement, &self.charters)
+    }
+
+    /// The mandate that a majority must back, for the floor to rise or the members to change.
+    pub fn mandate(&self) -> Mandate {
+        let forced_at = self.charters.get(&self.topology().root).map(|charter| charter.forced_at);
+        Mandate { forced_at: forced_at.unwrap_or_default(), members_version: self.placement.members_version }
+    }
+
+    /// Whether the root's last force, if there was one, has been ratified.
+    pub fn is_ratified(&self) -> bool {
+        self.topology().version >= self.mandate().forced_at.0
+    }
+
+    /// Holds in the root's seam for as long as this is its charter.
+    pub fn root_guard(&self) -> Guard {
+        let charter = self.charters.get(&self.topology().root).filter(|it| it.epoch != Epoch::default());
+        (CHARTER_KEY.to_owned(), charter.map(|charter| codec::encode(charter).into()))
+    }
+
+    /// Hold for as long as this is the placement, and that its charter.
+    pub fn guards(&self) -> Vec<Guard> {
+        vec![(PLACEMENT_KEY.to_owned(), self.placement.row_value()), self.root_guard()]
+    }
+
+    /// The scopes that a server should have on its disk, the root first: those that it hosts or is to host, and those in which it
+    /// still votes, since it may have to lead them until they are handed over.
+    pub fn kept_by(&self, server: ServerId) -> Vec<Scope> {
+        let keeps = |(&scope, charter): (&Scope, &Charter)| {
+            let lists = [self.topology().voters(scope), self.placement.destination(scope), &charter.voters];
+            (scope != self.topology().root && lists.iter().any(|list| list.contains(&server)))
+                .then_some(scope)
+        };
+        [self.topology().root].into_iter().chain(self.charters.iter().filter_map(keeps)).collect()
+    }
+
+    /// Takes in whatever another server knows better. Returns whether there was anything.
+    pub fn merge(&mut self, other: Self) -> bool {
+        let before = self.edition();
+        if other.topology().version > self.topology().version {
+            self.adopt(other.placement);
+        }
+        other.charters.into_iter().for_each(|(scope, charter)| self.adopt_charter(scope, charter));
+        self.edition() != before
+    }
+
+    /// Takes in whatever the latest cut knows better. Returns whether there was anything.
+    pub fn read_cut(&mut self, state: &State) -> Result<bool> {
+        let (before, root) = (self.edition(), self.topology().root);
+        if let Some(placement) = Placement::load(state, root)?
+            && placement.topology.version > self.topology().version
+        {
+            self.adopt(placement);
+        }
+        for scope in state.scopes() {
+            Charter::load(state, scope)?.into_iter().for_each(|charter| self.adopt_charter(scope, charter));
+        }
+        Ok(self.edition() != before)
+    }
+
+    fn adopt(&mut self, placement: Placement) {
+        tracing::info!(version = placement.topology.version, "the placement has changed");
+        self.charters.retain(|scope, _| placement.births.contains_key(scope));
+        for (&scope, birth) in &placement.births {
+            self.charters.entry(scope).or_insert_with(|| birth.clone());
+        }
+        self.placement = placement;
+    }
+
+    fn adopt_charter(&mut self, scope: Scope, charter: Charter) {
+        if let Some(known) = self.charters.get_mut(&scope).filter(|known| known.epoch < charter.epoch) {
+            tracing::info!(%scope, voters = ?charter.voters, "a seam has a new epoch");
+            *known = charter;
+        }
+    }
+}

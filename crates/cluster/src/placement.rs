@@ -1,0 +1,113 @@
+//! The placement: all that the cluster has agreed about its own shape. It is one row of the root.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::{Bytes, Scope, ServerId, Topology, codec};
+use seamline_escrow::decided_value;
+use seamline_store::State;
+use seamline_store::disk::{Result, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::charter::Charter;
+use crate::rulings::Rulings;
+
+/// The root's row that holds the placement. It is absent until the first change.
+pub const PLACEMENT_KEY: &str = "$placement";
+
+/// The version that a cluster is founded with.
+pub const FOUNDING_VERSION: u64 = 1;
+
+/// Longer than a reboot or an upgrade, and short beside the time until a second host fails.
+const REPLACE_AFTER_DEFAULT: Duration = Duration::from_secs(10 * 60);
+
+/// Where scopes are, and where they are going. Every change raises the topology's version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The part that devices are told.
+    pub topology: Topology,
+    /// The version at which a server last joined or left, or a forced root was ratified. Zero until then.
+    pub members_version: u64,
+    /// The charter that each scope was born with.
+    pub births: BTreeMap<Scope, Charter>,
+    /// The scopes that are moving, each with the hosts that it will end up on.
+    pub moves: BTreeMap<Scope, Vec<ServerId>>,
+    /// The servers that are to host nothing, each with the one that should take over from it, if any was named.
+    pub draining: BTreeMap<ServerId, Option<ServerId>>,
+    /// Where each removed server was. Its id is never used again, and if it comes back it is told so.
+    pub removed: BTreeMap<ServerId, String>,
+    /// How long a host may be silent before its scopes are moved off it. None leaves that to a person.
+    pub replace_after: Option<Duration>,
+    /// Which devices are revoked, and when certificates expire.
+    pub rulings: Rulings,
+}
+
+/// How far an operator's order has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It has been passed on, and may get lost.
+    Submitted,
+    /// The cluster will carry it through by itself.
+    Agreed,
+}
+
+impl Placement {
+    /// What a configuration file amounts to.
+    ///
+    /// The founding one is the whole truth about its version. A later one does not say who voted first in each
+    /// seam, so it only serves to find peers: it gets version 0, which makes nobody a voter and yields to any other.
+    pub fn seed(mut topology: Topology) -> Self {
+        let birth = |(&scope, voters): (&Scope, &Vec<ServerId>)| {
+            (scope, Charter::first(scope, voters.clone(), FOUNDING_VERSION))
+        };
+        let mut births: BTreeMap<_, _> = topology.scopes.iter().map(birth).collect();
+        if topology.version != FOUNDING_VERSION {
+            topology.version = 0;
+            births.clear();
+        }
+        let (moves, draining, removed, rulings) = Default::default();
+        Self {
+            topology,
+            members_version: 0,
+            births,
+            moves,
+            draining,
+            removed,
+            rulings,
+            replace_after: Some(REPLACE_AFTER_DEFAULT),
+        }
+    }
+
+    /// The placement in the latest cut, if the root is hosted and the cluster has ever changed.
+    pub(crate) fn load(state: &State, root: Scope) -> Result<Option<Self>> {
+        if !state.hosts(root) {
+            return Ok(None);
+        }
+        let row = state.row(root, PLACEMENT_KEY)?;
+        decided_value(&row).map(|value| codec::decode(value).map_err(Volume::State.damaged())).transpose()
+    }
+
+    /// The value that [`PLACEMENT_KEY`] has while this placement holds.
+    pub fn row_value(&self) -> Option<Bytes> {
+        (self.topology.version != FOUNDING_VERSION).then(|| codec::encode(self).into())
+    }
+
+    /// The hosts that a scope will have once it has stopped moving. For the root, its voters.
+    pub fn destination(&self, scope: Scope) -> &[ServerId] {
+        self.moves.get(&scope).map_or(self.topology.voters(scope), Vec::as_slice)
+    }
+
+    /// Sends a scope to other hosts, or with its present ones, calls off its move.
+    pub fn set_destination(&mut self, scope: Scope, hosts: Vec<ServerId>) {
+        if are_same(&hosts, self.topology.voters(scope)) {
+            self.moves.remove(&scope);
+        } else if !are_same(&hosts, self.destination(scope)) {
+            self.moves.insert(scope, hosts);
+        }
+    }
+}
+
+/// Whether two lists name the same servers.
+pub fn are_same(these: &[ServerId], those: &[ServerId]) -> bool {
+    these.iter().collect::<BTreeSet<_>>() == those.iter().collect()
+}

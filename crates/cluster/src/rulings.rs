@@ -1,0 +1,116 @@
+//! What operators have ruled about devices. It is part of the placement, so the root's seam agrees it, every server
+//! has it within a round of reports, and one that comes back with an old disk learns it before it serves.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seamline_core::{DeviceId, Permissions, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::Placement;
+
+/// A handheld may lie in a drawer from the end of one season to the start of the next.
+const CERTIFICATE_LIFE_DEFAULT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+/// The cluster's rulings.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rulings {
+    /// How long after it was signed a device's certificate expires. A change applies to those already signed.
+    pub certificate_life: Duration,
+    /// In order of device.
+    devices: Vec<(DeviceId, Ruling)>,
+}
+
+/// An operator's last word on one device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ruling {
+    /// It may only upload, into quarantine.
+    Revoked,
+    /// It is not let in, and what it has in quarantine is never merged. This is final: its later groups may depend
+    /// on the discarded ones.
+    Discarded,
+    /// It is in good standing, as if its certificate had been renewed at this date, in seconds since 1970.
+    Reinstated(u64),
+}
+
+/// A change to what devices may do.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessOrder {
+    /// Defines these roles, or gives them new editions. Other roles stay as they are.
+    SetRoles(Vec<(Role, Permissions)>),
+    /// Rules on a device.
+    Rule(DeviceId, Ruling),
+    /// Sets [`Rulings::certificate_life`].
+    CertificateLife(Duration),
+}
+
+/// Why such a change will not be made.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum AccessRefusal {
+    #[error("{0}")]
+    Role(String),
+    #[error("device {0} is not revoked, so nothing of it may be discarded: revoke it first")]
+    NotRevoked(DeviceId),
+    #[error("device {0} had its uploads discarded, which is final: enrol it afresh")]
+    Discarded(DeviceId),
+}
+
+impl Default for Rulings {
+    fn default() -> Self {
+        Self { certificate_life: CERTIFICATE_LIFE_DEFAULT, devices: Vec::new() }
+    }
+}
+
+impl Rulings {
+    /// The ruling on a device, if there is one.
+    pub fn on(&self, device: DeviceId) -> Option<Ruling> {
+        self.place_of(device).ok().map(|place| self.devices[place].1)
+    }
+
+    /// The devices that are revoked, whether or not their uploads were discarded.
+    pub fn revoked(&self) -> BTreeSet<DeviceId> {
+        let is_revoked = |ruling| matches!(ruling, Ruling::Revoked | Ruling::Discarded);
+        self.devices.iter().filter(|(_, ruling)| is_revoked(*ruling)).map(|(device, _)| *device).collect()
+    }
+
+    fn rule(&mut self, device: DeviceId, ruling: Ruling) -> Result<(), AccessRefusal> {
+        match (self.on(device), ruling) {
+            (Some(Ruling::Discarded), Ruling::Revoked | Ruling::Discarded) => return Ok(()),
+            (Some(Ruling::Discarded), _) => return Err(AccessRefusal::Discarded(device)),
+            (None | Some(Ruling::Reinstated(_)), Ruling::Discarded) => {
+                return Err(AccessRefusal::NotRevoked(device));
+            }
+            _ => {}
+        }
+        match self.place_of(device) {
+            Ok(place) => self.devices[place].1 = ruling,
+            Err(place) => self.devices.insert(place, (device, ruling)),
+        }
+        Ok(())
+    }
+
+    fn place_of(&self, device: DeviceId) -> Result<usize, usize> {
+        self.devices.binary_search_by_key(&device, |(device, _)| *device)
+    }
+}
+
+impl AccessOrder {
+    pub fn apply(&self, placement: &mut Placement) -> Result<(), AccessRefusal> {
+        match self {
+            Self::SetRoles(roles) => {
+                for (role, permissions) in roles {
+                    let defined = placement.topology.roles.define(*role, permissions.clone());
+                    defined.map_err(|error| AccessRefusal::Role(error.to_string()))?;
+                }
+            }
+            Self::Rule(device, ruling) => {
+                placement.rulings.rule(*device, *ruling)?;
+                placement.topology.revoked = placement.rulings.revoked();
+            }
+            Self::CertificateLife(life) => placement.rulings.certificate_life = *life,
+        }
+        Ok(())
+    }
+}

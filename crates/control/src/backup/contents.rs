@@ -1,0 +1,60 @@
+//! What a backup consists of, wherever it is kept.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use seamline_core::codec::FORMAT;
+use seamline_core::{Group, Position, Scope, ServerId, Topology};
+use seamline_store::disk::DiskError;
+use seamline_store::{Digest, Entries};
+use serde::{Deserialize, Serialize};
+
+/// Why a backup could not be taken or restored.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum BackupError {
+    #[error("no host of scope {0} is serving: start one, and try again")]
+    NoHost(Scope),
+    #[error("server {0} failed the backup ({1}): try again")]
+    Interrupted(ServerId, String),
+    #[error("this is no backup, or the line that names its format is damaged")]
+    NoBackup,
+    #[error(
+        "the backup has format {0}, and this release reads only format {FORMAT}: use the release that wrote it"
+    )]
+    OtherFormat(u32),
+    #[error("the backup is damaged or cut short ({0}): use another")]
+    Damaged(String),
+    #[error("the configuration must have the backup's root, and all its scopes: {0} is not as it was")]
+    MissingScope(Scope),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What a backup is of.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Label {
+    /// The cut.
+    pub cut: Position,
+    /// The cluster as it then was.
+    pub topology: Topology,
+    pub(super) digests: BTreeMap<Scope, Digest>,
+}
+
+/// What follows the label. Opaque outside this crate.
+#[derive(Serialize, Deserialize)]
+pub struct Piece(pub(super) Content);
+
+/// Each scope's rows come before any of its groups.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Content {
+    Rows(Scope, Entries),
+    Groups(Scope, Vec<Group>),
+    End,
+}
+
+pub(super) fn damaged(reason: impl ToString) -> BackupError {
+    BackupError::Damaged(reason.to_string())
+}

@@ -1,0 +1,108 @@
+//! The course of a backup: what to ask the servers, and in which order.
+//!
+//! It needs a *line* for each scope: a session with one of that scope's hosts, which holds the snapshot.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_core::{Position, Scope, Topology, fail_point};
+use seamline_store::{Digest, Frontier};
+
+use super::contents::{Content, Label, Piece};
+use super::{Answer, Ask, BackupAnswer, BackupRequest};
+
+/// A backup that is being taken. Send all its [`Self::requests`] and hand back all their answers, until none is left.
+pub struct Course {
+    topology: Topology,
+    sources: BTreeMap<Scope, Source>,
+    /// That of the root's snapshot.
+    cut: Option<Position>,
+    /// The groups that bring the sites to that cut. They are fetched first, because the log will be pruned, and are
+    /// kept here until last. They are a moment's worth.
+    tail: Vec<Piece>,
+}
+
+/// A snapshot that a server holds for this backup.
+struct Source {
+    digest: Digest,
+    /// How far its groups have been fetched, and where its next page starts. Each is none after the last.
+    frontier: Option<Frontier>,
+    through: Option<Bytes>,
+}
+
+impl Course {
+    /// Begins a backup of this topology's scopes.
+    pub fn new(topology: Topology) -> Self {
+        Self { topology, sources: BTreeMap::new(), cut: None, tail: Vec::new() }
+    }
+
+    /// What to ask next, and on which scope's line.
+    pub fn requests(&self) -> Vec<(Scope, BackupRequest)> {
+        let root = self.topology.root;
+        let snapshot = |scope, including| (scope, Ask::Snapshot { scope, including });
+        let unopened =
+            self.topology.scopes.keys().filter(|&it| *it != root && !self.sources.contains_key(it));
+        let mut asks: Vec<_> = unopened.map(|&site| snapshot(site, Frontier::default())).collect();
+        if asks.is_empty() && self.cut.is_none() {
+            let frontiers = self.sources.values().flat_map(|source| &source.frontier);
+            asks.push(snapshot(root, frontiers.flat_map(Frontier::positions).collect()));
+        }
+        if asks.is_empty() {
+            asks.extend(self.behind().map(|(scope, from)| (root, Ask::Groups { scope, from: from.clone() })));
+        }
+        if asks.is_empty() {
+            let page =
+                |(&scope, source): (_, &Source)| Some((scope, Ask::Rows { after: source.through.clone()? }));
+            asks.extend(self.sources.iter().filter_map(page));
+        }
+        asks.into_iter().map(|(line, ask)| (line, BackupRequest(ask))).collect()
+    }
+
+    /// Takes one line's answer. Returns any piece that is ready to be stored, or else how that server has failed.
+    pub fn on_answer(&mut self, line: Scope, answer: BackupAnswer) -> Result<Option<Piece>, &'static str> {
+        let behind = self.behind().map(|(scope, _)| scope);
+        match (answer.0, self.sources.get_mut(&line), behind) {
+            // It is not ready, and will be asked again.
+            (None, None, _) => {}
+            (Some(Answer::Snapshot { at, frontier, digest, topology }), None, _) => {
+                let is_root = line == self.topology.root;
+                if is_root && !topology.scopes.keys().eq(self.topology.scopes.keys()) {
+                    return Err("a scope was added meanwhile");
+                } else if is_root {
+                    (self.cut, self.topology) = (Some(at), topology);
+                }
+                let (frontier, through) = ((!is_root).then_some(frontier), Some(Bytes::new()));
+                self.sources.insert(line, Source { digest, frontier, through });
+            }
+            (Some(Answer::Groups { groups, through }), _, Some(scope)) => {
+                if !fail_point!("backup-of-several-cuts") {
+                    self.tail.push(Piece(Content::Groups(scope, groups)));
+                }
+                self.sources.entry(scope).and_modify(|source| source.frontier = through);
+            }
+            (Some(Answer::Rows { entries, through }), Some(source), None) => {
+                source.through = through;
+                return Ok(Some(Piece(Content::Rows(line, entries))));
+            }
+            (_, _, Some(_)) => return Err("its log does not reach back to another server's snapshot"),
+            (_, _, None) => return Err("it has lost its snapshot"),
+        }
+        Ok(None)
+    }
+
+    /// What it is a backup of, once all the snapshots are taken. No piece comes before that.
+    pub fn label(&self) -> Option<Label> {
+        let digests = self.sources.iter().map(|(&scope, source)| (scope, source.digest)).collect();
+        Some(Label { cut: self.cut?, topology: self.topology.clone(), digests })
+    }
+
+    /// The last pieces.
+    pub fn finish(self) -> impl Iterator<Item = Piece> {
+        self.tail.into_iter().chain([Piece(Content::End)])
+    }
+
+    /// A site that has yet to be brought to the root's cut.
+    fn behind(&self) -> Option<(Scope, &Frontier)> {
+        self.sources.iter().find_map(|(&scope, source)| Some((scope, source.frontier.as_ref()?)))
+    }
+}

@@ -1,0 +1,118 @@
+//! Backing up a running cluster at one cut, and founding a new incarnation of it from that.
+//!
+//! No server has every scope, but every server has the whole log. So a backup takes a snapshot of each scope from one
+//! of its hosts, and the root's last, from a server whose cut includes all the others. That server's log then supplies
+//! the groups between each snapshot and its own cut. Merged into the snapshots, they put every scope at that one cut.
+//!
+//! This file is a server's part in that. `course` is the operator's, `contents` the result, and `restore` the way back.
+//! `stream` reads it from bytes, and `take` and `file` do the I/O.
+
+mod contents;
+mod course;
+#[cfg(feature = "rocksdb")]
+mod file;
+mod restore;
+mod stream;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+pub use contents::{BackupError, Label, Piece};
+pub use course::Course;
+pub use file::Writer;
+pub use restore::Backup;
+use seamline_cluster::SessionId;
+use seamline_core::{Group, Incarnation, LaneId, Position, Scope, ServerId, Topology};
+use seamline_log::Lanes;
+use seamline_store::disk::Result;
+use seamline_store::{Digest, Entries, Frontier, ScopeSnapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::retention::Context;
+
+/// A step of a backup, for [`crate::Server::back_up`]. Opaque outside this crate.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BackupRequest(Ask);
+
+/// The answer to one. It is empty if the server cannot help, or cannot yet.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BackupAnswer(Option<Answer>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+enum Ask {
+    /// Takes the session's snapshot, which the other requests are about.
+    Snapshot {
+        scope: Scope,
+        including: Frontier,
+    },
+    Rows {
+        after: Bytes,
+    },
+    /// For the groups that bring another scope from this frontier to the snapshot's.
+    Groups {
+        scope: Scope,
+        from: Frontier,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+enum Answer {
+    Snapshot { at: Position, frontier: Frontier, digest: Digest, topology: Topology },
+    Rows { entries: Entries, through: Option<Bytes> },
+    Groups { groups: Vec<Group>, through: Option<Frontier> },
+}
+
+/// Stands for all that a restored cluster began with. It is in no log, so a server that lacks it must copy.
+pub fn genesis(incarnation: Incarnation) -> Position {
+    Position { lane: LaneId { server: ServerId(0), nonce: incarnation.0.into() }, number: 1 }
+}
+
+/// The snapshots that backups are reading, one for each connection and until it ends.
+#[derive(Default)]
+pub struct Backups(BTreeMap<SessionId, ScopeSnapshot>);
+
+impl Backups {
+    pub fn answer(
+        &mut self,
+        (session, BackupRequest(ask)): (SessionId, BackupRequest),
+        lanes: &mut Lanes,
+        page_bytes: usize,
+        context: &mut Context,
+    ) -> Result<BackupAnswer> {
+        Ok(BackupAnswer(match (ask, self.0.get(&session)) {
+            (Ask::Snapshot { scope, including }, _) => {
+                self.take_snapshot(session, scope, &including, context)
+            }
+            (Ask::Rows { after }, Some(snapshot)) => {
+                let (entries, through) = snapshot.page(&after, page_bytes)?;
+                Some(Answer::Rows { entries, through })
+            }
+            (Ask::Groups { scope, mut from }, Some(snapshot)) => lanes
+                .replay(scope, &mut from, &snapshot.frontier, page_bytes)?
+                .map(|(mut groups, has_more)| {
+                    groups.retain(|group| group.scopes().contains(&scope));
+                    Answer::Groups { groups, through: has_more.then_some(from) }
+                }),
+            (_, None) => None,
+        }))
+    }
+
+    fn take_snapshot(
+        &mut self,
+        session: SessionId,
+        scope: Scope,
+        including: &Frontier,
+        context: &mut Context,
+    ) -> Option<Answer> {
+        context.output.awaited.extend(including.beyond(context.state.frontier()));
+        let snapshot =
+            context.state.frontier().covers(including).then(|| context.state.snapshot(scope))??;
+        let (at, frontier, digest) = (snapshot.at, snapshot.frontier.clone(), snapshot.digest);
+        self.0.insert(session, snapshot);
+        Some(Answer::Snapshot { at, frontier, digest, topology: context.topology.clone() })
+    }
+
+    pub fn forget(&mut self, session: SessionId) {
+        self.0.remove(&session);
+    }
+}

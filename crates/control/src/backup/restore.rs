@@ -1,0 +1,243 @@
+//! From a backup to the disks of a new incarnation's servers.
+//!
+//! All scopes are first loaded into one scratch state, since freezing an item looks at rights in other scopes. There
+//! each seam makes the first decisions of its new life. Then each server is given the scopes that it is to host, at
+//! the cut named [`genesis`].
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use seamline_cluster::{CHARTER_KEY, ClusterMap, FLOOR_KEY, Floor, PLACEMENT_KEY, Placement, Tuning};
+use seamline_core::rights::{CLOSED_PREFIX, ITEM_PREFIX, Item, Loan, NOTICE_PREFIX, Slice};
+use seamline_core::{Row, Scope, ServerId, Topology, Units, WriterId, codec, fail_point};
+use seamline_escrow::{Book, Decree, Draft, decided_value};
+use seamline_seam::with_rows;
+use seamline_store::disk::{Result, Store, Volume};
+use seamline_store::{Frontier, Readiness, State, Step};
+
+use super::contents::{BackupError, Content, Label, Piece, damaged};
+use super::genesis;
+
+/// How many rows go into one decision.
+const ROWS_PER_DECISION: usize = 1024;
+
+/// A backup that has been read in full, and found intact.
+pub struct Backup {
+    label: Label,
+    state: State,
+}
+
+impl Backup {
+    /// Puts a backup's pieces together in an empty store. Their checksum must have been verified.
+    pub fn assemble(
+        label: Label,
+        mut pieces: impl Iterator<Item = std::result::Result<Piece, BackupError>>,
+        scratch: Box<dyn Store>,
+    ) -> std::result::Result<Self, BackupError> {
+        let mut next = || pieces.next().ok_or_else(|| damaged("it has no end"))?.map(|piece| piece.0);
+        let mut state = open_state(scratch)?;
+        state.expect_orphans(label.topology.incarnation);
+        let loading = || Readiness::Replaying(Frontier::default());
+        label.digests.keys().try_for_each(|&scope| state.start_scope(scope, loading()))?;
+        let listed = |scope| {
+            let is_listed = label.digests.contains_key(&scope);
+            is_listed.then_some(scope).ok_or_else(|| damaged(format!("scope {scope} is not on its label")))
+        };
+        let mut piece = next()?;
+        while let Content::Rows(scope, entries) = piece {
+            state.copy_in(listed(scope)?, entries, loading())?;
+            piece = next()?;
+        }
+        for (&scope, &digest) in &label.digests {
+            if state.digest(scope) != Some(digest) {
+                return Err(damaged(format!("scope {scope} does not add up to its digest")));
+            }
+            state.replay(scope, Vec::new(), Frontier::default())?;
+        }
+        while let Content::Groups(scope, groups) = piece {
+            state.replay(listed(scope)?, groups, Frontier::default())?;
+            piece = next()?;
+        }
+        Ok(Self { label, state })
+    }
+
+    /// What it is a backup of.
+    pub fn label(&self) -> &Label {
+        &self.label
+    }
+
+    /// Freezes all stock, and fills an empty store for each server. `open` gives that, and the means to sync it.
+    /// Returns how many items there are.
+    ///
+    /// The topology must be a founding one of a new incarnation. Its servers may be any, and it may have more scopes.
+    pub fn restore_onto<Sync: FnOnce() -> Result<()>>(
+        mut self,
+        topology: &Topology,
+        mut open: impl FnMut(ServerId) -> Result<(Box<dyn Store>, Sync)>,
+    ) -> std::result::Result<u64, BackupError> {
+        let old = &self.label.topology;
+        assert!(topology.incarnation > old.incarnation, "old servers and devices must be able to tell");
+        let missing = old.scopes.keys().copied().find(|scope| !topology.scopes.contains_key(scope));
+        if let Some(scope) = missing.or((topology.root != old.root).then_some(old.root)) {
+            return Err(BackupError::MissingScope(scope));
+        }
+        let (placement, mut items) = (self.placement(topology)?, 0);
+        let sites = topology.scopes.keys().copied().filter(|&scope| scope != topology.root);
+        for scope in sites.chain([topology.root]) {
+            if !self.state.hosts(scope) {
+                self.state.start_scope(scope, Readiness::Hosted)?;
+            }
+            let sequence = self.state.mark(scope, WriterId::of_seam(scope))?;
+            let sequence = sequence.max(topology.incarnation.first_sequence());
+            items += Rebirth { state: &mut self.state, topology, scope, sequence }.run(&placement)?;
+        }
+        self.state.apply(first_step(topology))?;
+        for &server in topology.servers.keys() {
+            let (store, sync) = open(server)?;
+            let mut state = open_state(store)?;
+            self.equip(server, &placement, &mut state)?;
+            sync()?;
+        }
+        Ok(items)
+    }
+
+    /// The configuration is the whole truth about the servers. But a restore must not let a revoked device back
+    /// in, nor forget the editions of a role that devices have committed under.
+    fn placement(&self, topology: &Topology) -> Result<Placement> {
+        let founding = Placement::seed(topology.clone());
+        let mut placement = founding.clone();
+        if let Some(value) = decided_value(&self.state.row(topology.root, PLACEMENT_KEY)?) {
+            placement.rulings = codec::decode::<Placement>(value).map_err(Volume::State.damaged())?.rulings;
+        }
+        placement.topology.revoked = placement.rulings.revoked();
+        placement.topology.roles = self.label.topology.roles.followed_by(&topology.roles);
+        placement.topology.version += u64::from(placement != founding);
+        Ok(placement)
+    }
+
+    fn equip(&self, server: ServerId, placement: &Placement, state: &mut State) -> Result<()> {
+        let topology = &placement.topology;
+        state.apply(first_step(topology))?;
+        if placement.row_value().is_some() {
+            state.store_cluster_map(&ClusterMap {
+                placement: placement.clone(),
+                charters: placement.births.clone(),
+            })?;
+        }
+        for &scope in topology.scopes.keys().filter(|&&scope| topology.is_host(server, scope)) {
+            let snapshot = self.state.snapshot(scope).expect("every scope was loaded");
+            state.start_scope(scope, Readiness::Hosted)?;
+            let mut next = Some(Bytes::new());
+            while let Some(after) = next {
+                let entries;
+                (entries, next) = snapshot.page(&after, Tuning::default().page_bytes)?;
+                state.copy_in(scope, entries, Readiness::Hosted)?;
+            }
+            assert_eq!(state.digest(scope), Some(snapshot.digest), "a copy adds up to its source");
+        }
+        Ok(())
+    }
+}
+
+fn open_state(store: Box<dyn Store>) -> Result<State> {
+    State::open(store, Tuning::default().tombstones)
+}
+
+fn first_step(topology: &Topology) -> Step {
+    Step { position: genesis(topology.incarnation), causes: Vec::new(), groups: Vec::new() }
+}
+
+/// One seam, making decisions with nobody to agree with.
+struct Rebirth<'a> {
+    state: &'a mut State,
+    topology: &'a Topology,
+    scope: Scope,
+    sequence: u64,
+}
+
+impl Rebirth<'_> {
+    /// Returns how many items it froze.
+    fn run(mut self, placement: &Placement) -> Result<u64> {
+        let topology = &placement.topology;
+        let write = |draft: &mut Draft, writes| draft.decree(Decree { guards: Vec::new(), writes });
+        // The new configuration is the whole truth about the servers, and the old lanes are gone.
+        self.decide(|draft, _| {
+            write(draft, [PLACEMENT_KEY, CHARTER_KEY].map(|key| (key.to_owned(), None)).into());
+            Ok(())
+        })?;
+        for prefix in [FLOOR_KEY, NOTICE_PREFIX] {
+            self.decide_each(prefix, |draft, _, key, _| {
+                write(draft, vec![(key.to_owned(), None)]);
+                Ok(())
+            })?;
+        }
+        // What a forced seam or a site wrote is taken over, since this seam will replace only its own versions.
+        let writer = WriterId::of_seam(self.scope);
+        self.decide_each(CLOSED_PREFIX, |draft, _, key, row| {
+            if row.versions.iter().any(|version| version.dot.writer != writer) {
+                write(draft, vec![(key.to_owned(), decided_value(row).cloned())]);
+            }
+            Ok(())
+        })?;
+        let freeze = |draft: &mut Draft, state: &State, key: &str, _: &Row| {
+            draft.freeze(&key[ITEM_PREFIX.len()..], |loan| spent_of(loan, state))
+        };
+        // Slices go first, so that they are not counted as items.
+        self.decide_each(&Item::key(&Slice::name(topology.root, "")), freeze)?;
+        let items =
+            if fail_point!("restore-leaves-units-free") { 0 } else { self.decide_each(ITEM_PREFIX, freeze)? };
+        let is_root = self.scope == topology.root;
+        self.decide(|draft, _| {
+            draft.note_restoration(topology.incarnation);
+            if is_root {
+                let rows = Floor::first_rows(genesis(topology.incarnation), topology.version);
+                write(draft, rows.into_iter().map(|(key, value)| (key, Some(value))).collect());
+                write(draft, vec![(PLACEMENT_KEY.to_owned(), placement.row_value())]);
+            }
+            Ok(())
+        })?;
+        Ok(items)
+    }
+
+    /// Decides on every row under a prefix, and returns how many there were.
+    fn decide_each(
+        &mut self,
+        prefix: &str,
+        decide: impl Fn(&mut Draft, &State, &str, &Row) -> Result<()>,
+    ) -> Result<u64> {
+        let (mut after, mut count) = (None::<String>, 0);
+        loop {
+            let mut rows = Vec::new();
+            self.state.scan(self.scope, prefix, after.as_deref(), |stored| {
+                rows.push((stored.key.to_owned(), stored.decode()?));
+                Ok(if rows.len() < ROWS_PER_DECISION {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                })
+            })?;
+            let Some((last, _)) = rows.last() else { return Ok(count) };
+            after = Some(last.clone());
+            count += rows.len() as u64;
+            self.decide(|draft, state| {
+                rows.iter().try_for_each(|(key, row)| decide(draft, state, key, row))
+            })?;
+        }
+    }
+
+    fn decide(&mut self, decide: impl FnOnce(&mut Draft, &State) -> Result<()>) -> Result<()> {
+        let (state, mut book) = (&*self.state, Book::new(self.scope, self.sequence).taking_over());
+        let decision = with_rows(state, self.topology, self.scope, |rows| {
+            let mut draft = book.draft(rows);
+            decide(&mut draft, state).map(|()| draft.finish())
+        })??;
+        self.sequence = book.sequence();
+        let Some(group) = decision else { return Ok(()) };
+        let replay = |scope| self.state.replay(scope, vec![group.clone()], Frontier::default());
+        group.scopes().into_iter().try_for_each(replay)
+    }
+}
+
+fn spent_of(loan: &Loan, state: &State) -> Result<Units> {
+    Ok(state.row(loan.home, &loan.grant.right_key())?.usage.map(|usage| usage.spent).unwrap_or_default())
+}

@@ -1,0 +1,21 @@
+//! The work that keeps a cluster whole, beside the path of a sale.
+//!
+//! `placement` changes which servers host which scopes, `retention` prunes the log and copies scopes between servers, and
+//! `backup` copies the whole cluster and restores it.
+
+#![allow(
+    missing_docs,
+    reason = "only the server uses this crate, so an item that explains itself needs no comment"
+)]
+
+mod backup;
+mod placement;
+mod retention;
+
+pub use backup::{
+    Backup, BackupAnswer, BackupError, BackupRequest, Backups, Course, Label, Piece, Writer, genesis,
+};
+pub use placement::{
+    Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news, next_step,
+};
+pub use retention::{CopyMessage, Retention};

@@ -1,0 +1,332 @@
+//! Changing the cluster while it sells.
+//!
+//! The root's seam agrees each step of the [`Placement`]. An operator's [`Order`] only says where things should end
+//! up, and the `steward` takes them there, one host of a scope at a time:
+//!
+//! 1. The newcomer keeps the scope, which is to say that it copies it like a server that has lost its disk.
+//! 2. Once it has the scope in a checkpoint, it takes a leaver's place in the topology, and devices follow.
+//! 3. The scope's seam hands itself over to the topology's hosts, with a new [`Charter`].
+//! 4. The leaver, no longer a voter, drops the scope.
+//!
+//! No step needs the leaver, so replacing a dead host is the same as moving off a live one.
+//!
+//! Some changes need a `majority` of all members. And a seam that waits for a dead voter goes on at a `vouch`.
+
+mod orders;
+mod overview;
+mod steward;
+#[cfg(test)]
+mod tests;
+mod vouch;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use orders::{Order, OrderRefusal};
+pub use overview::{Overview, Standing};
+use seamline_cluster::{
+    CHARTER_KEY, Charter, Checkpoint, ClusterMap, Epoch, Floor, PLACEMENT_KEY, Placement, Progress,
+    ratification,
+};
+use seamline_core::{Moment, Scope, ServerId, fail_point};
+use seamline_escrow::{Decree, Guard};
+use seamline_seam::{Seams, Unsound};
+use seamline_store::Applied;
+use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
+pub use vouch::Start;
+
+pub(crate) type Context<'a> = seamline_cluster::Context<'a, PlacementMessage>;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A server that has not reported for this long is absent.
+const SILENCE_MAX: Duration = Duration::from_millis(1600);
+/// A seam is forced only once it has been without a leader for longer than any election takes. By then, too, every
+/// decision that a server within reach holds has come here.
+const LEADERLESS_MIN: Duration = Duration::from_secs(5);
+
+/// What a server says to an order.
+pub type Verdict = std::result::Result<Progress, OrderRefusal>;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum PlacementMessage {
+    /// How the sender stands.
+    Report(Standing),
+    /// Answers a report from a server whose cluster map may lack something.
+    ClusterMap(Box<ClusterMap>),
+    /// Passes on an operator's vouch for this start of the receiver.
+    Vouch(Start),
+}
+
+/// This server's part in changing the cluster: it reports, listens, takes orders, and may be the steward.
+pub struct Placing {
+    /// What was last reported, and when the next report is due even if nothing changes.
+    own: Standing,
+    report_at: Moment,
+    /// Each other server's last report, and when it came. Removed servers that still call are here too.
+    reports: BTreeMap<ServerId, (Standing, Moment)>,
+    /// Since when each member has been listened for in vain, and each seam has been without a leader. Both start
+    /// again while this server is out of touch itself.
+    silent_since: BTreeMap<ServerId, Moment>,
+    leaderless_since: BTreeMap<Scope, Moment>,
+    ticked_at: Moment,
+    /// For each seam, the last epoch that this server has forced an end to.
+    forced: BTreeMap<Scope, Epoch>,
+    seed: u64,
+}
+
+impl Placing {
+    pub fn new(seed: u64, now: Moment) -> Self {
+        let (own, reports, silent_since, leaderless_since, forced) = Default::default();
+        Self { own, report_at: now, reports, silent_since, leaderless_since, ticked_at: now, forced, seed }
+    }
+
+    /// Notes a report, and sends the cluster map to a server that may be behind.
+    pub fn on_report(&mut self, from: ServerId, standing: Standing, context: &mut Context) {
+        if standing.edition != context.cluster_map.edition() {
+            context.tell_peer(from, PlacementMessage::ClusterMap(Box::new(context.cluster_map.clone())));
+        }
+        self.reports.insert(from, (standing, context.now));
+    }
+
+    /// Lets the seams that are waiting go on from this server's disk, if the vouch is for this start.
+    pub fn on_vouch(&self, start: Start, seams: &mut Seams) {
+        for &(scope, unsound) in &self.own.waiting {
+            if start == self.own.start && unsound.is_none() {
+                seams.vouch(scope);
+            }
+        }
+    }
+
+    /// The removed servers that are still calling, with their addresses. They are answered, so that they learn of
+    /// their removal, and so that whatever only they hold is pulled.
+    pub fn visitors<'a>(&'a self, cluster_map: &'a ClusterMap) -> impl Iterator<Item = (ServerId, &'a str)> {
+        let removed = cluster_map.placement.removed.iter();
+        let is_visiting = |id: &ServerId| self.reports.contains_key(id) && !cluster_map.is_voter(*id);
+        removed.filter(move |(id, _)| is_visiting(id)).map(|(&id, address)| (id, address.as_str()))
+    }
+
+    /// Reports to the others, hands over the seams that are due, and returns the cluster as it now looks.
+    ///
+    /// `unsound` is what is wrong with the disk as a whole, if anything is known to be.
+    pub fn tick(
+        &mut self,
+        is_serving: bool,
+        unsound: Option<Unsound>,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<Overview> {
+        let now = context.now;
+        let waiting = seams.waiting().map(|(scope, own)| (scope, own.or(unsound))).collect();
+        let start = Start(self.seed);
+        self.report(Standing { start, waiting, ..standing(is_serving, seams, context) }, context);
+        self.reports.retain(|_, (_, heard_at)| now - *heard_at < SILENCE_MAX);
+        self.discount_own_absence(now);
+        self.silent_since.retain(|server, _| is_serving && !self.reports.contains_key(server));
+        for peer in context.peers().into_iter().filter(|peer| !self.reports.contains_key(peer)) {
+            self.silent_since.entry(peer).or_insert(now);
+        }
+        let overview = self.overview(context);
+        self.leaderless_since.retain(|&scope, _| is_serving && overview.leader(scope).is_none());
+        for &scope in overview.charters.keys() {
+            if overview.leader(scope).is_none() {
+                self.leaderless_since.entry(scope).or_insert(now);
+            } else if let Some(voters) = overview.successors(scope) {
+                seams.hand_over(scope, voters, context.topology.version);
+            }
+        }
+        count_overruled_decisions(context)?;
+        Ok(overview)
+    }
+
+    /// A server that was paused, or whose clock leapt, has not listened all that time. If it counted as silence,
+    /// one leap would replace a host that is merely restarting.
+    fn discount_own_absence(&mut self, now: Moment) {
+        let gap = now - std::mem::replace(&mut self.ticked_at, now);
+        if gap >= SILENCE_MAX {
+            self.silent_since.values_mut().for_each(|since| *since = *since + gap);
+        }
+    }
+
+    fn report(&mut self, standing: Standing, context: &mut Context) {
+        if self.report_at <= context.now || standing != self.own {
+            for peer in context.peers() {
+                context.tell_peer(peer, PlacementMessage::Report(standing.clone()));
+                // With an empty disk and an old configuration, it may know of nobody who is still here to report to.
+                let is_silent =
+                    self.silent_since.contains_key(&peer) && !fail_point!("no-cluster_map-for-silent-member");
+                if is_silent && self.report_at <= context.now {
+                    context
+                        .tell_peer(peer, PlacementMessage::ClusterMap(Box::new(context.cluster_map.clone())));
+                }
+            }
+            (self.own, self.report_at) = (standing, context.now + REPORT_INTERVAL);
+        }
+    }
+
+    pub fn overview(&self, context: &Context) -> Overview {
+        let (mut present, mut absent) = (BTreeMap::new(), BTreeMap::new());
+        for (server, _) in context.cluster_map.participants() {
+            let report = self.reports.get(&server).map(|(standing, _)| standing);
+            if let Some(standing) = if server == context.me { Some(&self.own) } else { report } {
+                present.insert(server, standing.clone());
+            } else {
+                let since = self.silent_since.get(&server);
+                absent.insert(server, since.map_or(Duration::ZERO, |&since| context.now - since));
+            }
+        }
+        let ClusterMap { placement, charters } = context.cluster_map.clone();
+        Overview { placement, charters, present, absent }
+    }
+
+    /// Takes an order, without waiting for its outcome.
+    pub fn on_order(
+        &mut self,
+        order: &Order,
+        checkpoints: &BTreeMap<ServerId, Checkpoint>,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<Verdict> {
+        let overview = self.overview(context);
+        if !self.own.is_serving || !context.topology.servers.contains_key(&context.me) {
+            // It knows too little to refuse anything, or to say that anything is agreed.
+            return Ok(Ok(Progress::Submitted));
+        }
+        match *order {
+            Order::ForceSeam(scope, epoch) => self.force(scope, epoch, &overview, seams, context),
+            Order::Vouch(server, start) => {
+                if server == context.me {
+                    self.on_vouch(start, seams);
+                } else if overview.present.contains_key(&server) {
+                    context.tell_peer(server, PlacementMessage::Vouch(start));
+                }
+                Ok(vouch::verdict(server, start, &overview))
+            }
+            _ => Ok(change(order, &overview, checkpoints, seams, context)),
+        }
+    }
+
+    fn force(
+        &mut self,
+        scope: Scope,
+        epoch: Epoch,
+        overview: &Overview,
+        seams: &mut Seams,
+        context: &Context,
+    ) -> Result<Verdict> {
+        let Some(charter) = overview.charters.get(&scope) else {
+            return Ok(Err(OrderRefusal::UnknownScope(scope)));
+        };
+        if charter.epoch > epoch {
+            return Ok(Ok(Progress::Agreed));
+        } else if let Some(leader) = overview.leader(scope) {
+            return Ok(Err(OrderRefusal::SeamWorks(scope, leader)));
+        } else if !context.state.hosts(scope) {
+            return Ok(Err(OrderRefusal::NotAHost(context.me, scope)));
+        } else if let (true, Err(refusal)) =
+            (scope == context.topology.root, orders::check_majority(overview))
+        {
+            return Ok(Err(refusal));
+        }
+        let is_stuck =
+            self.leaderless_since.get(&scope).is_some_and(|&at| context.now - at >= LEADERLESS_MIN);
+        let is_in_cut = Charter::load(context.state, scope)?.map_or(Epoch::default(), |it| it.epoch) == epoch;
+        if is_stuck && is_in_cut && self.forced.insert(scope, epoch) != Some(epoch) {
+            let hosts = context.topology.voters(scope).iter().copied();
+            let mut voters: Vec<_> = hosts.filter(|&host| overview.serves(host, scope)).collect();
+            if voters.is_empty() {
+                voters.push(context.me);
+            }
+            tracing::warn!(%scope, ?voters, "forcing a new epoch on a seam");
+            let next = charter.forced_epoch(context.state, scope, self.seed)?;
+            // A forced root keeps its voters until it is ratified, which gives the placement this version.
+            let version = if scope == context.topology.root { next.0 } else { context.topology.version };
+            seams.emit(charter.force((context.state, scope), (voters, version), next)?);
+        }
+        Ok(Ok(Progress::Submitted))
+    }
+}
+
+/// Submits the decree that an order comes to, unless it is agreed already or has to wait for a majority's checkpoints.
+fn change(
+    order: &Order,
+    overview: &Overview,
+    checkpoints: &BTreeMap<ServerId, Checkpoint>,
+    seams: &mut Seams,
+    context: &mut Context,
+) -> Verdict {
+    let cluster_map = context.cluster_map;
+    let Some(decree) = decree(cluster_map, order.apply(overview)?, None) else { return Ok(Progress::Agreed) };
+    if order.needs_majority() || !cluster_map.is_ratified() {
+        orders::check_majority(overview)?;
+    }
+    let is_backed = !order.needs_majority() || cluster_map.mandate().is_backed(checkpoints, context.topology);
+    if cluster_map.is_ratified() && is_backed {
+        seams.decree(context.topology.root, &decree, context.cluster_map);
+    }
+    Ok(Progress::Submitted)
+}
+
+/// The root leader's next decree about the placement, if any.
+///
+/// A step of the steward holds only while the floor is the one that the checkpoints are above.
+pub fn next_step(
+    overview: &Overview,
+    floor: &Floor,
+    checkpoints: &BTreeMap<ServerId, Checkpoint>,
+    context: &mut Context,
+) -> Result<Option<Decree>> {
+    let cluster_map = context.cluster_map;
+    if !cluster_map.is_ratified() {
+        return ratification(checkpoints, context);
+    }
+    let is_durable = |server, scope| {
+        let is_above = |at: &&Checkpoint| at.frontier.covers(&floor.frontier);
+        checkpoints.get(&server).filter(is_above).is_some_and(|at| at.backs(cluster_map.mandate(), scope))
+    };
+    Ok(decree(cluster_map, steward::next(overview, is_durable), Some(floor.guard())))
+}
+
+/// Whether a cut may have brought a new placement or charter.
+pub fn has_news(applied: &Applied) -> bool {
+    applied.rows.iter().any(|(_, keyed)| keyed.0 == PLACEMENT_KEY || keyed.0 == CHARTER_KEY)
+}
+
+/// The decree that replaces the cluster map's placement with another, unless they are the same.
+fn decree(cluster_map: &ClusterMap, mut next: Placement, guard: Option<Guard>) -> Option<Decree> {
+    (next != cluster_map.placement).then(|| {
+        next.topology.version += 1;
+        if next.topology.servers != cluster_map.topology().servers {
+            next.members_version = next.topology.version;
+        }
+        let guards = cluster_map.guards().into_iter().chain(guard).collect();
+        Decree { guards, writes: vec![(PLACEMENT_KEY.to_owned(), next.row_value())] }
+    })
+}
+
+fn standing(is_serving: bool, seams: &Seams, context: &Context) -> Standing {
+    let copying = context.state.statuses().filter(|status| !status.hosted).map(|status| {
+        let percent = |total: u64| (100 * status.bytes / total.max(1)).min(100) as u8;
+        (status.scope, status.copying_bytes.map_or(100, percent))
+    });
+    Standing {
+        version: context.topology.version,
+        edition: context.cluster_map.edition(),
+        is_serving,
+        hosted: context.state.scopes().collect(),
+        copying: copying.collect(),
+        leading: context.state.scopes().filter(|&scope| seams.leads(scope)).collect(),
+        ..Standing::default()
+    }
+}
+
+fn count_overruled_decisions(context: &mut Context) -> Result<()> {
+    let hosted = context.cluster_map.charters.iter().filter(|(scope, _)| context.state.hosts(**scope));
+    let late = hosted.map(|(&scope, charter)| charter.overruled_decisions(context.state, scope));
+    let decisions = late.sum::<Result<u64>>()?;
+    if decisions > context.output.counters.overruled_decisions && !fail_point!("no-alarm-for-overruled") {
+        tracing::error!(decisions, "alarm: a forced seam's old voters decided more; units may be sold twice");
+        context.output.counters.overruled_decisions = decisions;
+    }
+    Ok(())
+}

@@ -1,0 +1,225 @@
+//! What an operator can ask for, and why it may be refused.
+//!
+//! An order says how things should be, so giving it twice is harmless. Whoever gives one repeats it until it is
+//! [`Progress::Agreed`], and then watches the [`Overview`] until it [is done](Order::is_done).
+
+use std::time::Duration;
+
+use seamline_cluster::{AccessOrder, AccessRefusal, Charter, Epoch, Placement, is_majority};
+use seamline_core::{Scope, ServerId, ServerInfo};
+use seamline_seam::Unsound;
+use serde::{Deserialize, Serialize};
+
+use super::{Overview, Start};
+
+/// A change to the cluster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// No change: only the overview is wanted.
+    Show,
+    /// Lets a server join. It hosts only the root until something is moved to it.
+    AddServer(ServerId, ServerInfo),
+    /// Moves everything off a server, alive or dead, and if a second is named, to that one where possible.
+    Drain(ServerId, Option<ServerId>),
+    /// Lets a server that was drained be given scopes again.
+    Undrain(ServerId),
+    /// Takes a drained server out of the cluster for good.
+    RemoveServer(ServerId),
+    /// Makes a new, empty scope on these hosts.
+    AddScope(Scope, Vec<ServerId>),
+    /// Moves a scope to these hosts. For the root, only its voters move.
+    Move(Scope, Vec<ServerId>),
+    /// Sets [`Placement::replace_after`].
+    ReplaceAfter(Option<Duration>),
+    /// Ends this epoch of a seam without its voters' consent. It must be given to a host of the scope.
+    ForceSeam(Scope, Epoch),
+    /// Changes what devices may do.
+    Access(AccessOrder),
+    /// Says that a server's disk was not restored before this start, so it need not wait for a dead voter.
+    Vouch(ServerId, Start),
+}
+
+/// Why an order will not be carried out.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum OrderRefusal {
+    #[error("the cluster has no server {0}")]
+    UnknownServer(ServerId),
+    #[error("the cluster has no scope named {0}")]
+    UnknownScope(Scope),
+    #[error("the cluster has, or once had, a server {0}: choose a new id")]
+    IdTaken(ServerId),
+    #[error("scope {0} already exists: use `move` to change its hosts")]
+    ScopeExists(Scope),
+    #[error("server {0} is not serving: start it, or choose another")]
+    NotServing(ServerId),
+    #[error("server {0} is being drained: choose another, or cancel that first")]
+    Draining(ServerId),
+    #[error("without server {0}, too few serving servers are left to host scope {1}: add one first")]
+    NoRoom(ServerId, Scope),
+    #[error("server {0} still hosts or votes in {1:?}: drain it first")]
+    NotDrained(ServerId, Vec<Scope>),
+    #[error("the seam of {0} is working, and server {1} leads it: there is nothing to force")]
+    SeamWorks(Scope, ServerId),
+    #[error("server {0} does not have scope {1}: give the order to a host that does")]
+    NotAHost(ServerId, Scope),
+    #[error("{0}")]
+    Unworkable(String),
+    #[error(transparent)]
+    Access(#[from] AccessRefusal),
+    #[error(
+        "only {0} of the {1} members are serving and in touch, and this needs more than half. Start more of them, \
+        even with empty disks, or give the order on the other side of the partition. If they are gone for good, \
+        the way out is `seamline backup` and `seamline restore`"
+    )]
+    NoMajority(usize, usize),
+    #[error("server {0} is silent: start it, or leave it out")]
+    Silent(ServerId),
+    #[error("server {0} has restarted meanwhile: check its disk, and vouch for it again")]
+    Restarted(ServerId),
+    #[error("nobody can vouch for the disk of server {0} in the seam of {1}, since {2}")]
+    CannotVouch(ServerId, Scope, Unsound),
+}
+
+impl Order {
+    /// Whether the change is complete, given that it was agreed, whichever server is asked next.
+    pub fn is_done(&self, overview: &Overview) -> bool {
+        let Placement { topology, .. } = &overview.placement;
+        let is_done_here = match *self {
+            Self::Show
+            | Self::Undrain(_)
+            | Self::RemoveServer(_)
+            | Self::ReplaceAfter(_)
+            | Self::Vouch(..) => true,
+            Self::AddServer(server, _) => overview.serves(server, topology.root),
+            Self::Drain(server, _) => overview.duties(server).is_empty(),
+            Self::AddScope(scope, _) | Self::Move(scope, _) => overview.is_settled(scope),
+            Self::ForceSeam(scope, _) => overview.is_in_force(scope),
+            Self::Access(_) => overview.present.values().all(|standing| standing.version >= topology.version),
+        };
+        is_done_here && (matches!(self, Self::Show) || overview.is_common_knowledge())
+    }
+
+    /// Whether it must not be carried out on both sides of a partition. A scope that the losing side had added would be
+    /// forgotten, with its rows.
+    pub(super) fn needs_majority(&self) -> bool {
+        matches!(self, Self::AddServer(..) | Self::RemoveServer(_) | Self::AddScope(..))
+    }
+
+    /// The placement as it should be, still with its old version. It is unchanged if the order was agreed before.
+    pub(super) fn apply(&self, overview: &Overview) -> Result<Placement, OrderRefusal> {
+        let mut next = overview.placement.clone();
+        match self {
+            Self::Show | Self::ForceSeam(..) | Self::Vouch(..) => {}
+            Self::AddServer(server, info) => add_server(&mut next, *server, info)?,
+            &Self::Drain(server, successor) => drain(&mut next, server, successor, overview)?,
+            Self::Undrain(server) => {
+                check_member(&next, *server)?;
+                next.draining.remove(server);
+            }
+            &Self::RemoveServer(server) => remove_server(&mut next, server, overview)?,
+            Self::AddScope(scope, hosts) => add_scope(&mut next, *scope, hosts, overview)?,
+            Self::Move(scope, hosts) => move_scope(&mut next, *scope, hosts, overview)?,
+            Self::ReplaceAfter(delay) => next.replace_after = *delay,
+            Self::Access(order) => order.apply(&mut next)?,
+        }
+        next.topology.check().map_err(|error| OrderRefusal::Unworkable(error.to_string()))?;
+        Ok(next)
+    }
+}
+
+fn add_server(next: &mut Placement, server: ServerId, info: &ServerInfo) -> Result<(), OrderRefusal> {
+    if next.removed.contains_key(&server)
+        || next.topology.servers.entry(server).or_insert(info.clone()) != info
+    {
+        return Err(OrderRefusal::IdTaken(server));
+    }
+    Ok(())
+}
+
+fn drain(
+    next: &mut Placement,
+    server: ServerId,
+    successor: Option<ServerId>,
+    overview: &Overview,
+) -> Result<(), OrderRefusal> {
+    check_member(next, server)?;
+    if next.draining.insert(server, successor) == Some(successor) {
+        return Ok(());
+    }
+    successor.map_or(Ok(()), |successor| check_fit(next, successor, overview))?;
+    let has_room = |scope: Scope| {
+        let hosts = next.destination(scope);
+        let is_spare = |other: &ServerId| !hosts.contains(other) && check_fit(next, *other, overview).is_ok();
+        let leaving = hosts.iter().filter(|host| next.draining.contains_key(host)).count();
+        !hosts.contains(&server)
+            || next.topology.servers.keys().filter(|other| is_spare(other)).count() >= leaving
+    };
+    let crowded = next.topology.scopes.keys().find(|&&scope| !has_room(scope));
+    crowded.map_or(Ok(()), |&scope| Err(OrderRefusal::NoRoom(server, scope)))
+}
+
+fn remove_server(next: &mut Placement, server: ServerId, overview: &Overview) -> Result<(), OrderRefusal> {
+    if next.removed.contains_key(&server) {
+        return Ok(());
+    }
+    let info = next.topology.servers.remove(&server).ok_or(OrderRefusal::UnknownServer(server))?;
+    next.draining.remove(&server);
+    next.removed.insert(server, info.address);
+    let duties = overview.duties(server);
+    if duties.is_empty() { Ok(()) } else { Err(OrderRefusal::NotDrained(server, duties)) }
+}
+
+fn add_scope(
+    next: &mut Placement,
+    scope: Scope,
+    hosts: &[ServerId],
+    overview: &Overview,
+) -> Result<(), OrderRefusal> {
+    if let Some(birth) = next.births.get(&scope) {
+        return if birth.voters == hosts { Ok(()) } else { Err(OrderRefusal::ScopeExists(scope)) };
+    }
+    hosts.iter().try_for_each(|&host| check_fit(next, host, overview))?;
+    next.births.insert(scope, Charter::first(scope, hosts.to_vec(), next.topology.version + 1));
+    next.topology.scopes.insert(scope, hosts.to_vec());
+    Ok(())
+}
+
+fn move_scope(
+    next: &mut Placement,
+    scope: Scope,
+    hosts: &[ServerId],
+    overview: &Overview,
+) -> Result<(), OrderRefusal> {
+    let mut arrived = next.topology.clone();
+    arrived.scopes.insert(scope, hosts.to_vec()).ok_or(OrderRefusal::UnknownScope(scope))?;
+    arrived.check().map_err(|error| OrderRefusal::Unworkable(error.to_string()))?;
+    let is_newcomer = |host: &&ServerId| {
+        !next.destination(scope).contains(host) && !next.topology.voters(scope).contains(host)
+    };
+    hosts.iter().filter(is_newcomer).try_for_each(|&host| check_fit(next, host, overview))?;
+    next.set_destination(scope, hosts.to_vec());
+    Ok(())
+}
+
+pub(super) fn check_majority(overview: &Overview) -> Result<(), OrderRefusal> {
+    let topology = &overview.placement.topology;
+    let serves = |member| overview.serves(member, topology.root);
+    let serving = topology.servers.keys().filter(|&&member| serves(member)).count();
+    is_majority(topology, serves)
+        .then_some(())
+        .ok_or(OrderRefusal::NoMajority(serving, topology.servers.len()))
+}
+
+fn check_member(placement: &Placement, server: ServerId) -> Result<(), OrderRefusal> {
+    placement.topology.servers.contains_key(&server).then_some(()).ok_or(OrderRefusal::UnknownServer(server))
+}
+
+/// Whether a server may be given a scope.
+fn check_fit(placement: &Placement, server: ServerId, overview: &Overview) -> Result<(), OrderRefusal> {
+    check_member(placement, server)?;
+    if placement.draining.contains_key(&server) {
+        return Err(OrderRefusal::Draining(server));
+    }
+    overview.serves(server, placement.topology.root).then_some(()).ok_or(OrderRefusal::NotServing(server))
+}

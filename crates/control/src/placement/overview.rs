@@ -1,0 +1,107 @@
+//! The cluster as one server sees it: what was agreed, and what each server says of itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_cluster::{Charter, Edition, Placement, are_same};
+use seamline_core::{Scope, ServerId};
+use seamline_seam::Unsound;
+use serde::{Deserialize, Serialize};
+
+use super::Start;
+
+/// What a server tells every other about itself, twice a second.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Which of its starts this is.
+    pub start: Start,
+    /// The version of the placement that it knows.
+    pub version: u64,
+    /// Stands for that placement and the charters that it knows.
+    pub edition: Edition,
+    /// Whether it takes devices.
+    pub is_serving: bool,
+    /// The scopes that it answers for.
+    pub hosted: Vec<Scope>,
+    /// The scopes that it is copying, each with how many percent have arrived.
+    pub copying: Vec<(Scope, u8)>,
+    /// The seams that it leads.
+    pub leading: Vec<Scope>,
+    /// The seams that it has not rejoined since it started, each with why nobody can vouch for it there, if so.
+    pub waiting: Vec<(Scope, Option<Unsound>)>,
+}
+
+/// The cluster as one server sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overview {
+    /// What was agreed.
+    pub placement: Placement,
+    /// Each seam's latest charter.
+    pub charters: BTreeMap<Scope, Charter>,
+    /// The servers that have been heard from lately, this one included.
+    pub present: BTreeMap<ServerId, Standing>,
+    /// The others, each with how long this server has been listening for it in vain.
+    pub absent: BTreeMap<ServerId, Duration>,
+}
+
+impl Overview {
+    /// Who leads a scope's seam.
+    pub fn leader(&self, scope: Scope) -> Option<ServerId> {
+        let leads = |voter: &ServerId| self.present.get(voter).is_some_and(|it| it.leading.contains(&scope));
+        self.voters(scope).iter().copied().find(leads)
+    }
+
+    /// Who votes in a scope's seam. They follow the topology's hosts, a moment later.
+    pub fn voters(&self, scope: Scope) -> &[ServerId] {
+        self.charters.get(&scope).map_or(&[], |charter| &charter.voters)
+    }
+
+    /// Whether a server is present, takes devices and answers for a scope.
+    pub fn serves(&self, server: ServerId, scope: Scope) -> bool {
+        self.present.get(&server).is_some_and(|it| it.is_serving && it.hosted.contains(&scope))
+    }
+
+    /// Whether a scope's seam has a leader, which for a forced root must have ratified the force.
+    pub fn is_in_force(&self, scope: Scope) -> bool {
+        let topology = &self.placement.topology;
+        let is_ratified =
+            |charter: &Charter| scope != topology.root || topology.version >= charter.forced_at.0;
+        self.leader(scope).is_some() && self.charters.get(&scope).is_some_and(is_ratified)
+    }
+
+    /// Whether a scope has stopped moving, and its seam is at work on its hosts.
+    pub fn is_settled(&self, scope: Scope) -> bool {
+        !self.placement.moves.contains_key(&scope)
+            && are_same(self.voters(scope), self.placement.topology.voters(scope))
+            && self.is_in_force(scope)
+    }
+
+    /// Whether every server that an operator might ask next knows this placement and these charters.
+    pub fn is_common_knowledge(&self) -> bool {
+        let edition = Edition::of(&self.placement, &self.charters);
+        self.present.values().all(|it| !it.is_serving || it.edition == edition)
+    }
+
+    /// The scopes that a server hosts, is to host or votes in. Hosting the root is no duty, since all do.
+    pub fn duties(&self, server: ServerId) -> Vec<Scope> {
+        let Placement { topology, .. } = &self.placement;
+        let involves = |&scope: &Scope| {
+            [topology.voters(scope), self.placement.destination(scope), self.voters(scope)]
+                .iter()
+                .any(|servers| servers.contains(&server))
+        };
+        topology.scopes.keys().copied().filter(involves).collect()
+    }
+
+    /// The voters that a seam should be handed to now, if any.
+    ///
+    /// A new epoch cannot begin until all its voters have answered, so the old one goes on until they are there.
+    pub(super) fn successors(&self, scope: Scope) -> Option<Vec<ServerId>> {
+        let (topology, charter) = (&self.placement.topology, self.charters.get(&scope)?);
+        let hosts = topology.voters(scope);
+        let is_due = topology.version >= charter.topology_version
+            && !are_same(hosts, &charter.voters)
+            && hosts.iter().all(|&host| self.serves(host, scope));
+        is_due.then(|| hosts.to_vec())
+    }
+}

@@ -1,0 +1,81 @@
+//! The steward: the one function that carries moves through. The leader of the root's seam runs it.
+//!
+//! It keeps nothing in mind between calls, so a new leader simply goes on where the placement stands.
+
+use seamline_cluster::Placement;
+use seamline_core::{Scope, ServerId};
+
+use super::Overview;
+
+/// The placement with every step taken that can be now. `is_durable` says whether a server has a scope in a
+/// checkpoint that is above the floor.
+pub(super) fn next(overview: &Overview, is_durable: impl Fn(ServerId, Scope) -> bool) -> Placement {
+    let mut placement = overview.placement.clone();
+    for &scope in overview.placement.topology.scopes.keys() {
+        relieve(&mut placement, scope, overview);
+        let is_ready = |server| {
+            // One that knows an older placement may be about to drop a copy left from earlier.
+            let is_current = |it: &super::Standing| it.version >= overview.placement.topology.version;
+            overview.present.get(&server).is_some_and(is_current)
+                && overview.serves(server, scope)
+                && is_durable(server, scope)
+        };
+        switch(&mut placement, scope, overview, is_ready);
+    }
+    placement
+}
+
+/// Finds another host in place of each that is draining or lost.
+fn relieve(placement: &mut Placement, scope: Scope, overview: &Overview) {
+    // A scope that has lost its majority is more likely cut off from this server than destroyed, and moving it
+    // would not bring its seam back.
+    let voters = overview.voters(scope);
+    let has_quorum =
+        2 * voters.iter().filter(|voter| overview.present.contains_key(voter)).count() > voters.len();
+    let mut hosts = placement.destination(scope).to_vec();
+    for place in 0..hosts.len() {
+        let silence = overview.absent.get(&hosts[place]);
+        let is_lost = silence.zip(placement.replace_after).is_some_and(|(&silence, limit)| silence >= limit);
+        if (placement.draining.contains_key(&hosts[place]) || (is_lost && has_quorum))
+            && let Some(successor) = successor(placement, scope, (hosts[place], &hosts), overview)
+        {
+            hosts[place] = successor;
+        }
+    }
+    placement.set_destination(scope, hosts);
+}
+
+/// The server that was named to take over, else one that has the scope already, else the nearest and least busy.
+fn successor(
+    placement: &Placement,
+    scope: Scope,
+    (leaver, hosts): (ServerId, &[ServerId]),
+    overview: &Overview,
+) -> Option<ServerId> {
+    let topology = &placement.topology;
+    let named = placement.draining.get(&leaver).copied().flatten();
+    let load =
+        |server| topology.scopes.keys().filter(|&&it| placement.destination(it).contains(&server)).count();
+    let is_free = |server: &ServerId| {
+        overview.serves(*server, topology.root)
+            && !hosts.contains(server)
+            && !placement.draining.contains_key(server)
+    };
+    topology.servers.keys().copied().filter(is_free).min_by_key(|&server| {
+        let has_it = topology.voters(scope).contains(&server);
+        (named != Some(server), !has_it, !topology.are_near(leaver, server), load(server))
+    })
+}
+
+/// Makes one newcomer a host, in place of one that is leaving. It never lowers the number that are above the floor.
+fn switch(placement: &mut Placement, scope: Scope, overview: &Overview, is_ready: impl Fn(ServerId) -> bool) {
+    let destination = placement.destination(scope).to_vec();
+    let Some(hosts) = placement.topology.scopes.get_mut(&scope) else { return };
+    let newcomer = destination.iter().copied().find(|&server| !hosts.contains(&server) && is_ready(server));
+    let leavers = hosts.iter_mut().filter(|host| !destination.contains(host));
+    if let Some((newcomer, leaver)) = newcomer.zip(leavers.min_by_key(|host| overview.serves(**host, scope)))
+    {
+        *leaver = newcomer;
+        placement.set_destination(scope, destination);
+    }
+}

@@ -1,0 +1,195 @@
+//! The taking end of a copy: one scope at a time, at a limited rate. Each ask says how far it has come.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_core::{Moment, Position, Scope, ServerId};
+use seamline_log::Lanes;
+use seamline_store::disk::Result;
+use seamline_store::{Digest, Entries, Frontier, Readiness, State};
+use serde::{Deserialize, Serialize};
+
+use crate::retention::Context;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// How much of a lull may be made up for afterwards.
+const LULL_MAX: Duration = Duration::from_millis(50);
+/// How long a copy waits for a silent source before it starts over with another.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum CopyMessage {
+    Ask {
+        scope: Scope,
+        ask: Ask,
+    },
+    Page {
+        scope: Scope,
+        page: Page,
+    },
+    /// The sender no longer has that snapshot.
+    Lost {
+        scope: Scope,
+        at: Position,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Ask {
+    /// The asker's log goes on from any cut that includes one of its own.
+    First {
+        no_older_than: Position,
+    },
+    Next {
+        at: Position,
+        after: Bytes,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Page {
+    /// The snapshot's cut, and its digest, which the whole copy must add up to.
+    pub at: Position,
+    pub digest: Digest,
+    pub after: Bytes,
+    pub entries: Entries,
+    /// Where the next page starts. The last has none, and gives the snapshot's frontier instead.
+    pub through: Option<Bytes>,
+    pub frontier: Frontier,
+}
+
+pub(super) struct Copier {
+    copy: Option<Copy>,
+    bytes_per_s: u64,
+}
+
+struct Copy {
+    scope: Scope,
+    no_older_than: Position,
+    ask_at: Moment,
+    /// When the pages so far would have been done, had they come at the rate.
+    paid_until: Moment,
+    progress_at: Moment,
+    attempts: usize,
+}
+
+impl Copier {
+    pub fn new(bytes_per_s: u64) -> Self {
+        Self { copy: None, bytes_per_s }
+    }
+
+    /// Returns whether that completed the copy.
+    pub fn on_page(
+        &mut self,
+        from: ServerId,
+        scope: Scope,
+        page: Page,
+        state: &mut State,
+        now: Moment,
+    ) -> Result<bool> {
+        let Some(copy) = self.copy.as_mut().filter(|copy| copy.scope == scope) else { return Ok(false) };
+        let total_bytes = page.digest.bytes();
+        let copying = |through| Readiness::Copying { source: from, at: page.at, through, total_bytes };
+        match state.copy_readiness(scope) {
+            None if page.after.is_empty() => state.start_copy(scope, copying(Bytes::new()))?,
+            Some(Readiness::Copying { at, through, .. }) if *at == page.at && *through == page.after => {}
+            _ => return Ok(false),
+        }
+        let bytes: usize = page.entries.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
+        copy.paid_until = copy.paid_until.max(Moment(now.0.saturating_sub(LULL_MAX))) + cost;
+        (copy.ask_at, copy.progress_at) = (copy.ask_at.min(copy.paid_until), now);
+        if let Some(through) = page.through {
+            return state.add_to_copy(scope, page.entries, copying(through)).map(|()| false);
+        }
+        // After a crash here, the copy resumes with an empty last page, and is checked then.
+        state.add_to_copy(scope, page.entries, copying(Bytes::from_static(&[0xff])))?;
+        self.copy = None;
+        if state.copy_digest(scope) == Some(page.digest) {
+            tracing::info!(%scope, %from, total_bytes, "copied a scope");
+            state.add_to_copy(scope, Entries::new(), Readiness::Replaying(page.frontier)).map(|()| true)
+        } else {
+            tracing::error!(%scope, %from, "alarm: a copy does not add up to its source's digest; starting over");
+            state.drop_copy(scope).map(|()| false)
+        }
+    }
+
+    pub fn on_lost(&mut self, scope: Scope, lost: Position, state: &mut State) -> Result<()> {
+        match state.copy_readiness(scope) {
+            Some(Readiness::Copying { at, .. }) if *at == lost => state.drop_copy(scope),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks for the next page when it is time. Returns when to be called again.
+    pub fn poll(
+        &mut self,
+        wanted: &[Scope],
+        preferred: impl Fn(Scope) -> Option<ServerId>,
+        lanes: &Lanes,
+        context: &mut Context,
+    ) -> Option<Moment> {
+        let (now, state) = (context.now, context.state);
+        let needs_copy =
+            |scope: &Scope| matches!(state.copy_readiness(*scope), None | Some(Readiness::Copying { .. }));
+        let mut scopes = wanted.iter().copied().filter(needs_copy);
+        self.copy.take_if(|copy| !scopes.clone().any(|scope| scope == copy.scope));
+        if self.copy.is_none() {
+            // A scope that no host offers must not keep the others waiting for ever.
+            let is_begun = |scope: &Scope| state.copy_readiness(*scope).is_some();
+            let next = scopes
+                .clone()
+                .find(is_begun)
+                .or_else(|| scopes.find(|&scope| !lanes.hosts_of(scope, now).is_empty()));
+            let (scope, no_older_than) = (next?, state.position()?);
+            self.copy = Some(Copy {
+                scope,
+                no_older_than,
+                ask_at: now,
+                paid_until: now,
+                progress_at: now,
+                attempts: 0,
+            });
+        }
+        let copy = self.copy.as_mut()?;
+        if copy.ask_at <= now {
+            copy.ask_at = now.max(copy.paid_until) + RETRY_INTERVAL;
+            if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), lanes, context) {
+                context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask });
+            }
+        }
+        Some(copy.ask_at)
+    }
+
+    /// Gives up on a source that has gone silent.
+    pub fn tick(&mut self, state: &mut State, now: Moment) -> Result<()> {
+        match self.copy.take_if(|copy| now - copy.progress_at.max(copy.paid_until) > SOURCE_PATIENCE) {
+            Some(Copy { scope, .. })
+                if matches!(state.copy_readiness(scope), Some(Readiness::Copying { .. })) =>
+            {
+                state.drop_copy(scope)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Copy {
+    fn next_ask(
+        &mut self,
+        preferred: Option<ServerId>,
+        lanes: &Lanes,
+        context: &Context,
+    ) -> Option<(ServerId, Ask)> {
+        if let Some(Readiness::Copying { source, at, through, .. }) = context.state.copy_readiness(self.scope)
+        {
+            return Some((*source, Ask::Next { at: *at, after: through.clone() }));
+        }
+        let mut hosts = lanes.hosts_of(self.scope, context.now);
+        hosts.sort_by_key(|&host| (preferred != Some(host), !context.topology.are_near(context.me, host)));
+        // Each host is asked twice: the first time, it may have had to seal for the position.
+        let host = *hosts.get(self.attempts / 2 % hosts.len().max(1))?;
+        self.attempts += 1;
+        Some((host, Ask::First { no_older_than: self.no_older_than }))
+    }
+}

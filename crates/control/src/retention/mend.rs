@@ -1,0 +1,170 @@
+//! Making a scope's hosts agree again, when they have merged the same dots into different rows.
+//!
+//! A dishonest device can bring that about, by uploading two different groups under one dot to two servers at once.
+//! Each host then keeps whichever it met first. Neither is more right, so the host that is outvoted gives up its copy:
+//!
+//! 1. It copies the scope from a host that won, as a spare, and goes on serving its own rows.
+//! 2. When it needs no other host to bring the spare up to date, it writes [`MENDED_KEY`]. Every host then sends
+//!    devices the scope's shapes afresh, since any of them may have been shown the rows that are about to go.
+//! 3. Once that is in its cut, it installs the spare.
+//!
+//! Nothing that an honest device wrote is lost, because equal marks mean that the winners have all of that too. And
+//! the other hosts may fail at any step, since this one always has one whole copy.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_cluster::Checkpoint;
+use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId, fail_point};
+use seamline_log::Lanes;
+use seamline_store::disk::Result;
+use seamline_store::{Applied, Digest, MENDED_KEY, State};
+
+use crate::retention::Context;
+
+/// The pause after one mending doubles with each, so that a device cannot keep a server copying.
+const PAUSE_MIN: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_secs(3600);
+/// How many hosts must take part, if a scope has so many. Fewer could not outvote each other.
+const HOSTS_MIN: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Mender {
+    mending: Option<Mending>,
+    pause: Duration,
+    resume_at: Moment,
+}
+
+#[derive(Clone, Copy)]
+struct Mending {
+    scope: Scope,
+    source: ServerId,
+    step: Step,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Copying,
+    Announcing,
+    Installing,
+}
+
+impl Mender {
+    /// Begins a mending if it is this server's turn to yield. Returns the edit that announces one, when that is due.
+    pub fn tick(
+        &mut self,
+        lanes: &Lanes,
+        checkpoints: &BTreeMap<ServerId, Checkpoint>,
+        context: &Context,
+    ) -> Result<Option<Edit>> {
+        let (state, now) = (context.state, context.now);
+        let Some(Mending { scope, step, .. }) = &mut self.mending else {
+            if self.resume_at <= now {
+                self.begin(lanes, checkpoints, context);
+            }
+            return Ok(None);
+        };
+        let is_ready = state.whole_spare(*scope).is_some_and(|spare| state.frontier().covers(spare));
+        if *step != Step::Copying || !is_ready {
+            return Ok(None);
+        }
+        *step = Step::Announcing;
+        let op = Op::Write { replaces: state.row(*scope, MENDED_KEY)?.dots(), value: Bytes::new() };
+        Ok(Some(Edit { scope: *scope, key: MENDED_KEY.to_owned(), op }))
+    }
+
+    fn begin(&mut self, lanes: &Lanes, checkpoints: &BTreeMap<ServerId, Checkpoint>, context: &Context) {
+        let outvoted =
+            |scope| Some((scope, winner_over(context.me, &poll(scope, lanes, checkpoints, context)?)?));
+        let Some((scope, source)) = context.state.scopes().find_map(outvoted) else { return };
+        tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
+        self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
+        self.resume_at = context.now + self.pause;
+        self.mending = Some(Mending { scope, source, step: Step::Copying });
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied) {
+        if let Some(Mending { scope, step: step @ Step::Announcing, .. }) = &mut self.mending
+            && applied.mended.contains(scope)
+        {
+            *step = Step::Installing;
+        }
+    }
+
+    /// Starts to install the spare, if it is time. Returns the scope that is then no longer hosted.
+    pub fn install(&mut self, lanes: &Lanes, state: &mut State) -> Result<Option<Scope>> {
+        // A scope that was dropped meanwhile needs no mending.
+        self.mending.take_if(|mending| !state.hosts(mending.scope));
+        let Some(Mending { scope, .. }) = self.mending.take_if(|it| it.step == Step::Installing) else {
+            return Ok(None);
+        };
+        if state.whole_spare(scope).is_some_and(|spare| spare.covers(&lanes.base())) {
+            state.start_installing(scope).map(|()| Some(scope))
+        } else {
+            state.drop_copy(scope).map(|()| None)
+        }
+    }
+
+    /// The scope that is being mended, if any.
+    pub fn scope(&self) -> Option<Scope> {
+        self.mending.map(|mending| mending.scope)
+    }
+
+    /// Whom to copy a scope from, if it is being mended.
+    pub fn source_of(&self, scope: Scope) -> Option<ServerId> {
+        self.mending.filter(|mending| mending.scope == scope).map(|mending| mending.source)
+    }
+}
+
+/// The digests of a scope's hosts that are present, if they are enough, and each has it on disk with the same marks.
+fn poll(
+    scope: Scope,
+    lanes: &Lanes,
+    checkpoints: &BTreeMap<ServerId, Checkpoint>,
+    context: &Context,
+) -> Option<BTreeMap<ServerId, Digest>> {
+    let (hosts, own) = (context.topology.hosts(scope), context.state.digest(scope)?);
+    let digest_of = |&host: &ServerId| {
+        let digest = if host == context.me { own } else { lanes.digest_at(host, scope)? };
+        (digest.marks == own.marks && checkpoints.get(&host)?.scopes.contains(&scope))
+            .then_some((host, digest))
+    };
+    let present = hosts.iter().filter(|&&host| host == context.me || lanes.is_present(host, context.now));
+    let digests: BTreeMap<_, _> = present.map(digest_of).collect::<Option<_>>()?;
+    (digests.len() >= hosts.len().min(HOSTS_MIN)).then_some(digests)
+}
+
+/// The host to copy from, if it is `me` that should yield next.
+///
+/// The commonest rows win, and of those that tie, the first host's. The last host with any others yields first.
+fn winner_over(me: ServerId, digests: &BTreeMap<ServerId, Digest>) -> Option<ServerId> {
+    let votes = |digest: &Digest| digests.values().filter(|&other| other == digest).count();
+    let (&winner, rows) = digests.iter().min_by_key(|(_, digest)| Reverse(votes(digest)))?;
+    let (&loser, _) = digests.iter().rfind(|(_, digest)| *digest != rows)?;
+    (loser == me && !fail_point!("outvoted-host-never-yields")).then_some(winner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For each host that yields when the hosts have these rows, whom it copies from.
+    fn yielding(rows: &[u8]) -> Vec<(u16, u16)> {
+        let digest = |&value: &u8| {
+            let mut digest = Digest::default();
+            digest.rows.add(b"key", &[value]);
+            digest
+        };
+        let digests: BTreeMap<_, _> = (1..).map(ServerId).zip(rows.iter().map(digest)).collect();
+        digests.keys().filter_map(|&me| Some((me.0, winner_over(me, &digests)?.0))).collect()
+    }
+
+    #[test]
+    fn one_host_yields_at_a_time_and_never_one_of_the_majority() {
+        assert_eq!(yielding(&[7, 7, 7]), []);
+        assert_eq!(yielding(&[7, 8, 8]), [(1, 2)]);
+        assert_eq!(yielding(&[7, 8, 9]), [(3, 1)]);
+        assert_eq!(yielding(&[8, 7, 7, 9, 7]), [(4, 2)]);
+    }
+}

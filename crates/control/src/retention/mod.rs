@@ -1,0 +1,318 @@
+//! What a server keeps and what it forgets.
+//!
+//! It comes to host a scope in the same way on a new cluster, after losing its disk, and when a scope is moved:
+//!
+//! 1. It **copies** the scope's rows and marks from a host's snapshot. If its log reaches back to before the
+//!    scope's first edit, there is nothing to copy.
+//! 2. It **replays** its own log from that snapshot's cut up to its own, which has moved on meanwhile. The marks
+//!    skip whatever the copy already had.
+//!
+//! Only then does it answer for the scope or lead its seam. All along it keeps the log, acknowledges batches and
+//! serves its other scopes, so scopes that were copied at different cuts end up at the same one.
+//!
+//! It forgets by making its state durable now and then, and deleting the log below both that and the [`floor`].
+
+mod copy;
+mod doubt;
+mod mend;
+mod scrub;
+mod source;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use copy::CopyMessage;
+use seamline_cluster::{Action, Actions, Checkpoint, ClusterMap, Counters, Floor, Mandate, Tuning};
+use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point};
+use seamline_escrow::Decree;
+use seamline_log::Lanes;
+use seamline_store::disk::{Result, Volume};
+use seamline_store::{Applied, Frontier, Readiness, State};
+
+use self::copy::{Ask, Copier};
+use self::doubt::Doubts;
+use self::mend::Mender;
+use self::scrub::Scrub;
+use self::source::Source;
+
+pub(crate) type Context<'a> = seamline_cluster::Context<'a, CopyMessage>;
+
+/// The least time between two attempts to raise the floor.
+const RAISE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Retention {
+    floor: Floor,
+    raise_at: Moment,
+    /// The edition that the last attempt to raise it began from.
+    tried_edition: u64,
+    /// The last checkpoint of this run, the one under way, and when the next is due.
+    checkpoint: Checkpoint,
+    syncing: Option<Checkpoint>,
+    checkpoint_at: Moment,
+    /// The mandate in the latest cut.
+    mandate: Mandate,
+    /// The scopes that this server should host and does not yet, the root first.
+    missing: Vec<Scope>,
+    copier: Copier,
+    source: Source,
+    mender: Mender,
+    doubts: Doubts,
+    scrub: Scrub,
+    tuning: Tuning,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    /// A scope that was hosted no longer is.
+    pub has_dropped: bool,
+    /// A scope has become hosted.
+    pub has_gained: bool,
+    /// There is more to do at once.
+    pub has_more: bool,
+}
+
+impl Retention {
+    pub fn new(state: &State, root: Scope, tuning: Tuning, now: Moment) -> Result<Self> {
+        Ok(Self {
+            floor: Floor::load(state, root)?,
+            raise_at: now,
+            tried_edition: 0,
+            checkpoint: Checkpoint::default(),
+            syncing: None,
+            checkpoint_at: now,
+            mandate: Mandate::default(),
+            missing: Vec::new(),
+            copier: Copier::new(tuning.copy_bytes_per_s),
+            source: Source::default(),
+            mender: Mender::default(),
+            doubts: Doubts::default(),
+            scrub: Scrub::Resting { until: now + tuning.scrub_pause },
+            tuning,
+        })
+    }
+
+    pub fn floor(&self) -> &Floor {
+        &self.floor
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    /// Must be called whenever the cut may have a new placement or charter.
+    pub fn read_mandate(&mut self, state: &State, root: Scope) -> Result<()> {
+        self.mandate = Mandate::load(state, root)?;
+        Ok(())
+    }
+
+    /// Whether every scope that this server should host is on its disk.
+    pub fn is_whole(&self, me: ServerId, cluster_map: &ClusterMap) -> bool {
+        cluster_map.kept_by(me).iter().all(|scope| self.checkpoint.scopes.contains(scope))
+    }
+
+    /// Does the part of the work that changes the state. It must come before each step of the lane.
+    pub fn advance(
+        &mut self,
+        wanted: &[Scope],
+        cluster_map: &ClusterMap,
+        lanes: &mut Lanes,
+        state: &mut State,
+        now: Moment,
+    ) -> Result<Progress> {
+        let mut progress = Progress::default();
+        let topology = cluster_map.topology();
+        let has_skipped = lanes.take_skipped();
+        let is_spare = |scope| !state.hosts(scope) || self.is_safe_elsewhere(scope, topology, lanes, now);
+        let mended = self.mender.scope().filter(|_| fail_point!("outvoted-host-drops-rows-first"));
+        let is_unwanted = |&scope: &Scope| {
+            has_skipped || Some(scope) == mended || (!wanted.contains(&scope) && is_spare(scope))
+        };
+        for scope in state.kept().map(|(scope, _)| scope).filter(is_unwanted).collect::<Vec<_>>() {
+            tracing::info!(%scope, "dropping a scope");
+            progress.has_dropped |= state.hosts(scope);
+            state.drop_scope(scope)?;
+            self.on_unhosted(scope, topology.root);
+        }
+        if let Some(scope) = self.mender.install(lanes, state)? {
+            progress.has_dropped = true;
+            self.on_unhosted(scope, topology.root);
+        }
+        self.missing = wanted.iter().copied().filter(|&scope| !state.hosts(scope)).collect();
+        for scope in self.missing.clone() {
+            if state.readiness(scope).is_none() && self.is_all_in_log(scope, cluster_map, &lanes.base()) {
+                state.start_scope(scope, Readiness::Replaying(lanes.base()))?;
+            }
+            if !progress.has_more {
+                progress.has_more =
+                    state.install_page(scope, self.tuning.page_bytes)? || self.replay(scope, lanes, state)?;
+            }
+            if state.hosts(scope) {
+                progress.has_gained = true;
+                lanes.on_hosted();
+                if scope == topology.root {
+                    self.floor = Floor::load(state, scope)?;
+                }
+            }
+        }
+        self.missing.retain(|&scope| !state.hosts(scope));
+        Ok(progress)
+    }
+
+    /// Whether two of a scope's hosts have it, above this server's floor. A move sees to that before it ends. But a
+    /// forced root may undo a move that it never heard of, and give the scope back to hosts that have dropped it.
+    fn is_safe_elsewhere(&self, scope: Scope, topology: &Topology, lanes: &Lanes, now: Moment) -> bool {
+        let (hosts, checkpoints) = (topology.voters(scope), lanes.checkpoints(&self.floor, now));
+        let has_it = |host: &&ServerId| checkpoints.get(host).is_some_and(|at| at.scopes.contains(&scope));
+        hosts.iter().filter(has_it).count() >= hosts.len().clamp(1, 2)
+    }
+
+    fn on_unhosted(&mut self, scope: Scope, root: Scope) {
+        for checkpoint in self.syncing.iter_mut().chain([&mut self.checkpoint]) {
+            checkpoint.scopes.retain(|&other| other != scope);
+        }
+        if scope == root {
+            self.floor = Floor::default();
+        }
+    }
+
+    /// The scopes that are on their way here, to be hosted or as a spare.
+    fn arriving(&self) -> Vec<Scope> {
+        self.missing.iter().copied().chain(self.mender.scope()).collect()
+    }
+
+    /// Whether a log that starts at `base` has a scope's whole history, so that there is nothing to copy.
+    fn is_all_in_log(&self, scope: Scope, cluster_map: &ClusterMap, base: &Frontier) -> bool {
+        let birth = cluster_map.placement.births.get(&scope);
+        let is_younger =
+            birth.is_some_and(|birth| birth.topology_version > self.floor.edition.topology_version);
+        *base == Frontier::default() || (is_younger && self.floor.frontier.covers(base))
+    }
+
+    /// Replays a page of the log into a scope, if it is at that stage. Returns whether there is more.
+    fn replay(&self, scope: Scope, lanes: &mut Lanes, state: &mut State) -> Result<bool> {
+        let mut frontier = match state.readiness(scope) {
+            Some(Readiness::Replaying(frontier)) if state.frontier().covers(frontier) => frontier.clone(),
+            // While a copy is ahead of the server's own cut, it is the server that has to catch up.
+            _ => return Ok(false),
+        };
+        match lanes.replay(scope, &mut frontier, state.frontier(), self.tuning.page_bytes)? {
+            Some((groups, has_more)) => state.replay(scope, groups, frontier).map(|()| has_more),
+            None => state.drop_scope(scope).map(|()| false),
+        }
+    }
+
+    /// Does the part of the work that talks to others. Returns when it next wants to be called.
+    pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Result<Option<Moment>> {
+        let arriving = self.arriving();
+        for &scope in &arriving {
+            if let Some(Readiness::Replaying(frontier)) = context.state.copy_readiness(scope) {
+                context.output.awaited.extend(frontier.beyond(context.state.frontier()));
+            }
+        }
+        let ask_at = self.copier.poll(&arriving, |scope| self.mender.source_of(scope), lanes, context);
+        Ok(if self.source.poll(self.tuning.page_bytes, context)? { Some(context.now) } else { ask_at })
+    }
+
+    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) {
+        self.source.on_ask(from, scope, ask, context);
+    }
+
+    /// Returns whether that completed a copy.
+    pub fn on_answer(
+        &mut self,
+        from: ServerId,
+        answer: CopyMessage,
+        state: &mut State,
+        now: Moment,
+    ) -> Result<bool> {
+        match answer {
+            CopyMessage::Page { scope, page } => self.copier.on_page(from, scope, page, state, now),
+            CopyMessage::Lost { scope, at } => self.copier.on_lost(scope, at, state).map(|()| false),
+            CopyMessage::Ask { .. } => Ok(false),
+        }
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied, root: Scope) -> Result<()> {
+        self.doubts.unwritten.extend(applied.forged.iter().map(|(scope, _)| scope));
+        self.mender.on_cut(applied);
+        self.floor.on_cut(applied, root)
+    }
+
+    pub fn on_checkpoint(&mut self) {
+        self.checkpoint = self.syncing.take().expect("a checkpoint was asked for");
+    }
+
+    pub fn tick(
+        &mut self,
+        lanes: &mut Lanes,
+        state: &mut State,
+        counters: &mut Counters,
+        actions: &mut dyn Actions<CopyMessage>,
+        now: Moment,
+    ) -> Result<()> {
+        self.source.tick(now);
+        self.copier.tick(state, now)?;
+        counters.scrubs += u64::from(self.scrub.tick(lanes, state, &self.tuning, now)?);
+
+        let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
+        let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
+        let is_awaited = has_new_scope || self.mandate != self.checkpoint.mandate;
+        if self.syncing.is_none() && (is_awaited || (has_changed && self.checkpoint_at <= now)) {
+            let (frontier, scopes) = (state.frontier().clone(), state.scopes().collect());
+            self.syncing = Some(Checkpoint { frontier, scopes, mandate: self.mandate });
+            self.checkpoint_at = now + self.tuning.checkpoint_interval;
+            actions.push(Action::Sync(Volume::State));
+        }
+        // A scope on its way here will replay the log from an earlier cut, and so may one whose arrival a crash undoes.
+        if self.arriving().is_empty() && !has_new_scope {
+            lanes.prune(&self.floor.frontier.meet(&self.checkpoint.frontier))?;
+        }
+        Ok(())
+    }
+
+    /// The edit that announces a [`mend`], or raises or lifts a [`doubt`], if a scope here needs one.
+    pub fn mend(&mut self, lanes: &Lanes, context: &Context) -> Result<Option<Edit>> {
+        let edit = self.doubts.tick(lanes, context)?;
+        if edit.is_some() || context.output.counters.digests_differed == 0 {
+            return Ok(edit);
+        }
+        self.mender.tick(lanes, &self.checkpoints(lanes, context), context)
+    }
+
+    /// The decree that raises the floor, if it is time for one. Only the root seam's leader need ask.
+    pub fn raise_floor(&mut self, lanes: &Lanes, context: &mut Context) -> Option<Decree> {
+        let cluster_map = context.cluster_map;
+        if context.now < self.raise_at
+            || !context.state.hosts(context.topology.root)
+            || !cluster_map.is_ratified()
+        {
+            return None;
+        }
+        self.raise_at = context.now + RAISE_INTERVAL;
+        // With its own checkpoint among them, the decree comes after all that it lets servers forget.
+        let checkpoints = self.checkpoints(lanes, context);
+        // At the first attempt, a far server's report on this edition may merely be on its way.
+        let edition = self.floor.edition.number;
+        let has_waited = std::mem::replace(&mut self.tried_edition, edition) == edition;
+        let is_pressed = has_waited && lanes.log_bytes() > self.tuning.log_bytes_max;
+        let writes = self.floor.raise(
+            &checkpoints,
+            context.me,
+            (context.topology, cluster_map.mandate()),
+            is_pressed,
+        )?;
+        let writes = writes.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        // It counted on these hosts and scopes, so it must not be agreed after they have changed.
+        Some(Decree {
+            guards: cluster_map.guards().into_iter().chain([self.floor.guard()]).collect(),
+            writes,
+        })
+    }
+
+    /// This server's checkpoint, and those that its peers have reported against the same floor.
+    pub fn checkpoints(&self, lanes: &Lanes, context: &Context) -> BTreeMap<ServerId, Checkpoint> {
+        let mut checkpoints = lanes.checkpoints(&self.floor, context.now);
+        checkpoints.insert(context.me, self.checkpoint.clone());
+        checkpoints
+    }
+}

@@ -1,0 +1,357 @@
+//! The scope's rows as its seam's leader sees them: a cut, under the decisions that it does not yet include.
+//!
+//! Only the seam writes the rows that decisions rest on, and a leader begins only once its cut includes every
+//! earlier decision. So this view is exact, however far the cut lags in other respects.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use seamline_core::rights::{Grant, Item, Loan, Right};
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
+use serde::Serialize;
+
+use super::loan_counts::LoanCounts;
+use super::recalls::Recall;
+use super::seating::{Seating, Seatings};
+use super::{Booked, Rows};
+
+/// A decision takes no more requests once it has grown to this, and its recalls stop once they have added as much.
+/// The request or the loan that takes it there may be larger.
+pub(super) const DECISION_BYTES_MAX: usize = 1 << 20;
+
+/// A leader's own decisions, for as long as its cut lacks them.
+pub struct Book {
+    scope: Scope,
+    writer: WriterId,
+    /// Whether the seam was ever forced, so that its rows may have versions by other writers.
+    was_forced: bool,
+    /// The sequence number of the last decision.
+    sequence: u64,
+    /// For each key that they wrote, the last decision to do so, and what it did.
+    overlay: BTreeMap<String, (u64, Op)>,
+    /// The keys that each wrote, oldest first.
+    written: VecDeque<(u64, Vec<String>)>,
+    seatings: Seatings,
+    pub(super) loan_counts: LoanCounts,
+    /// What the last decision had no room to recall.
+    pub(super) unfinished_recalls: BTreeMap<String, Recall>,
+}
+
+/// The next decision. It reads its own writes.
+pub struct Draft<'a> {
+    pub(super) book: &'a mut Book,
+    pub(super) cut: &'a dyn Rows,
+    /// Kept decoded, so that a thousand claims on one item read and write its row once.
+    items: BTreeMap<String, Item>,
+    changed_items: BTreeSet<String>,
+    edits: BTreeMap<(Scope, String), Op>,
+    /// By each right's scope and key. They go before the other edits, which may retire the right.
+    confirmations: BTreeMap<(Scope, String), Units>,
+    pub(super) bytes: usize,
+    grants: u16,
+    /// Whether it is to be committed even if it changes nothing.
+    is_needed: bool,
+    pub(super) recalls: BTreeMap<String, Recall>,
+}
+
+impl Book {
+    /// Begins after the decision with this sequence number, which the cut must include.
+    pub fn new(scope: Scope, sequence: u64) -> Self {
+        let (overlay, written, seatings, loan_counts, unfinished_recalls) = Default::default();
+        let writer = WriterId::of_seam(scope);
+        Self {
+            scope,
+            writer,
+            was_forced: false,
+            sequence,
+            overlay,
+            written,
+            seatings,
+            loan_counts,
+            unfinished_recalls,
+        }
+    }
+
+    /// The same book, kept by the writer that the seam's charter names.
+    pub fn kept_by(self, writer: WriterId) -> Self {
+        Self { writer, was_forced: writer != self.writer, ..self }
+    }
+
+    /// The same book, replacing whatever other writers left in the rows that it writes.
+    pub fn taking_over(self) -> Self {
+        Self { was_forced: true, ..self }
+    }
+
+    /// The sequence number of the last decision.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// Whether the next decision has something to do without any request.
+    pub fn has_work(&self) -> bool {
+        !self.unfinished_recalls.is_empty()
+    }
+
+    /// Forgets the decisions that the cut has come to include.
+    pub fn settle(&mut self, mark: u64) {
+        while let Some((sequence, keys)) = self.written.front().filter(|(sequence, _)| *sequence <= mark) {
+            for key in keys {
+                if self.overlay.get(key).is_some_and(|(last, _)| last == sequence) {
+                    self.overlay.remove(key);
+                }
+            }
+            self.written.pop_front();
+        }
+    }
+
+    /// Opens the next decision.
+    pub fn draft<'a>(&'a mut self, cut: &'a dyn Rows) -> Draft<'a> {
+        let (items, changed_items, edits, confirmations) = Default::default();
+        let recalls = std::mem::take(&mut self.unfinished_recalls);
+        Draft {
+            book: self,
+            cut,
+            items,
+            changed_items,
+            edits,
+            confirmations,
+            bytes: 0,
+            grants: 0,
+            is_needed: false,
+            recalls,
+        }
+    }
+}
+
+impl Draft<'_> {
+    /// Whether the decision should take no more requests.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= DECISION_BYTES_MAX
+    }
+
+    /// Whether it has used half its room.
+    pub fn is_half_full(&self) -> bool {
+        self.bytes >= DECISION_BYTES_MAX / 2
+    }
+
+    /// Leaves half its room for what comes next, however much work has gone into it so far.
+    pub fn leave_half(&mut self) {
+        self.bytes = self.bytes.min(DECISION_BYTES_MAX / 2);
+    }
+
+    /// Has the decision committed even if it changes nothing, which proves that no later leader has replaced this one.
+    pub fn prove_leadership(&mut self) {
+        self.is_needed = true;
+    }
+
+    /// Closes the decision. If it changes nothing, there is none, and nothing to write to any disk.
+    pub fn finish(mut self) -> Option<Group> {
+        self.make_recalls();
+        self.changed_items.clone().iter().for_each(|name| self.give_back(name));
+        for name in std::mem::take(&mut self.changed_items) {
+            let mut item = self.items.remove(&name).expect("changed items are kept");
+            self.review_last_units(&name, &mut item);
+            self.write(Item::key(&name), &item);
+        }
+        if self.edits.is_empty() && !self.is_needed {
+            return None;
+        }
+        let Self { book, edits, confirmations, .. } = self;
+        book.sequence += 1;
+        let mut keys = Vec::new();
+        for ((_, key), op) in edits.iter().filter(|((scope, _), _)| *scope == book.scope) {
+            book.overlay.insert(key.clone(), (book.sequence, op.clone()));
+            keys.push(key.clone());
+        }
+        book.written.push_back((book.sequence, keys));
+        let confirmations =
+            confirmations.into_iter().map(|(place, units)| (place, Op::ConfirmHandBack(units)));
+        Some(Group {
+            dot: Dot { writer: book.writer, sequence: book.sequence },
+            home: book.scope,
+            edits: confirmations.chain(edits).map(|((scope, key), op)| Edit { scope, key, op }).collect(),
+        })
+    }
+
+    /// An item as it stands.
+    pub fn item(&mut self, name: &str) -> Option<&Item> {
+        if !self.items.contains_key(name) {
+            let key = Item::key(name);
+            let mut item = self.read(&key).or_else(|| self.open_slice(name))?;
+            if !self.overruled_values::<Item>(&key).is_empty() {
+                self.audit(name, &mut item);
+                self.put_item(name, item.clone());
+            }
+            self.items.insert(name.to_owned(), item);
+        }
+        self.items.get(name)
+    }
+
+    /// Whether this decision changes an item.
+    pub fn changes_item(&self, name: &str) -> bool {
+        self.changed_items.contains(name)
+    }
+
+    /// An item that is known to exist, to be changed.
+    pub(super) fn item_mut(&mut self, name: &str) -> &mut Item {
+        if self.item(name).is_none() {
+            self.cut.reject(&Item::key(name));
+            self.put_item(name, Item::default());
+        }
+        if !self.changed_items.contains(name) {
+            self.changed_items.insert(name.to_owned());
+            self.bytes += name.len() + codec::encoded_len(&self.items[name]);
+        }
+        self.items.get_mut(name).expect("just read")
+    }
+
+    pub(super) fn put_item(&mut self, name: &str, item: Item) {
+        self.bytes += name.len() + codec::encoded_len(&item);
+        self.changed_items.insert(name.to_owned());
+        self.items.insert(name.to_owned(), item);
+    }
+
+    pub(super) fn remove_item(&mut self, name: &str) {
+        self.changed_items.remove(name);
+        self.put(self.scope(), Item::key(name), None);
+    }
+
+    pub(super) fn was_forced(&self) -> bool {
+        self.book.was_forced
+    }
+
+    pub fn scope(&self) -> Scope {
+        self.book.scope
+    }
+
+    /// The sequence number that this decision will have.
+    pub(super) fn sequence(&self) -> u64 {
+        self.book.sequence + 1
+    }
+
+    /// The seating of an item, if it has seats.
+    pub(super) fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
+        self.item(name)?;
+        let mut seatings = std::mem::take(&mut self.book.seatings);
+        let seating = seatings.get(name, &self.items[name], |key| self.read(key));
+        self.book.seatings = seatings;
+        seating
+    }
+
+    /// Unique without a counter of its own, because no two decisions share a sequence number.
+    pub(super) fn next_grant_number(&mut self) -> u64 {
+        self.grants = self.grants.checked_add(1).expect("a decision is full long before");
+        self.sequence() << Grant::PLACE_BITS | u64::from(self.grants)
+    }
+
+    pub(super) fn value(&self, key: &str) -> Option<Bytes> {
+        self.pending(key).map_or_else(|| decided_value(&self.cut.row(key)).cloned(), written_value)
+    }
+
+    /// This seam's last edit of a row, if the cut lacks it.
+    fn pending(&self, key: &str) -> Option<&Op> {
+        let drafted = self.edits.get(&(self.book.scope, key.to_owned()));
+        drafted.or_else(|| self.book.overlay.get(key).map(|(_, op)| op))
+    }
+
+    pub(super) fn read<T: Booked>(&self, key: &str) -> Option<T> {
+        T::decode_in(self.cut, key, &self.value(key)?)
+    }
+
+    /// Every value under a prefix. Slow where many rows have come and gone.
+    pub(super) fn read_all<T: Booked>(&self, prefix: &str) -> Vec<T> {
+        let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, decided_value(&row).cloned()));
+        let mut values: BTreeMap<String, Option<Bytes>> = in_cut.collect();
+        let decided =
+            self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, op))| (key, written_value(op)));
+        values.extend(decided.take_while(|(key, _)| key.starts_with(prefix)).map(owned_key));
+        let drafted = self.edits.range((self.book.scope, prefix.to_owned())..);
+        let drafted =
+            drafted.take_while(|((scope, key), _)| *scope == self.book.scope && key.starts_with(prefix));
+        values.extend(drafted.map(|((_, key), op)| (key.clone(), written_value(op))));
+        values.iter().filter_map(|(key, value)| T::decode_in(self.cut, key, value.as_ref()?)).collect()
+    }
+
+    pub(super) fn write(&mut self, key: String, value: &impl Serialize) {
+        self.put(self.book.scope, key, Some(codec::encode(value).into()));
+    }
+
+    /// The versions of one of the seam's own rows that it wrote before it was forced, or its old voters since.
+    fn overruled_versions(&self, key: &str) -> impl Iterator<Item = Version> {
+        let versions = if self.book.was_forced { self.cut.row(key).versions } else { Vec::new() };
+        versions.into_iter().filter(|version| version.dot.writer != self.book.writer)
+    }
+
+    /// The values of those that no decision has replaced yet.
+    pub(super) fn overruled_values<T: Booked>(&self, key: &str) -> Vec<T> {
+        let is_replaced = |version: &Version| {
+            matches!(self.pending(key), Some(Op::Write { replaces, .. } | Op::Remove { replaces })
+                if replaces.contains(&version.dot))
+        };
+        let standing = self.overruled_versions(key).filter(|version| !is_replaced(version));
+        standing.filter_map(|version| T::decode_in(self.cut, key, &version.value)).collect()
+    }
+
+    /// Writes or removes a row that only this seam writes.
+    pub(super) fn put(&mut self, scope: Scope, key: String, value: Option<Bytes>) {
+        if scope == self.book.scope {
+            self.count_loan(&key, value.is_some());
+        }
+        let replaces = if scope == self.book.scope {
+            self.overruled_versions(&key).map(|version| version.dot).collect()
+        } else {
+            Vec::new()
+        };
+        let op = match value {
+            Some(value) => Op::Write { replaces, value },
+            None => Op::Remove { replaces },
+        };
+        self.edit(scope, key, op);
+    }
+
+    /// Writes a right again. A plain write could bring back one that overruled voters have retired.
+    pub(super) fn revise(&mut self, scope: Scope, key: String, value: Bytes) {
+        if self.edits.contains_key(&(scope, key.clone())) {
+            // It is this very decision that grants it.
+            return self.put(scope, key, Some(value));
+        }
+        self.edit(scope, key, Op::Revise(value));
+    }
+
+    /// Tells a holder's home which units of a right were freed on the holder's word.
+    pub(super) fn confirm_hand_back(&mut self, home: Scope, grant: &Grant, units: &Units) {
+        let key = grant.right_key();
+        self.bytes += key.len() + codec::encoded_len(units);
+        let confirmed = self.confirmations.entry((home, key)).or_default();
+        *confirmed = &*confirmed | units;
+    }
+
+    /// Forgets the right of a loan whose units are all back. Only a device that has had one forgotten can then pass
+    /// off a made-up right as such, and it gains no more than it could by spending the real one twice.
+    pub(crate) fn retire(&mut self, loan: &Loan) {
+        self.edit(loan.home, loan.grant.right_key(), Op::Retire);
+        self.edit(loan.home, Right::retired_key(loan.device), Op::Add(1));
+    }
+
+    pub fn edit(&mut self, scope: Scope, key: String, op: Op) {
+        self.bytes += key.len() + codec::encoded_len(&op);
+        self.edits.insert((scope, key), op);
+    }
+}
+
+/// The value of a row that only a seam writes. It has several only if the seam was forced, and then the forced
+/// epoch's counts.
+pub fn decided_value(row: &Row) -> Option<&Bytes> {
+    row.versions.iter().max_by_key(|version| version.dot.sequence).map(|version| &version.value)
+}
+
+fn owned_key<T>((key, value): (&String, T)) -> (String, T) {
+    (key.clone(), value)
+}
+
+fn written_value(op: &Op) -> Option<Bytes> {
+    match op {
+        Op::Write { value, .. } | Op::Revise(value) => Some(value.clone()),
+        _ => None,
+    }
+}

@@ -1,0 +1,41 @@
+//! What a seam decides: pure functions from a scope's rows and some requests to a group of edits.
+//!
+//! Nothing here knows of Raft or of servers. A [`Book`] is the rows as the leader sees them, and a [`Draft`]
+//! is the decision being written.
+
+#![allow(
+    missing_docs,
+    reason = "only the server uses this crate, so an item that explains itself needs no comment"
+)]
+
+mod audit;
+mod book;
+mod cancellations;
+mod claims;
+mod dealing;
+mod decrees;
+mod frozen;
+mod last_units;
+mod loan_counts;
+mod policy;
+mod recalls;
+mod refunds;
+mod returns;
+mod rows;
+mod seating;
+#[cfg(test)]
+mod slice_tests;
+mod slices;
+mod soundness;
+mod stock;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+pub use book::{Book, Draft, decided_value};
+pub use claims::{Claimant, Outcome};
+pub use decrees::{Decree, Guard};
+pub use rows::{MemoryCut, Rows};
+pub use seating::Seatings;
+pub use soundness::Booked;
+pub use verdict::{Shelf, Verdict, check_claim};

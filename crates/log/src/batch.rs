@@ -1,0 +1,121 @@
+//! One entry of a lane.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use seamline_core::codec::{self, Malformed};
+use seamline_core::limits::FRAME_BYTES_MAX;
+use seamline_core::{Group, Position, Scope};
+use seamline_store::Frontier;
+use serde::{Deserialize, Serialize};
+
+/// The fastest that still codes the entropy.
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// Some groups, and what they come after.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Batch {
+    pub position: Position,
+    /// The other lanes that advanced since the batch before this one, which is always a cause too.
+    pub after: Vec<Position>,
+    pub contents: Contents,
+}
+
+/// A batch's groups, compressed once by the server that sealed it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// The scopes that they touch. A server that hosts none of them keeps the batch without opening it.
+    pub scopes: Vec<Scope>,
+    pub groups: u32,
+    /// The size of `body` once decompressed.
+    pub bytes: u32,
+    pub body: Bytes,
+}
+
+/// A group within a body. A busy batch nearly always has some group for the root, and so is opened by every
+/// server. Each decodes only the groups that are for its own scopes.
+#[derive(Serialize, Deserialize)]
+struct Parcel<'a> {
+    scopes: ScopeMask,
+    #[serde(with = "serde_bytes")]
+    group: &'a [u8],
+}
+
+/// A bit for each of [`Contents::scopes`]. Beyond 64 they share bits, which only costs some needless decoding.
+type ScopeMask = u64;
+
+fn mask_of(scopes: &[Scope], is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
+    let chosen = scopes.iter().enumerate().filter(|(_, scope)| is_chosen(**scope));
+    chosen.fold(0, |mask, (index, _)| mask | 1 << (index % ScopeMask::BITS as usize))
+}
+
+impl Batch {
+    /// Whether this is the next batch of its lane for someone who holds `held`, and they hold all its causes.
+    pub fn follows(&self, held: &Frontier) -> bool {
+        !held.includes(self.position) && self.missing_cause(held).is_none()
+    }
+
+    /// One of its causes that is not in `held`.
+    pub fn missing_cause(&self, held: &Frontier) -> Option<Position> {
+        let previous = Position { number: self.position.number.saturating_sub(1), ..self.position };
+        [previous].iter().chain(&self.after).copied().find(|&cause| !held.includes(cause))
+    }
+}
+
+/// Packs and unpacks [`Contents`]. It keeps zstd's working memory between batches.
+pub(crate) struct Packer {
+    compressor: zstd::bulk::Compressor<'static>,
+    decompressor: zstd::bulk::Decompressor<'static>,
+}
+
+impl Default for Packer {
+    fn default() -> Self {
+        let compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level is valid");
+        Self { compressor, decompressor: Default::default() }
+    }
+}
+
+impl Packer {
+    pub fn pack(&mut self, groups: &[Group]) -> Contents {
+        if groups.is_empty() {
+            return Contents::default();
+        }
+        let scopes = Vec::from_iter(groups.iter().flat_map(Group::scopes).collect::<BTreeSet<_>>());
+        let (mut plain, mut encoded) = (Vec::new(), Vec::new());
+        for group in groups {
+            encoded.clear();
+            encoded = codec::encode_onto(encoded, group);
+            let touched = group.scopes();
+            let parcel =
+                Parcel { scopes: mask_of(&scopes, |scope| touched.contains(&scope)), group: &encoded };
+            plain = codec::encode_onto(plain, &parcel);
+        }
+        assert!(plain.len() <= FRAME_BYTES_MAX, "a batch must fit a frame");
+        Contents {
+            scopes,
+            groups: groups.len() as u32,
+            bytes: plain.len() as u32,
+            body: self.compressor.compress(&plain).expect("compressing into memory cannot fail").into(),
+        }
+    }
+
+    /// The groups that touch a wanted scope, in order, and perhaps some others.
+    pub fn unpack(
+        &mut self,
+        contents: &Contents,
+        is_wanted: impl Fn(Scope) -> bool,
+    ) -> Result<Vec<Group>, Malformed> {
+        let capacity = (contents.bytes as usize).min(FRAME_BYTES_MAX);
+        let plain = self.decompressor.decompress(&contents.body, capacity);
+        let plain = plain.map_err(|error| Malformed(error.to_string()))?;
+        let (wanted, mut rest, mut groups) = (mask_of(&contents.scopes, is_wanted), &plain[..], Vec::new());
+        for _ in 0..contents.groups {
+            let parcel: Parcel;
+            (parcel, rest) = codec::decode_front(rest)?;
+            if parcel.scopes & wanted != 0 {
+                groups.push(codec::decode(parcel.group)?);
+            }
+        }
+        Ok(groups)
+    }
+}

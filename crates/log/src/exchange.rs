@@ -1,0 +1,153 @@
+//! What servers say to each other about lanes, and how batches come into the log.
+//!
+//! A batch is appended only after all its causes. One that is early waits in memory, and what it lacks is pulled.
+
+use std::sync::Arc;
+
+use seamline_cluster::Edition;
+use seamline_core::{LaneId, Position, ServerId, codec};
+use seamline_store::Frontier;
+use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
+
+use super::gossip::Gossip;
+use super::peers::PullId;
+use super::{Batch, Lanes, is_news};
+use crate::Context;
+use crate::status::Condition;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LaneMessage {
+    /// A new batch of the sender's lane.
+    Batch { batch: Arc<Batch>, wants_ack: bool },
+    /// The sender has this batch and all its causes on disk.
+    Ack(Position),
+    /// Sent to every peer at every tick.
+    Gossip(Gossip),
+    /// Asks for whatever is beyond this.
+    Pull(PullId, Frontier),
+    /// Answers a pull, in causal order.
+    Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
+    /// Answers a pull from further back than the sender's log, and from below this floor.
+    Pruned(PullId, Frontier),
+    /// Answers one from above the floor, if the sender's log has only what is beyond `base`. Its state has `applied`.
+    Lost { pull: PullId, base: Frontier, applied: Frontier },
+    /// The server that has opened this lane asks what the receiver holds, synced or not.
+    Ask(LaneId),
+    /// The answer, from the server that writes `lane`, with the edition of its cluster map.
+    Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
+}
+
+impl Lanes {
+    pub fn on_message(&mut self, from: ServerId, message: LaneMessage, context: &mut Context) -> Result<()> {
+        match message {
+            LaneMessage::Batch { batch, wants_ack } => {
+                if wants_ack {
+                    self.acks_owed.insert(batch.position.lane);
+                }
+                self.receive(from, batch, context)?;
+            }
+            LaneMessage::Ack(position) if position.lane == self.own.id => {
+                self.own.on_acknowledged(position.number)
+            }
+            LaneMessage::Ack(_) => {}
+            LaneMessage::Gossip(gossip) => {
+                self.own.on_acknowledged(gossip.held.number(self.own.id));
+                self.peers.on_gossip(from, gossip, self.log.held(), context);
+            }
+            LaneMessage::Pull(pull, have) => self.supply(from, pull, &have, context)?,
+            LaneMessage::Supply { pull, batches, more } => {
+                for batch in batches {
+                    self.receive(from, batch, context)?;
+                }
+                self.peers.on_supplied(from, pull, more, self.log.held(), context);
+            }
+            LaneMessage::Pruned(pull, floor) => {
+                self.skip_if_safe((from, pull), &floor, floor.covers(&self.forgotten()), context)?;
+            }
+            LaneMessage::Lost { pull, base, applied } => {
+                self.skip_if_safe((from, pull), &base, self.can_stand_in(from, &applied, context), context)?;
+            }
+            LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
+                let (lane, held, edition) =
+                    (self.own.id, self.log.held().clone(), context.cluster_map.edition());
+                context.tell_peer(from, LaneMessage::Tell { asker, lane, held, edition });
+            }
+            LaneMessage::Tell { asker, lane, held, edition }
+                if asker == self.own.id && edition == context.cluster_map.edition() =>
+            {
+                self.repair.on_answer(from, lane, held, self.log.durable());
+            }
+            LaneMessage::Ask(_) | LaneMessage::Tell { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Ends a pull that the peer's log cannot answer, by skipping to `base`.
+    ///
+    /// If that is beyond the state, every scope here is given up, so it must be known that others have all that they do.
+    /// If not, the pull times out, and some other peer may do better.
+    fn skip_if_safe(
+        &mut self,
+        (from, pull): (ServerId, PullId),
+        base: &Frontier,
+        is_state_spare: bool,
+        context: &mut Context,
+    ) -> Result<()> {
+        if !is_state_spare && !context.state.frontier().covers(base) {
+            tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
+            return Ok(());
+        }
+        self.skip_to(base)?;
+        self.append_early(context)?;
+        self.peers.on_supplied(from, pull, true, self.log.held(), context);
+        Ok(())
+    }
+
+    fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
+        if batch.follows(self.log.held()) {
+            self.append(&batch, context)?;
+            self.append_early(context)?;
+        } else if !self.log.held().includes(batch.position) {
+            self.early.keep(batch, from, context.now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
+        self.log.append(batch)?;
+        self.own.add_cause(batch, is_news(batch, context.state));
+        self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
+        Ok(())
+    }
+
+    pub(super) fn append_early(&mut self, context: &Context) -> Result<()> {
+        while let Some(batch) = self.early.take_ready(self.log.held(), context.now) {
+            self.append(&batch, context)?;
+        }
+        Ok(())
+    }
+
+    fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
+        let Some(mut missing) = self.log.after(have) else {
+            // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
+            let answer = if have.covers(&self.floor) {
+                LaneMessage::Lost { pull, base: self.forgotten(), applied: context.state.frontier().clone() }
+            } else {
+                LaneMessage::Pruned(pull, self.floor.clone())
+            };
+            context.tell_peer(to, answer);
+            return Ok(());
+        };
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while bytes < pull.bytes_max(self.tuning.page_bytes)
+            && let Some(position) = missing.next()
+        {
+            let batch = self.log.read(position)?;
+            bytes += codec::encoded_len(&batch);
+            batches.push(batch);
+        }
+        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: missing.next().is_some() });
+        Ok(())
+    }
+}

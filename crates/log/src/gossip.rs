@@ -1,0 +1,55 @@
+//! What every server tells every other, ten times a second.
+//!
+//! Its frontiers leave out the lanes that stand exactly at the floor, which is where dead lanes end up. So gossip
+//! follows the number of live servers, not how often they have restarted.
+
+use seamline_cluster::{Checkpoint, Floor};
+use seamline_core::Scope;
+use seamline_store::{Digest, Frontier, State};
+use serde::{Deserialize, Serialize};
+
+use super::Slowdown;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Gossip {
+    /// The nonce of the sender's lane, which changes when it restarts.
+    pub(super) start: u64,
+    /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
+    pub(super) held: Frontier,
+    /// How slow the sender has been lately.
+    pub(super) slowdown: Slowdown,
+    pub(super) is_serving: bool,
+    /// Whether it is serving, and would do better by a limping neighbour's devices.
+    pub(super) is_brisk: bool,
+    /// Sent only now and then, being larger and less urgent.
+    pub(super) report: Option<Report>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Report {
+    /// The scopes that the sender hosts.
+    pub digests: Vec<(Scope, Digest)>,
+    /// Its checkpoint, as a difference from the floor with this fingerprint. None if it is not above the floor.
+    checkpoint: Option<(u64, Checkpoint)>,
+}
+
+impl Report {
+    pub fn new(state: &State, checkpoint: &Checkpoint, floor: &Floor) -> Self {
+        let digests =
+            state.kept().filter(|(_, kept)| kept.is_hosted()).map(|(scope, kept)| (scope, kept.digest));
+        let beyond = Checkpoint {
+            frontier: checkpoint.frontier.beyond(&floor.frontier).collect(),
+            scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),
+            mandate: checkpoint.mandate,
+        };
+        let is_above = checkpoint.frontier.covers(&floor.frontier);
+        Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.fingerprint(), beyond)) }
+    }
+
+    /// The sender's checkpoint, if it was given against this same floor, whose fingerprint is given.
+    pub fn checkpoint(&self, floor: &Floor, fingerprint: u64) -> Option<Checkpoint> {
+        let (_, beyond) = self.checkpoint.as_ref().filter(|(theirs, _)| *theirs == fingerprint)?;
+        let frontier = floor.frontier.positions().chain(beyond.frontier.positions()).collect();
+        Some(Checkpoint { frontier, ..beyond.clone() })
+    }
+}

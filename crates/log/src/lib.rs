@@ -1,0 +1,377 @@
+//! Lanes: causal order without a clock per device.
+//!
+//! Each server appends batches to its own lane and sends them to every other. A batch names the positions of
+//! other lanes that it comes after, and a peer acknowledges it only when it has it *and all its causes* on
+//! disk. Only then does the server give receipts and show it. So whatever anyone has seen is on two servers
+//! with its whole past, and no device or dead server can be the only holder of something that others need.
+
+#![allow(
+    missing_docs,
+    reason = "only the server uses this crate, so an item that explains itself needs no comment"
+)]
+
+mod batch;
+mod early;
+mod exchange;
+mod gossip;
+mod limp;
+mod log;
+mod own;
+mod peers;
+mod repair;
+mod salvage;
+mod slowdown;
+mod spread;
+mod status;
+mod stranded;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use batch::{Batch, Contents};
+pub use exchange::LaneMessage;
+pub use limp::Shedding;
+use seamline_cluster::{Action, Checkpoint, Floor, Tuning};
+use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point};
+use seamline_store::disk::{Files, Result, Volume};
+use seamline_store::{Digest, Frontier, State, Step};
+pub use slowdown::Slowdown;
+pub use status::{Condition, PeerStatus};
+
+use self::batch::Packer;
+use self::early::Early;
+use self::gossip::{Gossip, Report};
+use self::limp::{Limp, Tick};
+use self::log::{Entry, LaneLog};
+use self::own::OwnLane;
+use self::peers::Peers;
+use self::repair::Repair;
+use self::salvage::Refill;
+use self::slowdown::Lag;
+use self::spread::Spread;
+
+pub(crate) type Context<'a> = seamline_cluster::Context<'a, LaneMessage>;
+
+/// When near peers take longer than this to acknowledge, far ones are asked to as well.
+const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
+/// A server whose batches go unacknowledged for this long sends its devices elsewhere.
+const STALL_MAX: Duration = Duration::from_millis(1000);
+/// A busy one waits this many times as long, since an acknowledgement takes several of its turns.
+const BUSY_STALL_FACTOR: u32 = 3;
+/// How long a starting server waits to hear from every peer before it makes do with those it has heard.
+const ROLL_CALL: Duration = Duration::from_millis(1000);
+/// How often gossip includes a report.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Lanes {
+    log: LaneLog,
+    own: OwnLane,
+    early: Early,
+    peers: Peers,
+    repair: Repair,
+    refill: Refill,
+    lag: Lag,
+    limp: Limp,
+    spread: Spread,
+    packer: Packer,
+    /// Lanes whose servers wait for an acknowledgement.
+    acks_owed: BTreeSet<LaneId>,
+    /// Whether anyone waits for the log to be synced.
+    needs_sync: bool,
+    condition: Condition,
+    /// When the server started, or was last isolated.
+    away_until: Moment,
+    report_at: Moment,
+    /// As of the last tick.
+    floor: Frontier,
+    /// Whether the log has skipped batches that the state never had.
+    has_skipped: bool,
+    tuning: Tuning,
+}
+
+impl Lanes {
+    /// Recovers the log. What it holds beyond the state becomes the causes of the new lane's first batches,
+    /// so replay needs no code of its own.
+    pub fn open(
+        id: LaneId,
+        files: Box<dyn Files>,
+        state: &State,
+        tuning: Tuning,
+        now: Moment,
+    ) -> Result<Self> {
+        let mut own = OwnLane::new(id, state.frontier().clone(), now);
+        let mut has_skipped = false;
+        let mut held = Frontier::default();
+        let log = LaneLog::open(files, tuning.segment_bytes, |entry| match entry {
+            Entry::Batch(batch) => {
+                held.advance(batch.position);
+                own.add_cause(batch, is_news(batch, state));
+            }
+            Entry::Noted(_) => {}
+            Entry::Base(base) | Entry::Skip(base) => {
+                has_skipped |= own.skip_to(&base.beyond(&held).collect());
+                held.extend(base.positions());
+            }
+        })?;
+        Ok(Self {
+            log,
+            own,
+            early: Early::default(),
+            peers: Peers::default(),
+            repair: Repair::default(),
+            refill: (Frontier::default(), now),
+            lag: Lag::new(now),
+            limp: Limp::default(),
+            spread: Spread::default(),
+            packer: Packer::default(),
+            acks_owed: BTreeSet::new(),
+            needs_sync: true,
+            condition: Condition::CatchingUp,
+            away_until: now,
+            report_at: now,
+            floor: Frontier::default(),
+            has_skipped,
+            tuning,
+        })
+    }
+
+    /// When the next batch should be sealed, given whether groups are waiting for one.
+    pub fn seal_at(&self, has_groups: bool, awaited: &Frontier) -> Option<Moment> {
+        self.own.seal_at(has_groups, awaited, self.log.held(), &self.tuning)
+    }
+
+    /// Appends a batch to this server's lane, and sends it out while it is still being synced here.
+    pub fn seal(&mut self, groups: Vec<Group>, floor: &Floor, context: &mut Context) -> Result<Position> {
+        let contents = self.packer.pack(&groups);
+        let counters = &mut context.output.counters;
+        counters.sealed_batches += 1;
+        counters.sealed_groups += groups.len() as u64;
+        counters.sealed_metadata_bytes += groups.iter().map(Group::metadata_bytes).sum::<u64>();
+
+        let (position, after) =
+            self.own.seal(groups, contents.bytes as usize, &floor.frontier, context.now, &self.tuning);
+        let batch = Arc::new(Batch { position, after, contents });
+        self.log.append(&batch)?;
+        self.needs_sync = true;
+
+        if context.topology.servers.keys().all(|&server| server == context.me) {
+            // A cluster of one has no second disk. It is for trying things out.
+            self.own.on_acknowledged(position.number);
+        }
+        let now = context.now;
+        let is_moving = self.own.stalled_for(now) < NEAR_ACK_PATIENCE;
+        self.spread.send(batch, |peer| is_moving && self.peers.is_present(peer, now), context);
+        Ok(position)
+    }
+
+    pub fn on_synced(&mut self, context: &mut Context) {
+        self.log.on_synced();
+        self.lag.on_synced();
+        let (held, durable) = (self.log.held(), self.log.durable());
+        self.acks_owed.retain(|&lane| {
+            let number = if fail_point!("ack-before-sync") { held } else { durable }.number(lane);
+            context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }));
+            number < held.number(lane) || self.early.has(lane)
+        });
+    }
+
+    /// The next step to apply, if any batch has become safe.
+    ///
+    /// It takes all of them that it can. A busy server seals a batch at every turn, so if it applied only one, a queue
+    /// that had once formed would stay, and every receipt would wait behind it.
+    pub fn take_step(&mut self, state: &State, now: Moment) -> Result<Option<Step>> {
+        let (mut position, mut causes, mut groups, mut bytes) = (None, Vec::new(), Vec::new(), 0);
+        while bytes < self.tuning.causes_bytes
+            && let Some(sealed) = self.own.take_safe(self.log.durable(), now)
+        {
+            for cause in sealed.causes.iter().filter(|cause| cause.is_news) {
+                let batch = cause.batch.clone().map_or_else(|| self.log.read(cause.position), Ok)?;
+                let unpacked = self.packer.unpack(&batch.contents, |scope| state.hosts(scope));
+                groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
+            }
+            groups.extend(sealed.groups);
+            causes.extend(sealed.causes.iter().map(|cause| cause.position));
+            (position, bytes) = (Some(sealed.position), bytes + sealed.bytes);
+        }
+        Ok(position.map(|position| Step { position, causes, groups }))
+    }
+
+    /// Must be called when a scope becomes hosted, before the next step is taken.
+    pub fn on_hosted(&mut self) {
+        self.own.reconsider_news();
+    }
+
+    /// The peers that are present and say that they host a scope.
+    pub fn hosts_of(&self, scope: Scope, now: Moment) -> Vec<ServerId> {
+        let hosts = |report: &Report| report.digests.iter().any(|(hosted, _)| *hosted == scope);
+        self.peers.reports(now).filter(|(_, report)| hosts(report)).map(|(peer, _)| peer).collect()
+    }
+
+    /// The digest of a scope in a peer's latest report.
+    pub fn digest_at(&self, peer: ServerId, scope: Scope) -> Option<Digest> {
+        let report = self.peers.report_of(peer)?;
+        report.digests.iter().find(|(hosted, _)| *hosted == scope).map(|&(_, digest)| digest)
+    }
+
+    /// The checkpoints of the peers that are present and above the floor.
+    pub fn checkpoints(&self, floor: &Floor, now: Moment) -> BTreeMap<ServerId, Checkpoint> {
+        let fingerprint = floor.fingerprint();
+        self.peers
+            .reports(now)
+            .filter_map(|(peer, report)| Some((peer, report.checkpoint(floor, fingerprint)?)))
+            .collect()
+    }
+
+    /// Syncs the log, sends what was held back and asks for overdue causes. Returns when it next wants to be called.
+    pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
+        let has_more = self.append_stranded(context)?;
+        if self.needs_sync
+            && let Some(volume) = self.log.start_sync()
+        {
+            self.needs_sync = false;
+            self.lag.on_sync_started(context.now);
+            context.actions.push(Action::Sync(volume));
+        }
+        let mut wake_at = self.spread.poll(context);
+        for (sender, since) in self.early.senders() {
+            let overdue_at = since + self.spread.grace_for(sender);
+            if overdue_at <= context.now {
+                self.peers.pull(sender, self.log.held(), context);
+            } else {
+                wake_at = Some(overdue_at.min(wake_at.unwrap_or(overdue_at)));
+            }
+        }
+        Ok(if has_more { Some(context.now) } else { wake_at })
+    }
+
+    /// Gossips, and judges whether this server is fit to serve devices. The tick was due `delay` ago.
+    pub fn tick(
+        &mut self,
+        delay: Duration,
+        checkpoint: &Checkpoint,
+        floor: &Floor,
+        context: &mut Context,
+    ) -> Result<()> {
+        self.append_early(context)?;
+        self.needs_sync |= self.log.held() != self.log.durable();
+        self.floor.clone_from(&floor.frontier);
+        self.skip_lost_batches(context)?;
+        let held = self.log.durable().beyond(&floor.frontier).collect();
+        let slowdown = self.lag.tick(context.now);
+        self.peers.judge_slowdown(slowdown, context);
+        self.limp.tick(Tick { wait: self.own.oldest_wait(context.now), delay });
+        let is_serving = self.condition == Condition::Serving;
+        let is_brisk = is_serving && self.limp.is_brisk();
+        let mut gossip =
+            Gossip { start: self.own.id.nonce, held, slowdown, is_serving, is_brisk, report: None };
+        if self.report_at <= context.now {
+            self.report_at = context.now + REPORT_INTERVAL;
+            gossip.report = Some(Report::new(context.state, checkpoint, floor));
+        }
+        for peer in context.peers() {
+            // Before its first sync it would claim to hold nothing, and a starting peer would think itself caught up.
+            if self.log.has_synced() {
+                context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()));
+            }
+            if !self.has_caught_up_with(peer) {
+                context.tell_peer(peer, LaneMessage::Ask(self.own.id));
+            }
+        }
+        let condition = self.judge(context);
+        if condition == Condition::Isolated {
+            self.away_until = context.now;
+            self.peers.forget_goals();
+        }
+        if condition != self.condition {
+            tracing::info!(?condition, "condition changed");
+            self.condition = condition;
+        }
+        Ok(())
+    }
+
+    /// Decides afresh who gets each new batch at once. Must be called before the first is sealed.
+    pub fn follow(&mut self, root_leader: Option<ServerId>, context: &mut Context) {
+        self.spread.follow(root_leader, context);
+    }
+
+    /// Caught up means having applied all that every reachable peer held when this server came back.
+    fn judge(&self, context: &mut Context) -> Condition {
+        let (now, peers) = (context.now, context.peers());
+        let present: Vec<_> =
+            peers.iter().copied().filter(|&peer| self.peers.is_present(peer, now)).collect();
+        let factor = self.slowdown().factor().max(if self.is_busy() { BUSY_STALL_FACTOR } else { 1 });
+        let is_stalled = self.own.stalled_for(now) > STALL_MAX * factor;
+        if (present.is_empty() && !peers.is_empty()) || is_stalled {
+            return Condition::Isolated;
+        }
+        if !context.state.hosts(context.topology.root) {
+            context.output.awaited.extend(self.log.held().beyond(context.state.frontier()));
+            return Condition::CatchingUp;
+        }
+        if self.condition == Condition::Serving {
+            return Condition::Serving;
+        }
+        context.output.awaited.extend(self.log.held().beyond(context.state.frontier()));
+        let heard_enough = present.len() == peers.len() || now - self.away_until > ROLL_CALL;
+        let caught_up =
+            present.iter().all(|&peer| self.peers.has_caught_up_with(peer, context.state.frontier()));
+        let replayed = context.state.position().is_some() && self.own.is_current(&self.tuning);
+        if heard_enough && caught_up && replayed { Condition::Serving } else { Condition::CatchingUp }
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.condition
+    }
+
+    /// Whether it may be cut off, and is only being patient. It then keeps its devices, but must take no more: one
+    /// that it showed a cut to could be served nowhere else.
+    pub fn is_in_doubt(&self, context: &Context) -> bool {
+        context.topology.servers.len() > 1 && !self.peers.is_any_prompt(context.now)
+    }
+
+    /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
+    pub fn shed(&mut self, context: &mut Context) -> Option<(BTreeSet<Scope>, Shedding)> {
+        let homes = self.peers.briskly_hosted(context);
+        let shedding = if homes.is_empty() { None } else { self.limp.shed(context.now) };
+        Some(homes).zip(shedding)
+    }
+
+    /// Whether it has lately had more work than time.
+    pub fn is_busy(&self) -> bool {
+        self.limp.is_busy()
+    }
+
+    /// Whether it has just stood aside, and so leads no seam.
+    pub fn is_aside(&self, now: Moment) -> bool {
+        self.limp.is_aside(now)
+    }
+
+    /// How far to stretch any timeout that gives up on a server.
+    pub fn slowdown(&self) -> Slowdown {
+        self.peers.slowdown
+    }
+
+    /// Whether a peer has been heard from lately.
+    pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
+        self.peers.is_present(peer, now)
+    }
+
+    /// Whether this server's disk has all that a peer held at some moment since this server started.
+    pub fn has_caught_up_with(&self, peer: ServerId) -> bool {
+        self.repair.is_done_with(peer, self.log.durable())
+    }
+
+    pub fn peer_status(&self, peer: ServerId, now: Moment) -> PeerStatus {
+        self.peers.status(peer, self.log.held(), now)
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.bytes()
+    }
+}
+
+fn is_news(batch: &Batch, state: &State) -> bool {
+    batch.contents.scopes.iter().any(|&scope| state.hosts(scope))
+}

@@ -1,0 +1,258 @@
+//! This server's own lane: when to seal a batch, and what it comes after.
+//!
+//! Other lanes' batches are never applied on their own. They queue here in log order until an own batch names
+//! them as causes, and are applied with it once a peer has acknowledged it. So every cut is some own batch and
+//! exactly its past, all of it on two disks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_cluster::Tuning;
+use seamline_core::{Group, LaneId, Moment, Position, fail_point};
+use seamline_store::Frontier;
+
+use super::Batch;
+
+/// How much a server seals that no peer has acknowledged. Beyond it, groups stay in their devices' outboxes.
+const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
+const UNACKNOWLEDGED_BYTES_MAX: usize = 4 << 20;
+/// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
+const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
+/// What a batch counts for against [`Tuning::causes_bytes`], besides its groups. One with no groups counts for
+/// nothing, or servers that catch up together could keep each other behind for ever with their empty batches.
+const CAUSE_OVERHEAD_BYTES: usize = 64;
+/// A small [`Tuning::causes_bytes`] may be less than what the other lanes bring in meanwhile. So while a backlog
+/// lasts, that much is added to it again after each so many batches, up to this size.
+const BACKLOG_BATCHES_PER_RAISE: usize = 32;
+const RAISED_CAUSES_BYTES_MAX: usize = 1 << 20;
+/// How many of the batches that wait to be named are kept at hand. A backlog is read back from the log.
+const CAUSES_IN_MEMORY_MAX: usize = 128;
+
+/// A batch of another lane, in the log and not yet applied.
+pub(super) struct Cause {
+    pub position: Position,
+    pub bytes: usize,
+    /// Whether any of its groups may touch a scope that is hosted here.
+    pub is_news: bool,
+    has_groups: bool,
+    /// Saves reading it back from the log.
+    pub batch: Option<Arc<Batch>>,
+}
+
+/// An own batch that is not yet applied.
+pub(super) struct Sealed {
+    pub position: Position,
+    pub causes: Vec<Cause>,
+    pub groups: Vec<Group>,
+    pub bytes: usize,
+    pub at: Moment,
+}
+
+pub(super) struct OwnLane {
+    pub id: LaneId,
+    /// The number of the last batch sealed, and of the last that a peer has acknowledged.
+    sealed_number: u64,
+    acknowledged: u64,
+    sealed_at: Moment,
+    progress_at: Moment,
+    sealed: VecDeque<Sealed>,
+    /// The past of the last batch sealed, or before that, of the recovered state.
+    named: Frontier,
+    unnamed: VecDeque<Cause>,
+    /// How many batches in a row have left some unnamed.
+    backlog_batches: usize,
+    /// The log as far as its last batch that is news, and as far as its last that has groups.
+    last_news: Option<Position>,
+    last_groups: Option<Position>,
+}
+
+impl OwnLane {
+    pub fn new(id: LaneId, applied: Frontier, now: Moment) -> Self {
+        Self {
+            id,
+            sealed_number: 0,
+            acknowledged: 0,
+            sealed_at: now,
+            progress_at: now,
+            sealed: VecDeque::new(),
+            named: applied,
+            unnamed: VecDeque::new(),
+            backlog_batches: 0,
+            last_news: None,
+            last_groups: None,
+        }
+    }
+
+    /// Notes a batch that has been appended to the log.
+    pub fn add_cause(&mut self, batch: &Arc<Batch>, is_news: bool) {
+        let Batch { position, contents, .. } = &**batch;
+        if self.named.includes(*position) {
+            return;
+        }
+        let cause = Cause {
+            position: *position,
+            bytes: if contents.groups == 0 { 0 } else { CAUSE_OVERHEAD_BYTES + contents.bytes as usize },
+            is_news,
+            has_groups: contents.groups > 0,
+            batch: (is_news && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
+        };
+        self.last_news = cause.is_news.then_some(*position).or(self.last_news);
+        self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
+        self.unnamed.push_back(cause);
+    }
+
+    /// Notes that the log has skipped ahead in some lanes. Returns whether that passes over batches that the state
+    /// never had, in which case no scope may be hosted until it has been copied anew.
+    pub fn skip_to(&mut self, base: &Frontier) -> bool {
+        let skipped: Vec<_> = base.beyond(&self.named).collect();
+        if skipped.is_empty() {
+            return false;
+        }
+        for cause in self.causes_mut() {
+            cause.is_news = false;
+            cause.has_groups &= !base.includes(cause.position);
+        }
+        // They weigh nothing, so one batch names them all, and its cut is causally whole.
+        let weightless =
+            |&position| Cause { position, bytes: 0, is_news: false, has_groups: false, batch: None };
+        self.unnamed.extend(skipped.iter().map(weightless));
+        self.last_news = skipped.last().copied().or(self.last_news);
+        true
+    }
+
+    /// A scope has become hosted, so batches that were not news when they came may be now.
+    pub fn reconsider_news(&mut self) {
+        self.causes_mut().for_each(|cause| cause.is_news = cause.has_groups);
+        self.last_news = self.last_groups.or(self.last_news);
+    }
+
+    fn causes_mut(&mut self) -> impl Iterator<Item = &mut Cause> {
+        self.sealed.iter_mut().flat_map(|sealed| &mut sealed.causes).chain(&mut self.unnamed)
+    }
+
+    /// When the next batch should be sealed, if there is a reason to.
+    ///
+    /// An empty batch of another lane is never a reason, or two quiet servers would answer each other for ever.
+    pub fn seal_at(
+        &self,
+        has_groups: bool,
+        awaited: &Frontier,
+        held: &Frontier,
+        tuning: &Tuning,
+    ) -> Option<Moment> {
+        let bytes: usize = self.sealed.iter().map(|sealed| sealed.bytes).sum();
+        if self.sealed.len() >= UNACKNOWLEDGED_BATCHES_MAX || bytes >= UNACKNOWLEDGED_BYTES_MAX {
+            return None;
+        }
+        if self.sealed_number == 0 {
+            // A damaged log may have to be refilled as far as the state before anything can come after that.
+            return held.covers(&self.named).then_some(self.sealed_at);
+        }
+        let is_unnamed = |position: Option<Position>| position.is_some_and(|last| !self.named.includes(last));
+        let is_awaited = awaited
+            .beyond(&self.named)
+            .any(|Position { lane, .. }| lane != self.id && held.number(lane) > self.named.number(lane));
+        let is_awaited = is_awaited || (fail_point!("seal-for-empty-batches") && !self.unnamed.is_empty());
+        if has_groups || is_awaited || is_unnamed(self.last_news) {
+            Some(self.sealed_at + tuning.seal_interval)
+        } else {
+            is_unnamed(self.last_groups).then_some(self.sealed_at + IDLE_SEAL_DELAY)
+        }
+    }
+
+    /// Adds a batch to the lane, and returns its position and the positions that it comes after.
+    pub fn seal(
+        &mut self,
+        groups: Vec<Group>,
+        bytes: usize,
+        floor: &Frontier,
+        now: Moment,
+        tuning: &Tuning,
+    ) -> (Position, Vec<Position>) {
+        let mut causes = Vec::new();
+        let mut causes_bytes = 0;
+        let causes_bytes_max = self.causes_bytes_max(tuning);
+        while causes_bytes < causes_bytes_max
+            && let Some(cause) = self.unnamed.pop_front()
+        {
+            causes_bytes += cause.bytes;
+            causes.push(cause);
+        }
+        self.backlog_batches = if self.unnamed.is_empty() { 0 } else { self.backlog_batches + 1 };
+        let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
+        if self.sealed_number == 0 {
+            // The floor is in the past of the batch that raised it, which is itself beyond the floor.
+            after.extend(self.named.beyond(floor));
+        }
+        self.named.extend(after.positions());
+        self.sealed_number += 1;
+        self.sealed_at = now;
+        let position = Position { lane: self.id, number: self.sealed_number };
+        self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
+        (position, after.positions().collect())
+    }
+
+    /// A peer holds this much of the lane on disk, with all its causes.
+    pub fn on_acknowledged(&mut self, number: u64) {
+        self.acknowledged = self.acknowledged.max(number);
+    }
+
+    /// The next batch to apply: one that is on a peer's disk and on this server's.
+    pub fn take_safe(&mut self, durable: &Frontier, now: Moment) -> Option<Sealed> {
+        let oldest = self.sealed.front()?.position;
+        let is_acknowledged = oldest.number <= self.acknowledged || fail_point!("receipt-from-one-disk");
+        if !is_acknowledged || !durable.includes(oldest) {
+            return None;
+        }
+        self.progress_at = now;
+        self.sealed.pop_front()
+    }
+
+    /// Whether the next batch could name all the groups that the log holds.
+    pub fn is_current(&self, tuning: &Tuning) -> bool {
+        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= self.causes_bytes_max(tuning)
+    }
+
+    fn causes_bytes_max(&self, tuning: &Tuning) -> usize {
+        let raised = tuning.causes_bytes.saturating_mul(1 + self.backlog_batches / BACKLOG_BATCHES_PER_RAISE);
+        raised.min(RAISED_CAUSES_BYTES_MAX).max(tuning.causes_bytes)
+    }
+
+    /// For how long the oldest batch that is not yet safe has been sealed.
+    pub fn oldest_wait(&self, now: Moment) -> Duration {
+        self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at)
+    }
+
+    /// For how long sealed batches have waited without any becoming safe.
+    pub fn stalled_for(&self, now: Moment) -> Duration {
+        self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at.max(self.progress_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::ServerId;
+
+    use super::*;
+    use crate::Contents;
+
+    #[test]
+    fn catches_up_with_lanes_that_bring_more_than_one_batch_may_name() {
+        let (tuning, now) = (Tuning { causes_bytes: 500, ..Tuning::default() }, Moment::default());
+        let [ours, theirs] = [1, 2].map(|id| LaneId { server: ServerId(id), nonce: 0 });
+        let (mut own, mut number) = (OwnLane::new(ours, Frontier::default(), now), 0);
+        let catches_up = (0..1000).any(|_| {
+            for _ in 0..3 {
+                number += 1;
+                let contents =
+                    Contents { scopes: Vec::new(), groups: 1, bytes: 500, body: Default::default() };
+                let position = Position { lane: theirs, number };
+                own.add_cause(&Arc::new(Batch { position, after: Vec::new(), contents }), true);
+            }
+            own.seal(Vec::new(), 0, &Frontier::default(), now, &tuning);
+            own.is_current(&tuning)
+        });
+        assert!(catches_up);
+    }
+}

@@ -1,0 +1,246 @@
+//! What this server knows of the others, and whom it asks for what it lacks.
+//!
+//! Pushes are never sent again. Whatever is lost is found by gossip and pulled, from any peer and for any lane,
+//! so a batch outlives the server that sealed it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
+use seamline_store::Frontier;
+use serde::{Deserialize, Serialize};
+
+use super::gossip::{Gossip, Report};
+use super::{LaneMessage, Slowdown};
+use crate::Context;
+use crate::status::PeerStatus;
+
+/// A peer that has not gossiped for this long is taken to be away.
+const SILENCE_MAX: Duration = Duration::from_millis(1000);
+/// How long a peer's word that it is brisk holds. A limp takes longer to notice, so being cut off is never taken for one.
+const BRISK_NEWS_MAX: Duration = Duration::from_millis(500);
+const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The least time between starting two pulls from near peers, and two from far ones. One late batch holds up every
+/// lane, and each peer would answer with all the same batches.
+const PULL_SPACING: Duration = Duration::from_millis(40);
+
+/// A reply to a pull is this many pages, since the source may be a long round trip away.
+const PULL_PAGES: usize = 4;
+/// With small pages, that may be less than the cluster writes in a round trip, and a far server would never catch
+/// up. So each further reply in a row has as many pages more, up to this size.
+const RAISED_PULL_BYTES_MAX: usize = 1 << 20;
+
+/// Names one pull from one peer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PullId {
+    number: u64,
+    /// How many replies in a row have said that there is more.
+    streak: u16,
+}
+
+impl PullId {
+    /// About how much its reply may hold.
+    pub(super) fn bytes_max(self, page_bytes: usize) -> usize {
+        let usual = PULL_PAGES * page_bytes;
+        (usual * (1 + usize::from(self.streak))).min(RAISED_PULL_BYTES_MAX).max(usual)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Peers {
+    known: BTreeMap<ServerId, Peer>,
+    /// How slow the neighbours were at the last tick. See [`super::slowdown`].
+    pub slowdown: Slowdown,
+    /// When a far peer may next be asked, and when a near one.
+    may_pull_at: [Moment; 2],
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Option<Moment>,
+    start: u64,
+    slowdown: Slowdown,
+    is_serving: bool,
+    is_brisk: bool,
+    /// What it last said that it holds.
+    held: Frontier,
+    /// What it held when it was first heard, since this server started or was last isolated.
+    goal: Option<Frontier>,
+    /// The latest pull, and while it is under way, when to give up on it.
+    pull: PullId,
+    pull_ends_at: Option<Moment>,
+    report: Report,
+}
+
+impl Peers {
+    /// Notes a peer's gossip, and pulls from it if it has had something for a while that is missing here.
+    pub fn on_gossip(&mut self, from: ServerId, gossip: Gossip, held: &Frontier, context: &mut Context) {
+        let peer = self.known.entry(from).or_default();
+        if std::mem::replace(&mut peer.start, gossip.start) != gossip.start {
+            // It may have come back with less, and then nobody can supply the rest.
+            peer.goal.take_if(|goal| !held.covers(goal));
+        }
+        // What is only in its newest gossip is most likely on its way.
+        let overdue = if peer.goal.is_some() { &peer.held } else { &gossip.held };
+        let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
+        peer.goal.get_or_insert_with(|| gossip.held.clone());
+        peer.heard_at = Some(context.now);
+        (peer.held, peer.slowdown) = (gossip.held, gossip.slowdown);
+        (peer.is_serving, peer.is_brisk) = (gossip.is_serving, gossip.is_brisk);
+        if let Some(report) = gossip.report {
+            compare_digests(from, &report, context);
+            peer.report = report;
+        }
+        if is_behind && !(fail_point!("no-pull-after-gossip") && self.has_caught_up_with(from, held)) {
+            self.pull(from, held, context);
+        }
+    }
+
+    /// Asks a peer for all that it has beyond `held`, unless an answer that may do is being waited for.
+    pub fn pull(&mut self, from: ServerId, held: &Frontier, context: &mut Context) {
+        let kind = usize::from(context.topology.are_near(context.me, from));
+        if self.may_pull_at[kind] <= context.now && self.pull_on(from, 0, held, context) {
+            self.may_pull_at[kind] = context.now + PULL_SPACING;
+        }
+    }
+
+    /// Returns whether it asked. It does not while that peer owes it an answer, or any peer is supplying a long catch-up.
+    fn pull_on(&mut self, from: ServerId, streak: u16, held: &Frontier, context: &mut Context) -> bool {
+        let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
+        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.streak > 0)) {
+            return false;
+        }
+        let peer = self.known.entry(from).or_default();
+        peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
+        peer.pull = PullId { number: peer.pull.number + 1, streak };
+        context.output.counters.pulls += 1;
+        context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()));
+        true
+    }
+
+    /// Ends a pull. The first peer to answer that it has more, usually the nearest, supplies the rest alone.
+    ///
+    /// A late or repeated answer ends nothing. If each led to another pull, they would multiply.
+    pub fn on_supplied(
+        &mut self,
+        from: ServerId,
+        pull: PullId,
+        more: bool,
+        held: &Frontier,
+        context: &mut Context,
+    ) {
+        let Some(peer) = self.known.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
+        peer.pull_ends_at = None;
+        if more {
+            self.pull_on(from, pull.streak.saturating_add(1), held, context);
+        }
+    }
+
+    pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
+        self.known.get(&peer).is_some_and(|peer| peer.is_present(self.slowdown, now))
+    }
+
+    /// Whether a peer is present, and its gossip does not include a batch that is beyond the floor.
+    pub fn is_seen_to_lack(&self, peer: ServerId, batch: Position, now: Moment) -> bool {
+        self.known
+            .get(&peer)
+            .is_some_and(|peer| peer.is_present(self.slowdown, now) && !peer.held.includes(batch))
+    }
+
+    /// Whether any peer has been heard from within the usual time, however slow they all were before.
+    pub fn is_any_prompt(&self, now: Moment) -> bool {
+        self.known.values().any(|peer| peer.is_present(Slowdown::default(), now))
+    }
+
+    /// Goes by the quickest peer that devices might turn to: one of this region, if that has a scope's worth.
+    pub fn judge_slowdown(&mut self, own: Slowdown, context: &Context) {
+        let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(Slowdown::MAX, context.now));
+        let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
+        let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
+        let rivals = || heard().filter(|(id, _)| !has_neighbours || is_near(id)).map(|(_, peer)| peer);
+        let serving = rivals().filter(|peer| peer.is_serving).map(|peer| peer.slowdown).min();
+        // With nowhere for devices to go, it waits both for itself and for whoever must acknowledge it.
+        let patient = rivals().map(|peer| peer.slowdown).min().map_or(own, |quickest| quickest.max(own));
+        self.slowdown = if fail_point!("timeouts-never-stretch") {
+            Slowdown::default()
+        } else {
+            serving.unwrap_or(patient)
+        };
+    }
+
+    /// Whether `applied` has all that the peer held when this server came back.
+    pub fn has_caught_up_with(&self, peer: ServerId, applied: &Frontier) -> bool {
+        self.known.get(&peer).and_then(|peer| peer.goal.as_ref()).is_some_and(|goal| applied.covers(goal))
+    }
+
+    /// The latest reports of the peers that are present.
+    pub fn reports(&self, now: Moment) -> impl Iterator<Item = (ServerId, &Report)> {
+        self.known
+            .iter()
+            .filter(move |(id, _)| self.is_present(**id, now))
+            .map(|(&id, peer)| (id, &peer.report))
+    }
+
+    pub fn report_of(&self, peer: ServerId) -> Option<&Report> {
+        self.known.get(&peer).map(|peer| &peer.report)
+    }
+
+    /// The scopes that this server shares with some brisk peer of its region.
+    pub fn briskly_hosted(&self, context: &Context) -> BTreeSet<Scope> {
+        let is_better = |(id, peer): &(&ServerId, &Peer)| {
+            peer.is_brisk
+                && peer.heard_at.is_some_and(|at| context.now - at < BRISK_NEWS_MAX)
+                && context.topology.are_near(context.me, **id)
+        };
+        let theirs = self.known.iter().filter(is_better).flat_map(|(_, peer)| &peer.report.digests);
+        theirs.map(|(scope, _)| *scope).filter(|&scope| context.state.hosts(scope)).collect()
+    }
+
+    pub fn forget_goals(&mut self) {
+        self.known.values_mut().for_each(|peer| peer.goal = None);
+    }
+
+    pub fn status(&self, id: ServerId, held: &Frontier, now: Moment) -> PeerStatus {
+        let peer = self.known.get(&id);
+        let missing =
+            |peer: &Peer| peer.held.beyond(held).map(|last| last.number - held.number(last.lane)).sum();
+        PeerStatus {
+            id,
+            silent_ms: peer.and_then(|peer| peer.heard_at).map(|at| (now - at).as_millis() as u64),
+            batches_missing: peer.map_or(0, missing),
+        }
+    }
+}
+
+impl Peer {
+    fn is_present(&self, slowdown: Slowdown, now: Moment) -> bool {
+        self.heard_at.is_some_and(|at| now - at < SILENCE_MAX * slowdown.factor())
+    }
+}
+
+/// Hosts can be compared only when they have merged the very same groups, which any lull brings about.
+fn compare_digests(peer: ServerId, report: &Report, context: &mut Context) {
+    let state = context.state;
+    let ours = |scope: Scope| state.digest(scope).filter(|_| state.hosts(scope));
+    for &(scope, theirs) in &report.digests {
+        let Some(ours) = ours(scope).filter(|ours| ours.marks == theirs.marks) else { continue };
+        context.output.counters.digests_compared += 1;
+        if ours.rows != theirs.rows {
+            tracing::error!(%scope, %peer, "alarm: two hosts have merged the same dots into different rows");
+            context.output.counters.digests_differed += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_replies_grow_while_there_is_more_and_large_ones_do_not() {
+        let bytes =
+            |page_bytes| [0, 9, u16::MAX].map(|streak| PullId { number: 1, streak }.bytes_max(page_bytes));
+        assert_eq!(bytes(256), [1024, 10_240, 1 << 20]);
+        assert_eq!(bytes(1 << 20), [4 << 20; 3]);
+    }
+}

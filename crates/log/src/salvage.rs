@@ -1,0 +1,88 @@
+//! Going on from a damaged log.
+//!
+//! Usually a peer supplies the batch that was lost, and the [stranded](super::stranded) ones follow it. If no log has it any
+//! more, a server whose state includes it has no need of it: its log skips that batch, and it serves again.
+//!
+//! A server whose state lacks the batch must then copy its scopes, as if it were below the floor. But here no majority
+//! has made sure that others have them, so it checks that itself before it gives them up.
+
+use std::time::Duration;
+
+use seamline_core::{Moment, Position, ServerId, codec};
+use seamline_store::disk::{DiskError, Result, Volume};
+use seamline_store::{Frontier, State};
+
+use super::Lanes;
+use crate::Context;
+
+/// How long the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.
+const LOSS_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How much of the state the log has, and since when.
+pub(super) type Refill = (Frontier, Moment);
+
+impl Lanes {
+    /// The damage that this start has found, if any. The state applies only what is synced, so no crash leaves it ahead.
+    pub fn damage(&self, state: &State) -> Option<DiskError> {
+        let is_short = !self.log.held().covers(state.frontier());
+        let shortfall = || DiskError::Damaged(Volume::Lanes, "it lacks batches that the state has".into());
+        self.log.new_damage().or_else(|| is_short.then(shortfall))
+    }
+
+    /// Appends a page of the stranded batches whose causes have come. Returns whether there may be more.
+    pub(super) fn append_stranded(&mut self, context: &Context) -> Result<bool> {
+        let mut bytes = 0;
+        while bytes < self.tuning.page_bytes
+            && let Some(batch) = self.log.next_stranded()?
+        {
+            bytes += codec::encoded_len(&batch);
+            self.append(&batch, context)?;
+        }
+        Ok(bytes > 0)
+    }
+
+    /// Skips the batches that the state includes and that no log has, or need have.
+    pub(super) fn skip_lost_batches(&mut self, context: &mut Context) -> Result<()> {
+        let (now, applied, held) = (context.now, context.state.frontier(), self.log.held());
+        if held.covers(applied) {
+            return Ok(());
+        }
+        let reached = held.meet(applied);
+        if self.refill.0 != reached {
+            self.refill = (reached, now);
+        }
+        if now - self.refill.1 < LOSS_PATIENCE * self.slowdown().factor() {
+            return Ok(());
+        }
+        let is_of_no_help = |peer: ServerId| {
+            let mut wanted =
+                applied.beyond(held).map(|last| Position { number: held.number(last.lane) + 1, ..last });
+            wanted.all(|next| self.peers.is_seen_to_lack(peer, next, now))
+        };
+        // All go at once, since each would take its own wait. While a peer is away, only those below the floor do.
+        let mut lost = self.log.last_missing(applied);
+        if !context.peers().into_iter().all(is_of_no_help) {
+            lost = lost.meet(&self.floor).beyond(held).collect();
+        }
+        if lost != Frontier::default() {
+            tracing::error!(?lost, "no log has these batches, so this server goes on from its state");
+            let counts = lost.positions().map(|last| last.number - held.number(last.lane));
+            context.output.counters.lost_batches += counts.sum::<u64>();
+            self.skip_to(&lost)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a peer's state can stand in for this server's, which would go if its log skipped batches that it lacks.
+    pub(super) fn can_stand_in(&self, peer: ServerId, its_state: &Frontier, context: &Context) -> bool {
+        // What this log lacks may be in no state but this one.
+        self.log.held().covers(context.state.frontier())
+            && its_state.covers(&self.forgotten())
+            && context.state.scopes().all(|scope| self.hosts_of(scope, context.now).contains(&peer))
+    }
+
+    /// The history that this server has forgotten, or may.
+    pub(super) fn forgotten(&self) -> Frontier {
+        self.log.base().positions().chain(self.floor.positions()).collect()
+    }
+}

@@ -1,0 +1,85 @@
+//! How long to wait for others when everyone is slow.
+//!
+//! A server that stalls sends its devices away, and a seam replaces a leader that falls silent. That helps only if
+//! someone else is quicker. When all are short of CPU, or all disks are slow, fixed timeouts would keep every server
+//! out of service for as long as that lasts. So each server gossips its *lag*, and its timeouts stretch with the lag
+//! of the quickest of its neighbours. One slow server stretches nobody's, least of all its own.
+
+use std::time::Duration;
+
+use seamline_core::Moment;
+use serde::{Deserialize, Serialize};
+
+/// The most lag that the timeouts allow for as they stand. A receipt may wait for two syncs and two turns.
+const LAG_USUAL_MAX: Duration = Duration::from_millis(250);
+/// Lag is forgotten this many times more slowly than time passes.
+const MEMORY_FACTOR: u32 = 8;
+
+/// How many times as long as usual things take.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slowdown(u8);
+
+impl Slowdown {
+    pub const MAX: Self = Self(16);
+
+    pub fn factor(self) -> u32 {
+        self.0.clamp(1, Self::MAX.0).into()
+    }
+}
+
+impl Default for Slowdown {
+    fn default() -> Self {
+        Self(1)
+    }
+}
+
+/// The longest that this server has lately waited for a turn or for its disk.
+pub(super) struct Lag {
+    longest: Duration,
+    ticked_at: Moment,
+    syncing_since: Option<Moment>,
+}
+
+impl Lag {
+    pub fn new(now: Moment) -> Self {
+        Self { longest: Duration::ZERO, ticked_at: now, syncing_since: None }
+    }
+
+    pub fn on_sync_started(&mut self, now: Moment) {
+        self.syncing_since = Some(now);
+    }
+
+    pub fn on_synced(&mut self) {
+        self.syncing_since = None;
+    }
+
+    /// Returns how slow this server is.
+    pub fn tick(&mut self, now: Moment) -> Slowdown {
+        let gap = now - std::mem::replace(&mut self.ticked_at, now);
+        let wait = gap.max(self.syncing_since.map_or(Duration::ZERO, |since| now - since));
+        let remembered = self.longest.saturating_sub(gap / MEMORY_FACTOR);
+        self.longest = remembered.max(wait).min(LAG_USUAL_MAX * Slowdown::MAX.factor());
+        Slowdown(self.longest.as_micros().div_ceil(LAG_USUAL_MAX.as_micros()).max(1) as u8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Moment {
+        Moment(Duration::from_millis(ms))
+    }
+
+    #[test]
+    fn a_long_sync_or_pause_counts_for_a_while() {
+        let mut lag = Lag::new(at(0));
+        assert_eq!(lag.tick(at(100)), Slowdown(1));
+        lag.on_sync_started(at(100));
+        assert_eq!((2..=11).map(|tick| lag.tick(at(100 * tick))).last(), Some(Slowdown(4)));
+        lag.on_synced();
+        assert_eq!(lag.tick(at(1200)), Slowdown(4));
+        assert_eq!((13..=80).map(|tick| lag.tick(at(100 * tick))).last(), Some(Slowdown(1)));
+        assert_eq!(lag.tick(at(600_000)), Slowdown::MAX);
+    }
+}

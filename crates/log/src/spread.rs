@@ -1,0 +1,159 @@
+//! Who gets a new batch when, and who is asked to acknowledge it.
+//!
+//! Every server gets every batch, but few are waiting for it. Sent one by one, the batches of 30 servers would
+//! cost each of them 15,000 system calls a second. So only two near peers are asked to sync and acknowledge, and
+//! peers outside the server's *circle* get batches in bundles. None of this bears on safety.
+//!
+//! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale
+//! waits for a server beyond its circle only through the root's seam. That seam's decisions come after the batches
+//! of its leader's circle, so that circle holds nothing back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::{Moment, ServerId, Topology};
+
+use super::{Batch, LaneMessage};
+use crate::Context;
+
+/// How long a batch may wait for others to be sent with.
+const BUNDLE_DELAY: Duration = Duration::from_millis(20);
+/// A bundle this large is worth its system call.
+const BUNDLE_BYTES: usize = 64 << 10;
+/// How long a batch waits for its causes to come by themselves before its sender is asked for them.
+const CAUSE_GRACE: Duration = Duration::from_millis(15);
+/// One acknowledgement is enough. Asking two hides a slow one.
+const ACKNOWLEDGERS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Spread {
+    /// The peers that get each batch at once, and those that get bundles.
+    prompt: Vec<ServerId>,
+    patient: Vec<ServerId>,
+    /// The prompt peers in this server's region, in the order in which they are asked to acknowledge.
+    near: Vec<ServerId>,
+    circle: BTreeSet<ServerId>,
+    /// What the patient peers have not been sent, and when it must go.
+    bundle: Vec<Arc<Batch>>,
+    due_at: Option<Moment>,
+}
+
+impl Spread {
+    /// Sorts the peers afresh.
+    pub fn follow(&mut self, root_leader: Option<ServerId>, context: &mut Context) {
+        self.send_bundle(false, context);
+        self.sort(context.me, root_leader, context.topology);
+    }
+
+    fn sort(&mut self, me: ServerId, root_leader: Option<ServerId>, topology: &Topology) {
+        let circle = circle_of(me, topology);
+        let is_near = |&server: &ServerId| topology.are_near(me, server);
+        // A circle that needs outsiders to acknowledge its batches must not keep them waiting either.
+        let may_bundle = circle.len() > ACKNOWLEDGERS
+            && circle.iter().all(is_near)
+            && root_leader.is_some_and(|leader| !circle.contains(&leader));
+        let peers = topology.servers.keys().copied().filter(|&peer| peer != me);
+        let (prompt, patient) = peers.partition(|peer| !may_bundle || circle.contains(peer));
+        (self.prompt, self.patient) = (prompt, patient);
+        self.near = self.prompt.iter().copied().filter(is_near).collect();
+        self.near.sort_by_key(|peer| (!circle.contains(peer), *peer < me));
+        self.circle = circle;
+    }
+
+    /// Sends out a new batch. If no near peer is dependable, every peer is asked to acknowledge it, at once.
+    pub fn send(
+        &mut self,
+        batch: Arc<Batch>,
+        is_dependable: impl Fn(ServerId) -> bool,
+        context: &mut Context,
+    ) {
+        let asked: Vec<_> =
+            self.near.iter().filter(|&&peer| is_dependable(peer)).take(ACKNOWLEDGERS).collect();
+        let asks_all = asked.is_empty();
+        for peer in &self.prompt {
+            let wants_ack = asks_all || asked.contains(&peer);
+            context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
+        }
+        self.bundle.push(batch);
+        self.due_at.get_or_insert(context.now + BUNDLE_DELAY);
+        let bytes: usize = self.bundle.iter().map(|batch| batch.contents.body.len()).sum();
+        if asks_all || self.patient.is_empty() || bytes >= BUNDLE_BYTES {
+            self.send_bundle(asks_all, context);
+        }
+    }
+
+    /// Sends the bundle if it is due. Returns when it will be.
+    pub fn poll(&mut self, context: &mut Context) -> Option<Moment> {
+        if self.due_at.is_some_and(|at| at <= context.now) {
+            self.send_bundle(false, context);
+        }
+        self.due_at
+    }
+
+    /// How long to wait for the causes of a batch from a peer. An outsider's may be in its neighbours' bundles.
+    pub fn grace_for(&self, sender: ServerId) -> Duration {
+        if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + BUNDLE_DELAY }
+    }
+
+    fn send_bundle(&mut self, wants_ack: bool, context: &mut Context) {
+        for &peer in &self.patient {
+            for batch in &self.bundle {
+                context.tell_peer(peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
+            }
+        }
+        self.bundle.clear();
+        self.due_at = None;
+    }
+}
+
+fn circle_of(me: ServerId, topology: &Topology) -> BTreeSet<ServerId> {
+    let mut circle = BTreeSet::from([me]);
+    loop {
+        let size = circle.len();
+        for (_, hosts) in topology.scopes.iter().filter(|(scope, _)| **scope != topology.root) {
+            if hosts.iter().any(|host| circle.contains(host)) {
+                circle.extend(hosts);
+            }
+        }
+        if circle.len() == size {
+            return circle;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::ServerInfo;
+
+    use super::*;
+
+    /// Whom a server of nine, all in one region, asks first and whom it keeps waiting.
+    fn sorted_by(me: u16, root: [u16; 3], sites: &[[u16; 3]]) -> (Vec<u16>, Vec<u16>) {
+        let info = |id| ServerInfo { address: format!("server-{id}"), region: String::new() };
+        let scope = |index: usize| format!("scope-{index}").parse().unwrap();
+        let hosts = [&[root], sites].concat().into_iter().map(|hosts| hosts.map(ServerId).into());
+        let topology = Topology {
+            incarnation: Default::default(),
+            version: 0,
+            roles: Default::default(),
+            revoked: Default::default(),
+            root: scope(0),
+            servers: (1..=9).map(|id| (ServerId(id), info(id))).collect(),
+            scopes: (0..).map(scope).zip(hosts).collect(),
+        };
+        let mut spread = Spread::default();
+        spread.sort(ServerId(me), Some(ServerId(root[0])), &topology);
+        let numbers = |servers: &[ServerId]| servers.iter().map(|server| server.0).collect();
+        (numbers(&spread.near[..ACKNOWLEDGERS]), numbers(&spread.patient))
+    }
+
+    #[test]
+    fn nothing_that_a_sale_may_wait_for_is_held_back() {
+        let apart = [[1, 2, 3], [4, 5, 6], [7, 8, 9]];
+        assert_eq!(sorted_by(5, [1, 4, 7], &apart), (vec![6, 4], vec![1, 2, 3, 7, 8, 9]));
+        assert_eq!(sorted_by(3, [1, 4, 7], &apart), (vec![1, 2], vec![]), "it is beside the root's leader");
+        assert_eq!(sorted_by(4, [1, 2, 3], &[[4, 5, 6], [6, 7, 8]]).1, [1, 2, 3, 9]);
+        assert_eq!(sorted_by(9, [1, 2, 3], &[[4, 5, 6]]), (vec![1, 2], vec![]), "it has no circle");
+    }
+}

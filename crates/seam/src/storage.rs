@@ -1,0 +1,157 @@
+//! The disk under the seams: one log for all the voters on this server, and the rows of its cut.
+//!
+//! Sharing the log lets one sync serve every seam. Little of it is live for long, so when it has grown, each
+//! voter's memory is written afresh to a new file and the older files are removed.
+//!
+//! Nothing says whose change a damaged record was. So every memory is marked as damaged, and takes only those later changes
+//! that are sure to fit. It is then no worse than an old disk, which the restart rule mends.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use seamline_cluster::Epoch;
+use seamline_core::{Row, Scope, Topology, codec};
+use seamline_escrow::Rows;
+use seamline_store::disk::{DiskError, Files, Result, Volume};
+use seamline_store::{Records, State};
+
+use super::raft::{Change, Memory};
+
+/// Names one Raft group.
+pub(super) type GroupId = (Scope, Epoch);
+
+pub(super) struct SeamLog {
+    records: Records,
+    segment_bytes: u64,
+    /// The size at which the log is next rewritten.
+    rewrite_at_bytes: u64,
+    /// Once this write is durable, the files before this one are redundant.
+    rewriting: Option<(u64, u64)>,
+}
+
+impl SeamLog {
+    /// Returns what each voter remembered.
+    pub fn open(files: Box<dyn Files>, segment_bytes: u64) -> Result<(Self, BTreeMap<GroupId, Memory>)> {
+        let mut memories = BTreeMap::<GroupId, Memory>::new();
+        let mut in_doubt = BTreeSet::new();
+        let records = Records::open(Volume::Seams, files, |record| {
+            let (group, change) = codec::decode(record.body).map_err(Volume::Seams.damaged())?;
+            if record.is_after_loss {
+                in_doubt.extend(memories.keys().copied());
+            }
+            // Changes from before a voter's first reset are left over from a rewrite, which follows them.
+            if !matches!(change, Change::Reset(_)) && !memories.contains_key(&group) {
+                return Ok(());
+            }
+            let memory = memories.entry(group).or_default();
+            if in_doubt.contains(&group) {
+                if memory.salvage(change) {
+                    in_doubt.remove(&group);
+                }
+            } else if !memory.apply(change) {
+                return Err(DiskError::Damaged(Volume::Seams, "an entry is out of place".into()));
+            }
+            Ok(())
+        })?;
+        let log = Self { records, segment_bytes, rewrite_at_bytes: 0, rewriting: None };
+        memories.values_mut().for_each(|memory| memory.is_damaged |= log.damage().is_some());
+        Ok((log, memories))
+    }
+
+    /// The damage that this start has found, if any. The first rewrite does away with it.
+    pub fn damage(&self) -> Option<DiskError> {
+        self.records.gaps().next().map(|gap| self.records.damage_at(gap))
+    }
+
+    /// Returns a number that [`Self::on_synced`] reaches once the change is durable.
+    pub fn write(&mut self, group: GroupId, change: &Change) -> Result<u64> {
+        self.records.append(&codec::encode(&(group, change)))?;
+        Ok(self.records.appended())
+    }
+
+    /// Rewrites the log if it is due, and asks for a sync if one is needed.
+    pub fn poll<'a>(
+        &mut self,
+        memories: impl Iterator<Item = (GroupId, &'a Memory)>,
+    ) -> Result<Option<Volume>> {
+        if self.rewriting.is_none() && self.records.bytes_from(0) >= self.rewrite_at_bytes {
+            let file = self.records.start_file()?;
+            for (group, memory) in memories {
+                self.write(group, &Change::Reset(memory.clone()))?;
+            }
+            self.rewriting = Some((self.records.appended(), file));
+            self.rewrite_at_bytes = self.segment_bytes + 2 * self.records.current_file().1;
+        }
+        Ok(self.records.start_sync())
+    }
+
+    /// Returns the last write that is now durable.
+    pub fn on_synced(&mut self) -> Result<u64> {
+        self.records.on_synced();
+        let durable = self.records.durable();
+        if let Some((_, file)) = self.rewriting.take_if(|(write, _)| *write <= durable) {
+            self.records.remove_before(file)?;
+        }
+        Ok(durable)
+    }
+}
+
+/// Lends out a scope's rows in the latest cut.
+///
+/// A failed read looks like an absent row to the borrower, and then fails the whole call. That stops the server
+/// before anything that was made of it can be written or sent.
+pub fn with_rows<T>(
+    state: &State,
+    topology: &Topology,
+    scope: Scope,
+    read: impl FnOnce(&dyn Rows) -> T,
+) -> Result<T> {
+    let rows = CutRows { state, topology, scope, failure: OnceCell::new() };
+    let value = read(&rows);
+    rows.failure.into_inner().map_or(Ok(value), Err)
+}
+
+struct CutRows<'a> {
+    state: &'a State,
+    topology: &'a Topology,
+    scope: Scope,
+    failure: OnceCell<DiskError>,
+}
+
+impl CutRows<'_> {
+    fn or_note<T: Default>(&self, read: Result<T>) -> T {
+        read.unwrap_or_else(|error| {
+            self.failure.get_or_init(|| error);
+            T::default()
+        })
+    }
+}
+
+impl Rows for CutRows<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.or_note(self.state.row(self.scope, key))
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        let mut rows = Vec::new();
+        self.or_note(self.state.scan(self.scope, prefix, None, |stored| {
+            rows.push((stored.key.to_owned(), stored.decode()?));
+            Ok(ControlFlow::Continue(()))
+        }));
+        rows
+    }
+
+    fn reject(&self, key: &str) {
+        self.failure.get_or_init(|| DiskError::Unsound(self.scope, key.to_owned()));
+    }
+
+    fn row_in(&self, scope: Scope, key: &str) -> Row {
+        if self.state.hosts(scope) { self.or_note(self.state.row(scope, key)) } else { Row::default() }
+    }
+
+    fn sites(&self) -> Vec<Scope> {
+        let root = self.topology.root;
+        self.topology.scopes.keys().copied().filter(|&scope| self.scope == root && scope != root).collect()
+    }
+}

@@ -1,0 +1,340 @@
+//! This server's part in one seam: starting, following, or leading.
+//!
+//! A decision is a group, and Raft only fixes which group has each sequence number. The leader then *emits* it
+//! into its own lane, from where it spreads like any other. Three rules make that safe:
+//!
+//! - Only committed decisions are emitted, so whoever emits a sequence number emits the same group. The seam's
+//!   marks then skip any second copy.
+//! - A decision is emitted only after the one before it, and once the cut includes the one that it was made at.
+//!   So it comes after the returns that it used, whichever server's lane it ends up in.
+//! - A new leader decides nothing until its cut includes every decision in its log.
+
+use seamline_cluster::{Charter, Epoch};
+use seamline_core::{Group, Moment, Position, Scope, ServerId, codec, fail_point};
+use seamline_log::Slowdown;
+use seamline_store::disk::{Result, Volume};
+
+use super::leader::Leader;
+use super::message::{Answers, Body, VoterMessage};
+use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart, StartId};
+use super::storage::{GroupId, SeamLog, with_rows};
+use super::{Post, SeamCondition, SeamStatus};
+use crate::Context;
+
+/// A leader pauses while its cut lacks this many of its decisions, or this many bytes of them.
+const DECISIONS_IN_FLIGHT_MAX: usize = 128;
+const BYTES_IN_FLIGHT_MAX: usize = 6 << 20;
+/// How many ticks a starting voter waits before it asks again.
+const ASK_INTERVAL_TICKS: u32 = 3;
+
+pub(super) struct Voter {
+    scope: Scope,
+    charter: Charter,
+    /// The voters and topology version of the next epoch, when it is time to hand over.
+    pub successors: Option<(Vec<ServerId>, u64)>,
+    start: StartId,
+    /// Whether it was told to found the seam, and has not yet seen a leader.
+    founding: bool,
+    enlistment: Enlistment,
+    phase: Phase,
+    /// Present while it leads and is ready to decide.
+    pub leader: Option<Leader>,
+    /// The last decision that it has handed to this server's lane.
+    emitted: u64,
+    outbox: Vec<(ServerId, RaftMessage)>,
+}
+
+/// A voter of a new epoch puts an empty memory on its disk before it helps to found that epoch.
+///
+/// Otherwise a crash could leave it looking as if it had lost its disk, and then one real loss would be taken
+/// for two, which stops the seam. One that is still copying the scope cannot tell from its cut whether the epoch is
+/// new, so it goes by what the others remember, and answers nobody until it knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Enlistment {
+    Due,
+    /// Done once this write is synced.
+    Written(u64),
+    Done,
+}
+
+enum Phase {
+    Starting { restart: Restart, ticks: u32 },
+    Running(Box<Node>),
+}
+
+impl Voter {
+    pub fn new(scope: Scope, charter: Charter, me: ServerId, own: Recollection, start: StartId) -> Self {
+        let founding = own.founding;
+        let is_new = own.memory.is_none() && !charter.is_configured();
+        let enlistment = if is_new { Enlistment::Due } else { Enlistment::Done };
+        let restart = Restart::new(own, charter.voters.iter().copied().filter(|&voter| voter != me));
+        Self {
+            scope,
+            charter,
+            successors: None,
+            start,
+            founding,
+            enlistment,
+            phase: Phase::Starting { restart, ticks: 0 },
+            leader: None,
+            emitted: 0,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn group(&self) -> GroupId {
+        (self.scope, self.charter.epoch)
+    }
+
+    pub fn memory(&self) -> Option<&Memory> {
+        match &self.phase {
+            Phase::Starting { restart, .. } => restart.own().memory.as_ref(),
+            Phase::Running(node) => Some(node.memory()),
+        }
+    }
+
+    /// How its restart stands, until that is over.
+    pub fn restart(&self) -> Option<&Restart> {
+        match &self.phase {
+            Phase::Starting { restart, .. } => Some(restart),
+            Phase::Running(_) => None,
+        }
+    }
+
+    pub fn vouch(&mut self) {
+        if let Phase::Starting { restart, .. } = &mut self.phase {
+            tracing::warn!(scope = %self.scope, unheard = ?restart.unheard(), "an operator has vouched for this disk");
+            restart.vouch();
+        }
+    }
+
+    pub fn receive(&mut self, from: ServerId, epoch: Epoch, message: VoterMessage, post: &mut Post) {
+        if epoch != self.charter.epoch || !self.charter.voters.contains(&from) {
+            return;
+        }
+        match (message, &mut self.phase) {
+            (VoterMessage::Ask(_), _) if self.enlistment != Enlistment::Done => {}
+            (VoterMessage::Ask(start), _) => {
+                let answer = Recollection { memory: self.memory().cloned(), founding: self.founding };
+                self.send(from, VoterMessage::Tell(start, answer), post);
+            }
+            (VoterMessage::Tell(start, answer), Phase::Starting { restart, .. }) if start == self.start => {
+                restart.hear(from, answer);
+            }
+            (VoterMessage::Raft(message), Phase::Running(node)) => node.receive(from, message),
+            (VoterMessage::Tell(..) | VoterMessage::Raft(_), _) => {}
+        }
+    }
+
+    pub fn on_synced(&mut self, write: u64) {
+        if matches!(self.enlistment, Enlistment::Written(written) if written <= write) {
+            self.enlistment = Enlistment::Done;
+        }
+        if let Phase::Running(node) = &mut self.phase {
+            node.synced(write, &mut self.outbox);
+        }
+    }
+
+    /// Lets one Raft tick pass. `may_lead` says whether this server is fit to put groups in its lane.
+    pub fn tick(
+        &mut self,
+        may_lead: bool,
+        slowdown: Slowdown,
+        post: &mut Post,
+        context: &Context,
+    ) -> Result<()> {
+        match &mut self.phase {
+            Phase::Starting { restart, ticks } => {
+                // A charter that the cluster agreed is the order to found, until the epoch's first decision.
+                if !self.charter.is_configured() {
+                    let mark = context.state.mark(self.scope, self.charter.writer)?;
+                    self.founding = may_lead && mark == self.charter.epoch.0;
+                    restart.set_founding(self.founding);
+                }
+                let is_due = ticks.is_multiple_of(ASK_INTERVAL_TICKS);
+                *ticks = ticks.wrapping_add(1);
+                // If all have answered and that was not enough, they may know more by now.
+                let unheard = Some(restart.unheard()).filter(|unheard| !unheard.is_empty());
+                for voter in unheard.unwrap_or_else(|| self.charter.voters.clone()) {
+                    if is_due && voter != context.me {
+                        self.send(voter, VoterMessage::Ask(self.start), post);
+                    }
+                }
+            }
+            Phase::Running(node) => {
+                node.set_may_lead(may_lead);
+                node.tick(slowdown.factor());
+                node.compact(context.state.mark(self.scope, self.charter.writer)?);
+                self.founding &= !node.has_leader();
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what is due, and returns when a leader will next have something to decide.
+    pub fn poll(
+        &mut self,
+        log: &mut SeamLog,
+        post: &mut Post,
+        context: &mut Context,
+    ) -> Result<Option<Moment>> {
+        self.enlist(log, context)?;
+        self.try_to_resume(log, context)?;
+        self.flush(log)?;
+        let due_at = self.lead(post, context)?;
+        self.flush(log)?;
+        for (to, message) in std::mem::take(&mut self.outbox) {
+            self.send(to, VoterMessage::Raft(message), post);
+        }
+        Ok(due_at)
+    }
+
+    pub fn has_rejoined(&self) -> bool {
+        matches!(&self.phase, Phase::Running(node) if node.has_rejoined())
+    }
+
+    pub fn status(&self, now: Moment) -> SeamStatus {
+        let (condition, waiting_for) = match &self.phase {
+            Phase::Starting { restart, .. } if restart.unheard().is_empty() => {
+                (SeamCondition::Unfounded, vec![])
+            }
+            Phase::Starting { restart, .. } => (SeamCondition::Starting, restart.unheard()),
+            Phase::Running(node) if !node.has_rejoined() => (SeamCondition::Starting, vec![]),
+            Phase::Running(_) if self.leader.is_some() => (SeamCondition::Leading, vec![]),
+            Phase::Running(node) if node.leading_term().is_some() => (SeamCondition::TakingOver, vec![]),
+            Phase::Running(node) if node.has_leader() => (SeamCondition::Following, vec![]),
+            Phase::Running(_) => (SeamCondition::Electing, vec![]),
+        };
+        let (term, entries) = self.memory().map_or((0, 0), |memory| (memory.term, memory.log.last_index()));
+        let stalled_ms = self.leader.as_ref().map_or(0, |leader| leader.stalled_for(now).as_millis() as u64);
+        SeamStatus { scope: self.scope, condition, waiting_for, term, entries, stalled_ms }
+    }
+
+    fn enlist(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
+        let group = self.group();
+        let (Enlistment::Due, Phase::Starting { restart, .. }) = (self.enlistment, &mut self.phase) else {
+            return Ok(());
+        };
+        if self.founding || restart.others_are_new() {
+            self.enlistment = Enlistment::Written(log.write(group, &Change::Reset(Memory::default()))?);
+            restart.enlist();
+        } else if restart.has_begun()
+            || context.state.mark(self.scope, self.charter.writer)? > self.charter.epoch.0
+        {
+            // The epoch is under way, so this disk has really lost its part in it.
+            self.enlistment = Enlistment::Done;
+        }
+        Ok(())
+    }
+
+    fn try_to_resume(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
+        let Phase::Starting { restart, .. } = &self.phase else { return Ok(()) };
+        let Some(mut memory) = restart.outcome().filter(|_| self.enlistment == Enlistment::Done) else {
+            return Ok(());
+        };
+        memory.log.base.sequence = memory.log.base.sequence.max(self.charter.epoch.0);
+        let write = log.write(self.group(), &Change::Reset(memory.clone()))?;
+        let node = Node::new(
+            (context.me, self.start),
+            &self.charter.voters,
+            memory,
+            write,
+            self.patience_ticks(context),
+        );
+        self.phase = Phase::Running(Box::new(node));
+        Ok(())
+    }
+
+    /// No two voters of a seam are equally patient, so they seldom split a vote. The least patient usually
+    /// wins, and that is a different one for each of the scopes that they share.
+    fn patience_ticks(&self, context: &Context) -> usize {
+        let place = self.charter.voters.iter().filter(|&&voter| voter < context.me).count();
+        let is_shared =
+            |voters: &Vec<ServerId>| self.charter.voters.iter().all(|voter| voters.contains(voter));
+        let turn =
+            context.topology.scopes.range(..self.scope).filter(|(_, voters)| is_shared(voters)).count();
+        1 + 2 * ((place + turn) % self.charter.voters.len()) + usize::from(self.start.0.is_multiple_of(2))
+    }
+
+    fn flush(&mut self, log: &mut SeamLog) -> Result<()> {
+        let group = self.group();
+        match &mut self.phase {
+            Phase::Starting { .. } => Ok(()),
+            Phase::Running(node) => node.flush(|change| log.write(group, change), &mut self.outbox),
+        }
+    }
+
+    fn lead(&mut self, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
+        let Phase::Running(node) = &mut self.phase else { return Ok(None) };
+        // A scope that is still being copied has rows and a mark, but they are not those of the cut.
+        let position = context.state.position().filter(|_| context.state.hosts(self.scope));
+        let (Some(term), Some(position)) = (node.leading_term(), position) else {
+            (self.leader, self.successors) = (None, None);
+            return Ok(None);
+        };
+        let (scope, reign) = (self.scope, (self.charter.epoch, term));
+        let mark = context.state.mark(scope, self.charter.writer)?;
+        node.compact(mark);
+        self.emitted = emit(node, self.emitted.max(mark), post, context)?;
+
+        // A decision in the cut that this leader has not committed is a successor's.
+        let committed = node.memory().log.sequence_at(node.committed_index());
+        self.leader.take_if(|leader| leader.reign() != reign || mark > committed.max(leader.settled()));
+        if self.leader.is_none() && node.is_all_committed() && mark >= committed {
+            if Charter::load(context.state, scope)?.is_some_and(|latest| latest.epoch > self.charter.epoch) {
+                return Ok(None);
+            }
+            tracing::info!(%scope, term, "leading the seam");
+            self.leader = Some(with_rows(context.state, context.topology, scope, |rows| {
+                Leader::new(scope, &self.charter, term, mark, rows)
+            })?);
+            for &server in context.topology.servers.keys() {
+                post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
+            }
+        }
+        let Some(leader) = &mut self.leader else { return Ok(None) };
+
+        leader.settle(context.now, mark);
+        let in_flight = &node.memory().log.entries;
+        let has_room = in_flight.len() < DECISIONS_IN_FLIGHT_MAX
+            && in_flight.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_IN_FLIGHT_MAX;
+        let decision = if let Some((voters, topology_version)) = self.successors.take() {
+            let next = Charter { voters, topology_version, ..self.charter.clone() };
+            with_rows(context.state, context.topology, scope, |rows| leader.hand_over(next, rows))?
+        } else if has_room && leader.due_at().is_some_and(|at| at <= context.now) {
+            with_rows(context.state, context.topology, scope, |rows| leader.decide(context.now, rows))?
+        } else {
+            None
+        };
+        if let Some(group) = decision {
+            node.propose(group.dot.sequence, &(position, &group));
+            context.output.counters.seam_entries += 1;
+        }
+        for (desk, answers) in leader.take_answers() {
+            post.send(desk, scope, Body::Answers(answers));
+        }
+        Ok(leader.due_at().filter(|_| has_room))
+    }
+
+    fn send(&self, to: ServerId, message: VoterMessage, post: &mut Post) {
+        post.send(to, self.scope, Body::Voter(self.charter.epoch, message));
+    }
+}
+
+/// Hands the lane the committed decisions that follow `emitted` and may go now. Returns the last one.
+fn emit(node: &Node, mut emitted: u64, post: &mut Post, context: &mut Context) -> Result<u64> {
+    let committed = node.memory().log.through(node.committed_index());
+    for (sequence, decision) in committed.filter_map(|entry| entry.decision()) {
+        if sequence == emitted + 1 {
+            let (made_at, group) =
+                codec::decode_front::<Position>(decision).map_err(Volume::Seams.damaged())?;
+            if !fail_point!("decision-before-its-causes") && !context.await_position(made_at) {
+                break;
+            }
+            post.groups
+                .push_back((codec::decode::<Group>(group).map_err(Volume::Seams.damaged())?, group.len()));
+            emitted = sequence;
+        }
+    }
+    Ok(emitted)
+}

@@ -1,0 +1,108 @@
+//! All that a server asks of its disk.
+//!
+//! Reads and writes are plain calls, since they only touch the page cache. Making them durable is slow, so
+//! the server asks for it with [`crate::Action::Sync`] and carries on.
+
+use std::fmt;
+use std::ops::ControlFlow;
+
+use seamline_core::Scope;
+use seamline_core::codec::Malformed;
+
+/// A reason to drop the server. Its memory may no longer match its disk, so it must be started afresh.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum DiskError {
+    #[error("the disk is full or failing: {0}")]
+    Io(String),
+    #[error("damage found in the {0}: {1}")]
+    Damaged(Volume, String),
+    #[error("the {0} has format version {1}, which this release cannot read: run the release that wrote it")]
+    UnknownVersion(Volume, u32),
+    #[error(
+        "the seam's row {0}:{1:?} makes no sense, although its checksum holds: keep the data, and report it"
+    )]
+    Unsound(Scope, String),
+}
+
+/// The result of anything that touches the disk.
+pub type Result<T> = std::result::Result<T, DiskError>;
+
+/// A part of the disk that is synced on its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Volume {
+    /// [`Disk::lanes`].
+    Lanes,
+    /// [`Disk::seams`].
+    Seams,
+    /// [`Disk::state`].
+    State,
+}
+
+impl Volume {
+    pub fn damaged(self) -> impl FnOnce(Malformed) -> DiskError {
+        move |error| DiskError::Damaged(self, error.to_string())
+    }
+}
+
+impl fmt::Display for Volume {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Lanes => "lane log",
+            Self::Seams => "seam log",
+            Self::State => "state",
+        })
+    }
+}
+
+/// A server's disk.
+pub struct Disk {
+    /// Every lane's batches.
+    pub lanes: Box<dyn Files>,
+    /// The Raft logs of the seams that it votes in.
+    pub seams: Box<dyn Files>,
+    /// The rows of the scopes that it hosts.
+    pub state: Box<dyn Store>,
+}
+
+/// A folder of numbered, append-only files.
+///
+/// A crash may drop or garble any bytes appended since the last sync. A sync covers every file, and the first
+/// one also covers what an earlier process left unsynced. The other changes are durable once they return.
+pub trait Files {
+    /// The files' numbers, in ascending order.
+    fn list(&self) -> Result<Vec<u64>>;
+    /// Makes an empty file.
+    fn create(&mut self, file: u64) -> Result<()>;
+    /// Adds to the end of a file.
+    fn append(&mut self, file: u64, bytes: &[u8]) -> Result<()>;
+    /// Reads `length` bytes, or fewer at the end of the file. `usize::MAX` reads to the end.
+    fn read(&self, file: u64, offset: u64, length: usize) -> Result<Vec<u8>>;
+    /// Shortens a file.
+    fn truncate(&mut self, file: u64, length: u64) -> Result<()>;
+    /// Deletes a file.
+    fn remove(&mut self, file: u64) -> Result<()>;
+}
+
+/// Called with each key and value of a scan.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+/// An ordered map, read-only.
+pub trait Snapshot {
+    /// The value of a key.
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
+    /// Visits the keys in `from..to`, in order.
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()>;
+}
+
+/// An ordered map that needs no log of its own: the lane log is its redo log.
+///
+/// After a crash it holds the changes up to some call, each call whole, and at least those before the last sync.
+pub trait Store: Snapshot {
+    /// Sets or deletes keys, all at once. Of two changes to one key, the later counts.
+    fn write(&mut self, changes: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> Result<()>;
+    /// Deletes the keys in `from..to`, all at once.
+    fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
+    /// The map as it is now, unaffected by later changes.
+    fn snapshot(&self) -> Box<dyn Snapshot>;
+}

@@ -1,0 +1,24 @@
+//! A server's rows.
+//!
+//! [`State`] merges groups into rows, and is always at a cut. It reaches its disk through the traits in [`disk`].
+//! `storage` implements those traits with RocksDB and plain files, and the simulator implements them in memory.
+//! [`Records`] is the checksummed file format that the lanes' log and the seams' log share.
+
+#![allow(
+    missing_docs,
+    reason = "only the server uses this crate, so an item that explains itself needs no comment"
+)]
+
+pub mod disk;
+mod frontier;
+mod records;
+mod state;
+#[cfg(feature = "rocksdb")]
+pub mod storage;
+
+pub use frontier::Frontier;
+pub use records::{Place, Records, Spot, Unchecked};
+pub use state::{
+    Applied, DOUBTED_KEY, Digest, Entries, MENDED_KEY, Readiness, Recount, ScopeSnapshot, ScopeStatus, Stamp,
+    State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, late_marker, may_be_lost,
+};

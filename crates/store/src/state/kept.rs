@@ -1,0 +1,233 @@
+//! The scopes that a server keeps, and the stages by which it comes to host one.
+//!
+//! Each stage's progress is written together with the rows that it brought, so a restart resumes it.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use seamline_core::{Group, Position, Scope, ServerId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::digest::Digest;
+use super::graveyard::Graveyard;
+use super::layout::{self, Changes};
+use super::{Stamp, State, StoredRow};
+use crate::disk::{DiskError, Result, Snapshot, Volume};
+use crate::frontier::Frontier;
+use crate::state::ScopeStatus;
+
+/// What is known about one scope on this disk.
+#[derive(Serialize, Deserialize)]
+pub struct Kept {
+    pub readiness: Readiness,
+    pub digest: Digest,
+    pub(super) graveyard: Graveyard,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Readiness {
+    /// Its rows and marks are arriving from a snapshot that `source` took at the cut `at`.
+    Copying { source: ServerId, at: Position, through: Bytes, total_bytes: u64 },
+    /// It is whole as of this frontier, and the log is bringing it to the server's own cut.
+    Replaying(Frontier),
+    /// It is at the server's cut, and moves with it.
+    Hosted,
+    /// Its rows and marks are arriving from its own [spare](super::spare), which is whole as of `frontier`.
+    Installing { through: Bytes, frontier: Frontier },
+}
+
+/// Marks and rows as they are stored, less the stamps, which mean nothing on another disk.
+pub type Entries = Vec<(Bytes, Bytes)>;
+
+/// One scope as of one cut, to be copied out.
+pub struct ScopeSnapshot {
+    store: Box<dyn Snapshot>,
+    scope: Scope,
+    pub at: Position,
+    pub frontier: Frontier,
+    pub digest: Digest,
+}
+
+/// Works out a snapshot's digest afresh, a page at a time.
+pub struct Recount {
+    snapshot: ScopeSnapshot,
+    through: Bytes,
+    digest: Digest,
+}
+
+impl Kept {
+    pub(super) fn empty(readiness: Readiness) -> Self {
+        Self { readiness, digest: Digest::default(), graveyard: Graveyard::default() }
+    }
+
+    pub fn is_hosted(&self) -> bool {
+        matches!(self.readiness, Readiness::Hosted)
+    }
+}
+
+impl ScopeSnapshot {
+    /// About `bytes_max` of the entries after the key `after`, and the key to go on from if there may be more.
+    pub fn page(&self, after: &[u8], bytes_max: usize) -> Result<(Entries, Option<Bytes>)> {
+        let (first, end) = layout::marks_and_rows(self.scope);
+        let from = [after, &[0]].concat().max(first);
+        let (mut entries, mut bytes, mut through, mut outcome) = (Entries::new(), 0, None, Ok(()));
+        self.store.scan(&from, &end, &mut |key, value| {
+            match portable(&*self.store, self.scope, key, value) {
+                Ok(value) => entries.extend(value.map(|value| (key.to_vec().into(), value.to_vec().into()))),
+                Err(error) => outcome = Err(error),
+            }
+            bytes += key.len() + value.len();
+            through = (bytes >= bytes_max).then(|| Bytes::copy_from_slice(key));
+            if through.is_some() || outcome.is_err() {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })?;
+        outcome.map(|()| (entries, through))
+    }
+}
+
+impl Recount {
+    pub fn of(snapshot: ScopeSnapshot) -> Self {
+        Self { snapshot, through: Bytes::new(), digest: Digest::default() }
+    }
+
+    /// Returns whether that was the last page. It is an error if the pages do not add up to the snapshot's digest.
+    pub fn step(&mut self, bytes_max: usize) -> Result<bool> {
+        let (scope, (entries, through)) =
+            (self.snapshot.scope, self.snapshot.page(&self.through, bytes_max)?);
+        for (key, value) in entries {
+            self.digest.sum_for(scope, &key).add(&key, &value);
+        }
+        match through {
+            Some(through) => self.through = through,
+            None if self.digest == self.snapshot.digest => return Ok(true),
+            None => {
+                return Err(DiskError::Damaged(
+                    Volume::State,
+                    format!("{scope} does not add up to its digest"),
+                ));
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// A stored value without its stamp; nothing for a tombstone.
+fn portable<'a>(
+    store: &'a dyn Snapshot,
+    scope: Scope,
+    key: &'a [u8],
+    value: &'a [u8],
+) -> Result<Option<&'a [u8]>> {
+    if !layout::is_row(scope, key) {
+        return Ok(Some(value));
+    }
+    let stored = StoredRow::parse(store, scope, layout::row_key(scope, key), value)?;
+    Ok((!stored.is_tombstone()?).then_some(stored.encoded))
+}
+
+impl State {
+    pub fn hosts(&self, scope: Scope) -> bool {
+        self.scopes.get(&scope).is_some_and(Kept::is_hosted)
+    }
+
+    /// The scopes that are hosted.
+    pub fn scopes(&self) -> impl Iterator<Item = Scope> + '_ {
+        self.kept().filter(|(_, kept)| kept.is_hosted()).map(|(scope, _)| scope)
+    }
+
+    /// Those, and the ones on their way to being hosted.
+    pub fn kept(&self) -> impl Iterator<Item = (Scope, &Kept)> {
+        self.scopes.iter().map(|(&scope, kept)| (scope, kept))
+    }
+
+    /// Of each scope that is kept.
+    pub fn statuses(&self) -> impl Iterator<Item = ScopeStatus> {
+        self.kept().map(|(scope, kept)| {
+            let copying_bytes = match self.copy_readiness(scope) {
+                Some(Readiness::Copying { total_bytes, .. }) => Some(*total_bytes),
+                _ => self.spares.get(&scope).map(|spare| spare.digest.bytes()),
+            };
+            ScopeStatus { scope, hosted: kept.is_hosted(), bytes: kept.digest.bytes(), copying_bytes }
+        })
+    }
+
+    pub fn readiness(&self, scope: Scope) -> Option<&Readiness> {
+        self.scopes.get(&scope).map(|kept| &kept.readiness)
+    }
+
+    pub fn digest(&self, scope: Scope) -> Option<Digest> {
+        self.scopes.get(&scope).map(|kept| kept.digest)
+    }
+
+    /// None unless the scope is hosted and the server has a cut.
+    pub fn snapshot(&self, scope: Scope) -> Option<ScopeSnapshot> {
+        let (at, digest) = (self.position?, self.digest(scope).filter(|_| self.hosts(scope))?);
+        Some(ScopeSnapshot {
+            store: self.store.snapshot(),
+            scope,
+            at,
+            frontier: self.frontier.clone(),
+            digest,
+        })
+    }
+
+    /// Deletes a scope from this disk.
+    pub fn drop_scope(&mut self, scope: Scope) -> Result<()> {
+        self.scopes.remove(&scope);
+        self.spares.remove(&scope);
+        self.cached_marks.clear();
+        self.store.write(vec![(layout::kept(scope), None)])?;
+        let (from, to) = layout::everything_in(scope);
+        self.store.clear(&from, &to)
+    }
+
+    /// Starts a scope afresh, empty.
+    pub fn start_scope(&mut self, scope: Scope, readiness: Readiness) -> Result<()> {
+        self.drop_scope(scope)?;
+        self.scopes.insert(scope, Kept::empty(readiness));
+        self.store.write(vec![self.kept_change(scope)])
+    }
+
+    /// Stores a page of a copy, and moves on to `readiness`.
+    pub fn copy_in(&mut self, scope: Scope, entries: Entries, readiness: Readiness) -> Result<()> {
+        let kept = self.kept_mut(scope);
+        let mut changes = Changes::with_capacity(entries.len() + 1);
+        for (key, value) in entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
+            kept.digest.sum_for(scope, &key).add(&key, &value);
+            let stored = if layout::is_row(scope, &key) {
+                [&codec::encode(&Stamp::default())[..], &value].concat()
+            } else {
+                value.into()
+            };
+            changes.push((key.into(), Some(stored)));
+        }
+        kept.readiness = readiness;
+        changes.push(self.kept_change(scope));
+        self.store.write(changes)
+    }
+
+    /// Merges groups from the log into a scope that is not yet hosted, which makes it whole as of `frontier`.
+    /// If that is just the server's own cut, it is hosted from now on.
+    pub fn replay(&mut self, scope: Scope, groups: Vec<Group>, frontier: Frontier) -> Result<()> {
+        let (_, mut changes) = self.merge(groups, &[scope])?;
+        let is_level = frontier.covers(&self.frontier) && self.frontier.covers(&frontier);
+        let stamp = self.stamp();
+        let kept = self.kept_mut(scope);
+        // The stamps of copied rows say nothing, so no device can be sent only what changed since an earlier cut.
+        kept.graveyard.horizon = stamp;
+        kept.readiness = if is_level { Readiness::Hosted } else { Readiness::Replaying(frontier) };
+        changes.push(self.kept_change(scope));
+        self.store.write(changes)
+    }
+
+    pub(super) fn kept_mut(&mut self, scope: Scope) -> &mut Kept {
+        self.scopes.get_mut(&scope).expect("only kept scopes change")
+    }
+
+    pub(super) fn kept_change(&self, scope: Scope) -> (Vec<u8>, Option<Vec<u8>>) {
+        (layout::kept(scope), Some(codec::encode(&self.scopes[&scope])))
+    }
+}

@@ -1,0 +1,130 @@
+//! How rows that have [spilled](super::spill) go through a step.
+//!
+//! Merging reads none of their values, but the devices that watch them must be sent them whole. A small group can touch
+//! thousands. So a step reads only as much as it brought and a fixed allowance more, and lists the rest as [`Unread`].
+//! Whoever watches those is caught up by a scan, a page at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_core::limits::ROW_BYTES_SHOWN_MAX;
+use seamline_core::{Dot, Op, Row, Scope, WriterId, codec, key};
+
+use super::layout::{self, Changes};
+use super::merge::Rows;
+use super::spill::{self, Shelf, Spill, Tally};
+use super::{Applied, State, StoredRow};
+use crate::disk::Result;
+
+/// How much a step reads of large rows, beyond what its own groups wrote.
+const STEP_READ_BYTES_MAX: usize = 4 * ROW_BYTES_SHOWN_MAX;
+
+/// The rows of the merge under way that have spilled, each with the last writer to edit it.
+pub(super) type Spills = BTreeMap<(Scope, String), (Spill, Option<WriterId>)>;
+
+/// A row that has changed, and is too large to be among a step's rows until it is read.
+pub struct Unread {
+    pub scope: Scope,
+    pub key: String,
+    /// How much more there is to read of it than the step wrote.
+    bytes: usize,
+}
+
+/// What a spilled row or a note cost a step, which could not be told from the groups alone.
+pub struct Surcharge {
+    /// The last to edit the row.
+    pub writer: WriterId,
+    /// How many entries were written or deleted for it.
+    pub entries: usize,
+    /// How much more its watchers are sent than the step wrote.
+    pub bytes: usize,
+}
+
+impl State {
+    /// Notes that a row which is about to change has spilled.
+    pub(super) fn open_spill(&mut self, scope: Scope, key: &str, tally: Tally) {
+        self.spills.insert((scope, key.to_owned()), (Spill::of_stored(tally), None));
+    }
+
+    /// Does to a row's spilled versions what an edit has just done to the rest, and spills those if they are too many.
+    pub(super) fn merge_spilled(
+        &mut self,
+        place: &(Scope, String),
+        row: &mut Row,
+        dot: Dot,
+        op: &Op,
+    ) -> Result<()> {
+        if let Some((spill, writer)) = self.spills.get_mut(place) {
+            *writer = Some(dot.writer);
+            spill.merge(dot, op, Shelf { store: &*self.store, scope: place.0, key: &place.1 })?;
+        }
+        if spill::overflows(row) && spill::may_spill(&place.1) {
+            let (spill, writer) = self.spills.entry(place.clone()).or_default();
+            *writer = Some(dot.writer);
+            spill.absorb(row);
+        }
+        Ok(())
+    }
+
+    /// Ends the merge for the rows that have spilled. Those that are still too large are taken out of `rows`.
+    pub(super) fn settle_spills(&mut self, rows: &mut Rows, applied: &mut Applied) -> Result<Changes> {
+        let mut changes = Changes::new();
+        for (place, (spill, writer)) in std::mem::take(&mut self.spills) {
+            let row = rows.get_mut(&place).expect("only a row that is changing spills");
+            let sum = &mut self.scopes.get_mut(&place.0).expect("only kept scopes change").digest.rows;
+            let shelf = Shelf { store: &*self.store, scope: place.0, key: &place.1 };
+            let (added_bytes, earlier_changes) = (spill.added_bytes(), changes.len());
+            let tally = spill.settle(row, shelf, sum, &mut changes)?;
+            let bytes = tally.map_or(0, |tally| tally.shown_bytes().saturating_sub(added_bytes));
+            let entries = changes.len() - earlier_changes;
+            applied.surcharges.extend(writer.map(|writer| Surcharge { writer, entries, bytes }));
+            let Some(tally) = tally else { continue };
+
+            let (stored_key, head) = (layout::row(place.0, &place.1), codec::encode(&(&*row, tally)));
+            sum.add(&stored_key, &head);
+            changes.push((stored_key, Some([codec::encode(&self.history.stamp), head].concat())));
+            rows.remove(&place);
+            applied.unread.push(Unread { scope: place.0, key: place.1, bytes });
+        }
+        Ok(changes)
+    }
+
+    /// Adds as many large rows to a step's as it can afford, once the step is written. A seam must see every return.
+    pub(super) fn read_large_rows(&self, applied: &mut Applied) -> Result<()> {
+        if applied.unread.is_empty() {
+            return Ok(());
+        }
+        let mut left_bytes = STEP_READ_BYTES_MAX;
+        for large in std::mem::take(&mut applied.unread) {
+            if large.bytes <= left_bytes || key::is_system(&large.key) {
+                left_bytes = left_bytes.saturating_sub(large.bytes);
+                let row = self.row(large.scope, &large.key)?;
+                applied.rows.push((large.scope, Arc::new((large.key, row))));
+            } else {
+                applied.unread.push(large);
+            }
+        }
+        applied.rows.sort_by(|one, other| (one.0, &one.1.0).cmp(&(other.0, &other.1.0)));
+        Ok(())
+    }
+
+    /// Up to `count_max` of a row's versions, shown or not. It reads no large value.
+    pub fn dots(&self, scope: Scope, key: &str, count_max: usize) -> Result<Vec<Dot>> {
+        let Some(value) = self.store.get(&layout::row(scope, key))? else { return Ok(Vec::new()) };
+        let stored = StoredRow::parse(&*self.store, scope, key.as_bytes(), &value)?;
+        let (row, tally) = stored.head()?;
+        let mut dots = row.dots();
+        if tally.is_some() {
+            stored.shelf.list(|dot, _| {
+                dots.push(dot);
+                dots.len() < count_max
+            })?;
+        }
+        dots.truncate(count_max);
+        Ok(dots)
+    }
+}
+
+#[cfg(test)]
+#[cfg(feature = "rocksdb")]
+mod tests;

@@ -1,0 +1,162 @@
+//! Groups that were committed before a restore, and uploaded after it.
+//!
+//! A mark works because a writer's groups arrive in order. These need not. A device skips the groups that the restore
+//! lost, and an older copy of that device may then bring them, through a host that has not heard of the skip. So a late
+//! group leaves its writer's mark where the backup had it, and what the mark would have told is kept piece by piece:
+//!
+//! | under the name | is kept |
+//! | --- | --- |
+//! | [`of_group`] | whether that one group has been merged |
+//! | [`of_key`] | the writer's last group to write or remove that key, so that an earlier one cannot undo it |
+//! | [`of_latest`] | the writer's last group, after which a run in quarantine is listed |
+//!
+//! Each is a mark in its own right: it only rises, and is copied and compared like the rest. There are only as many as
+//! the outboxes held at the restore, since a device that hears of one begins a new run.
+
+use seamline_core::{Dot, Edit, Group, Op, Scope, WriterId, fail_point};
+
+use super::State;
+use super::merge::Marks;
+use crate::disk::Result;
+
+/// Counts a home's late groups. A server adds to it as a group's last edit, which is how such a group is known.
+const LATE_KEY: &str = "$late";
+
+pub fn late_marker(home: Scope) -> Edit {
+    Edit { scope: home, key: LATE_KEY.into(), op: Op::Add(1) }
+}
+
+pub(super) fn is_late(group: &Group) -> bool {
+    group.edits.last().is_some_and(|edit| edit.key == LATE_KEY)
+}
+
+fn of_group(dot: Dot) -> WriterId {
+    dot.writer.derive("group", &dot.sequence.to_le_bytes())
+}
+
+fn of_key(writer: WriterId, key: &str) -> WriterId {
+    writer.derive("key", key.as_bytes())
+}
+
+fn of_latest(writer: WriterId) -> WriterId {
+    writer.derive("latest", &[])
+}
+
+impl State {
+    /// The sequence number of the last of a device's groups that its home has merged, late or not.
+    pub fn last_merged(&self, home: Scope, writer: WriterId) -> Result<u64> {
+        let late = if self.incarnation.is_restored() { self.mark(home, of_latest(writer))? } else { 0 };
+        Ok(self.mark(home, writer)?.max(late))
+    }
+
+    /// Whether a device's home has merged a group under this dot, late or not.
+    pub fn is_merged(&self, home: Scope, dot: Dot) -> Result<bool> {
+        Ok(dot.sequence <= self.mark(home, dot.writer)?
+            || (self.incarnation.is_restored() && self.mark(home, of_group(dot))? > 0))
+    }
+
+    /// Whether a scope would skip this group, once `marks` are written.
+    pub(super) fn has_merged(&self, scope: Scope, dot: Dot, marks: &Marks) -> Result<bool> {
+        Ok(dot.sequence <= self.coming_mark(scope, dot.writer, marks)?
+            || self.coming_mark(scope, of_group(dot), marks)? > 0)
+    }
+
+    /// Returns whether a late group is new to the scope.
+    pub(super) fn note_late(&self, scope: Scope, dot: Dot, marks: &mut Marks) -> Result<bool> {
+        // Noted even if the backup had it, so that hosts' marks agree whatever a dishonest device calls late.
+        let is_first = self.advance_mark(scope, Dot { writer: of_group(dot), sequence: 1 }, marks)?;
+        Ok(is_first && dot.sequence > self.coming_mark(scope, dot.writer, marks)?)
+    }
+
+    /// Notes a late group as its writer's last, unless a later one has been merged.
+    pub(super) fn note_latest(&self, home: Scope, dot: Dot, marks: &mut Marks) -> Result<()> {
+        self.advance_mark(home, Dot { writer: of_latest(dot.writer), ..dot }, marks).map(drop)
+    }
+
+    /// The dot to merge a late group's edit under. If its writer has since changed that key, the edit keeps only its
+    /// effect on others' versions: it becomes a removal, by a writer that has none of its own.
+    pub(super) fn put_in_order(&self, dot: Dot, edit: &mut Edit, marks: &mut Marks) -> Result<Dot> {
+        let (Op::Write { replaces, .. } | Op::Remove { replaces }) = &mut edit.op else { return Ok(dot) };
+        let writer = of_key(dot.writer, &edit.key);
+        if !fail_point!("late-write-undoes-newer")
+            && self.coming_mark(edit.scope, writer, marks)? > dot.sequence
+        {
+            edit.op = Op::Remove { replaces: std::mem::take(replaces) };
+            return Ok(Dot { writer, ..dot });
+        }
+        self.advance_mark(edit.scope, Dot { writer, ..dot }, marks)?;
+        Ok(dot)
+    }
+}
+
+#[cfg(test)]
+#[cfg(feature = "rocksdb")]
+mod tests {
+    use proptest::prelude::*;
+    use seamline_core::{Incarnation, Row};
+
+    use super::*;
+    use crate::frontier::Frontier;
+    use crate::state::{Digest, Readiness};
+    use crate::storage::Database;
+
+    const KEYS: [&str; 3] = ["one", "other", "count"];
+
+    fn scope() -> Scope {
+        "north".parse().unwrap()
+    }
+
+    /// Two writers take turns. Each choice is a key, whether to write or remove it, and whether the writer saw the other's.
+    fn history(choices: &[(usize, bool, bool)]) -> Vec<Group> {
+        let mut rows = [Row::default(), Row::default()];
+        let group = |(&(key, writes, sees), turn): (_, u64)| {
+            let dot = Dot { writer: WriterId([turn as u8 % 2; 10]), sequence: turn / 2 + 1 };
+            let row: &mut Row = &mut rows[key];
+            let replaces = row.dots().into_iter().filter(|seen| sees && seen.writer != dot.writer).collect();
+            let value = dot.to_string().into();
+            let op = if writes { Op::Write { replaces, value } } else { Op::Remove { replaces } };
+            row.merge(dot, &op);
+            let edit = |key: &str, op| Edit { scope: scope(), key: key.into(), op };
+            Group { dot, home: scope(), edits: vec![edit(KEYS[key], op), edit(KEYS[2], Op::Add(1))] }
+        };
+        choices.iter().zip(0..).map(group).collect()
+    }
+
+    fn merged(backup: &[Group], late: &[Group], together: usize) -> Result<(Vec<Row>, Option<Digest>)> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut state = State::open(Box::new(Database::open(directory.path())?), 10)?;
+        state.start_scope(scope(), Readiness::Replaying(Frontier::default()))?;
+        state.replay(scope(), backup.to_vec(), Frontier::default())?;
+        state.expect_orphans(Incarnation(1));
+        for step in late.chunks(together) {
+            let mut step = step.to_vec();
+            step.iter_mut().for_each(|group| group.edits.push(late_marker(scope())));
+            state.replay(scope(), step, Frontier::default())?;
+        }
+        Ok((KEYS.iter().map(|key| state.row(scope(), key)).collect::<Result<_>>()?, state.digest(scope())))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(48))]
+
+        #[test]
+        fn late_groups_merge_once_and_alike_in_any_order(
+            choices in prop::collection::vec((0..2usize, any::<bool>(), any::<bool>()), 10),
+            backed_up in 0..4usize,
+            uploads in prop::collection::vec(0..10usize, 1..20),
+            together in 1..4usize,
+        ) {
+            let groups = history(&choices);
+            let uploaded = |order: &[usize]| order.iter().map(|&index| groups[index].clone()).collect::<Vec<_>>();
+            let mut in_order = uploads.clone();
+            in_order.sort_unstable();
+            in_order.dedup();
+            let (rows, digest) = merged(&groups[..backed_up], &uploaded(&uploads), together)?;
+            prop_assert_eq!(digest, merged(&groups[..backed_up], &uploaded(&in_order), 1)?.1);
+
+            // They leave what they would have left had each come once, in order, with no restore.
+            let kept: Vec<_> = (0..backed_up).chain(in_order.into_iter().filter(|&it| it >= backed_up)).collect();
+            prop_assert_eq!(rows, merged(&uploaded(&kept), &[], 1)?.0);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Where things are in the [`crate::disk::Store`].
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `version` | the format's version |
+//! | `cut` | the latest cut: see [`super::history`] |
+//! | `earlier` | the frontier as of this server's last start |
+//! | `atlas` | the latest placement and charters heard of. It outlasts a rebuild of the root |
+//! | `kept/<scope>` | how far a scope is from being hosted: see [`super::kept`] |
+//! | `/<scope>/r<key>` | a row, and the stamp of its last change |
+//! | `/<scope>/m<writer>` | a mark |
+//! | `/<scope>/o<key>…`, `p<key>…`, `q<key>…` | the three [`Part`]s of a version that has [spilled](super::spill) |
+//! | `/<scope>/t<slot>` | a tombstone that waits to be collected |
+//! | `/<scope>/u<key in the store>` | a mark or row of a [spare](super::spare) |
+
+use seamline_core::{Scope, WriterId, codec};
+use serde::de::DeserializeOwned;
+
+use crate::disk::{Result, Snapshot, Volume};
+
+pub(super) const VERSION: &[u8] = b"version";
+pub(super) const CUT: &[u8] = b"cut";
+pub(super) const EARLIER: &[u8] = b"earlier";
+pub(super) const CLUSTER_MAP: &[u8] = b"atlas";
+pub(super) const KEPT: &[u8] = b"kept/";
+
+/// Changes to write all at once.
+pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+fn in_scope(scope: Scope, kind: u8, rest: &[u8]) -> Vec<u8> {
+    [b"/", scope.as_str().as_bytes(), &[b'/', kind], rest].concat()
+}
+
+pub(super) fn row(scope: Scope, key: &str) -> Vec<u8> {
+    in_scope(scope, b'r', key.as_bytes())
+}
+
+/// The row's own key, within its key in the store.
+pub(super) fn row_key(scope: Scope, stored: &[u8]) -> &[u8] {
+    &stored[scope.as_str().len() + 3..]
+}
+
+/// Just past the rows with a prefix. No byte of a string is `0xff`.
+pub(super) fn rows_end(scope: Scope, prefix: &str) -> Vec<u8> {
+    let mut end = row(scope, prefix);
+    end.push(0xff);
+    end
+}
+
+/// The entries of a spilled version.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(super) enum Part {
+    Stub = b'o',
+    Place = b'p',
+    Value = b'q',
+}
+
+/// No byte of a row's key is `0xff`, so no row's parts lie among another's.
+pub(super) fn part(scope: Scope, part: Part, key: &str, name: &[u8]) -> Vec<u8> {
+    [b"/", scope.as_str().as_bytes(), &[b'/', part as u8], key.as_bytes(), &[0xff, 0], name].concat()
+}
+
+/// The range of a row's [`Part::Place`]s.
+pub(super) fn places(scope: Scope, key: &str) -> (Vec<u8>, Vec<u8>) {
+    let end = [key.as_bytes(), &[0xff, 1]].concat();
+    (part(scope, Part::Place, key, &[]), in_scope(scope, Part::Place as u8, &end))
+}
+
+pub(super) fn mark(scope: Scope, writer: WriterId) -> Vec<u8> {
+    in_scope(scope, b'm', &writer.0)
+}
+
+pub(super) fn grave(scope: Scope, slot: u64) -> Vec<u8> {
+    in_scope(scope, b't', &slot.to_be_bytes())
+}
+
+/// These come after all else that a scope has.
+pub(super) fn spare(scope: Scope, stored: &[u8]) -> Vec<u8> {
+    in_scope(scope, b'u', stored)
+}
+
+pub(super) fn kept(scope: Scope) -> Vec<u8> {
+    [KEPT, scope.as_str().as_bytes()].concat()
+}
+
+pub(super) fn is_row(scope: Scope, stored: &[u8]) -> bool {
+    stored[scope.as_str().len() + 2] == b'r'
+}
+
+pub(super) fn is_mark(scope: Scope, stored: &[u8]) -> bool {
+    stored[scope.as_str().len() + 2] == b'm'
+}
+
+/// A row's parts count too.
+pub(super) fn is_mark_or_row(scope: Scope, stored: &[u8]) -> bool {
+    let rest = stored.strip_prefix(b"/").and_then(|rest| rest.strip_prefix(scope.as_str().as_bytes()));
+    matches!(rest, Some([b'/', b'm' | b'o'..=b'r', ..]))
+}
+
+/// The range of keys that a copy of a scope consists of.
+pub(super) fn marks_and_rows(scope: Scope) -> (Vec<u8>, Vec<u8>) {
+    (in_scope(scope, b'm', &[]), in_scope(scope, b's', &[]))
+}
+
+pub(super) fn everything_in(scope: Scope) -> (Vec<u8>, Vec<u8>) {
+    (in_scope(scope, 0, &[]), in_scope(scope, 0xff, &[]))
+}
+
+pub(super) fn load<T: DeserializeOwned>(store: &dyn Snapshot, key: &[u8]) -> Result<Option<T>> {
+    store.get(key)?.map(|bytes| codec::decode(&bytes).map_err(Volume::State.damaged())).transpose()
+}

@@ -1,0 +1,245 @@
+//! Merging groups into the store.
+//!
+//! A group may come by twice: its device may upload it through two servers, and a copied scope replays part of the
+//! log that the copy already had. Each scope keeps a *mark* for each writer and skips what is at or below it,
+//! which works because a writer's groups arrive in order. Only a restore breaks that: see [`late`].
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use seamline_core::protocol::KeyedRow;
+use seamline_core::rights::TWICE_PREFIX;
+use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec, fail_point};
+
+use super::large::{Surcharge, Unread};
+use super::layout::{self, Changes};
+use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, late, uses};
+use crate::disk::Result;
+
+/// What a [note](super::orphans) is charged as. It is dear because one group may have to remove all that have piled
+/// up, and an honest device leaves few.
+const NOTE_ENTRIES: usize = 256;
+const CACHED_MARKS_MAX: usize = 1 << 18;
+
+/// What some groups changed.
+#[derive(Default)]
+pub struct Applied {
+    /// The rows' new values, in order of scope and key.
+    pub rows: Vec<(Scope, KeyedRow)>,
+    /// The rows that changed too, but were too large to be among those. None is a system row.
+    pub unread: Vec<Unread>,
+    pub surcharges: Vec<Surcharge>,
+    /// The groups that were new to their writers' homes.
+    pub marks: Vec<Dot>,
+    /// The scopes whose devices must be sent their shapes afresh.
+    pub mended: Vec<Scope>,
+    /// The scopes that met a second, different group under a dot.
+    pub forged: Vec<(Scope, Dot)>,
+    pub groups: u64,
+    pub double_spends: u64,
+}
+
+/// Marks as they were and as they will be.
+pub(super) type Marks = BTreeMap<(Scope, WriterId), (u64, u64)>;
+pub(super) type Rows = BTreeMap<(Scope, String), Row>;
+
+/// Whether these changed rows of one scope call for its devices to be sent their shapes afresh.
+fn voids_what_was_shown(rows: &[(Scope, KeyedRow)]) -> bool {
+    let find = |key| rows.binary_search_by_key(&key, |(_, keyed)| keyed.0.as_str());
+    find(MENDED_KEY).is_ok() || find(DOUBTED_KEY).is_ok_and(|index| rows[index].1.1.is_empty())
+}
+
+impl State {
+    /// Merges groups into `scopes`, and returns the changes that the caller must write.
+    pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
+        let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::new(), Marks::new());
+        for mut group in groups {
+            let (dot, is_late) = (group.dot, late::is_late(&group));
+            let fresh = self.note_group(&group, scopes, &mut marks, &mut applied)?;
+            if self.incarnation.is_restored() {
+                let entries = self.adopt(&mut group, &fresh, &marks, &mut rows)? * NOTE_ENTRIES;
+                applied.surcharges.extend((entries > 0).then_some(Surcharge {
+                    writer: dot.writer,
+                    entries,
+                    bytes: 0,
+                }));
+            }
+            for mut edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
+                let dot = if is_late { self.put_in_order(dot, &mut edit, &mut marks)? } else { dot };
+                applied.double_spends += u64::from(self.merge_edit(dot, edit, &mut rows)?);
+            }
+        }
+        let spilled = self.settle_spills(&mut rows, &mut applied)?;
+        applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
+
+        let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
+        for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
+            self.change_rows(rows, &mut changes)?;
+            if voids_what_was_shown(rows) {
+                if !fail_point!("devices-keep-mended-rows") {
+                    self.kept_mut(rows[0].0).graveyard.horizon = self.history.stamp;
+                }
+                applied.mended.push(rows[0].0);
+            }
+        }
+        changes.extend(spilled);
+        self.change_marks(marks, &mut changes);
+        Ok((applied, changes))
+    }
+
+    /// Advances the marks for a group, and returns those of `scopes` that it is new to.
+    fn note_group(
+        &mut self,
+        group: &Group,
+        scopes: &[Scope],
+        marks: &mut Marks,
+        applied: &mut Applied,
+    ) -> Result<Vec<Scope>> {
+        let (dot, is_late) = (group.dot, late::is_late(group));
+        let (mut fresh, mut is_forged) = (Vec::new(), None);
+        for scope in group.scopes().into_iter().filter(|scope| scopes.contains(scope)) {
+            if *is_forged.get_or_insert_with(|| self.namesakes.meet(group)) {
+                applied.forged.push((scope, dot));
+            }
+            let note = if is_late && !fail_point!("late-group-skipped") {
+                Self::note_late
+            } else {
+                Self::advance_mark
+            };
+            if note(self, scope, dot, marks)? {
+                fresh.push(scope);
+            }
+        }
+        if fresh.contains(&group.home) {
+            if is_late {
+                self.note_latest(group.home, dot, marks)?;
+            }
+            applied.marks.push(dot);
+        }
+        applied.groups += u64::from(!fresh.is_empty());
+        Ok(fresh)
+    }
+
+    /// A mark as it will be once `marks` are written.
+    pub(super) fn coming_mark(&self, scope: Scope, writer: WriterId, marks: &Marks) -> Result<u64> {
+        marks.get(&(scope, writer)).map_or_else(|| self.mark(scope, writer), |&(_, mark)| Ok(mark))
+    }
+
+    /// Returns whether the group is new to the scope.
+    pub(super) fn advance_mark(&self, scope: Scope, dot: Dot, marks: &mut Marks) -> Result<bool> {
+        match marks.entry((scope, dot.writer)) {
+            Entry::Occupied(mut entry) if dot.sequence > entry.get().1 => entry.get_mut().1 = dot.sequence,
+            Entry::Occupied(_) => return Ok(false),
+            Entry::Vacant(entry) => match self.mark(scope, dot.writer)? {
+                mark if dot.sequence > mark => drop(entry.insert((mark, dot.sequence))),
+                mark if fail_point!("group-merged-twice") => drop(entry.insert((mark, mark))),
+                _ => return Ok(false),
+            },
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the edit used a unit of a right for a second time, or says that one is out on two rights.
+    fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
+        let is_twice;
+        match rows.entry((edit.scope, edit.key)) {
+            Entry::Occupied(mut entry) => {
+                let mut row = std::mem::take(entry.get_mut());
+                is_twice = self.merge_op(entry.key(), &mut row, dot, &edit.op)?;
+                entry.insert(row);
+            }
+            Entry::Vacant(entry) => {
+                let mut row = self.take_out_row(edit.scope, &entry.key().1)?;
+                is_twice = self.merge_op(entry.key(), &mut row, dot, &edit.op)?;
+                entry.insert(row);
+            }
+        }
+        Ok(is_twice)
+    }
+
+    fn merge_op(&mut self, place: &(Scope, String), row: &mut Row, dot: Dot, op: &Op) -> Result<bool> {
+        let (scope, key) = place;
+        let is_out_twice = key.starts_with(TWICE_PREFIX) && uses::lists_more_twice(row, op);
+        let twice = uses::merge(row, dot, op, uses::may_be_lost(key, self.incarnation));
+        self.merge_spilled(place, row, dot, op)?;
+        if twice {
+            tracing::error!(%dot, %scope, "alarm: a right was used twice; both uses are kept");
+        }
+        Ok(twice || is_out_twice)
+    }
+
+    /// A row among those that this merge will write.
+    pub(super) fn changing_row<'a>(
+        &mut self,
+        scope: Scope,
+        key: String,
+        rows: &'a mut Rows,
+    ) -> Result<&'a mut Row> {
+        Ok(match rows.entry((scope, key)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let row = self.take_out_row(scope, &entry.key().1)?;
+                entry.insert(row)
+            }
+        })
+    }
+
+    /// Reads a row that is about to change, and takes it out of its scope's digest.
+    fn take_out_row(&mut self, scope: Scope, key: &str) -> Result<Row> {
+        let stored_key = layout::row(scope, key);
+        let Some(value) = self.store.get(&stored_key)? else { return Ok(Row::default()) };
+        let stored = StoredRow::parse(&*self.store, scope, key.as_bytes(), &value)?;
+        let (row, tally) = stored.head()?;
+        if !row.is_empty() || tally.is_some() {
+            let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
+            kept.digest.rows.subtract(&stored_key, stored.encoded);
+        }
+        if let Some(tally) = tally {
+            self.open_spill(scope, key, tally);
+        }
+        Ok(row)
+    }
+
+    fn change_rows(&mut self, rows: &[(Scope, KeyedRow)], changes: &mut Changes) -> Result<()> {
+        let (scope, stamp): (Scope, Stamp) = (rows[0].0, self.history.stamp);
+        let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
+        // No device has seen a scope that is not hosted yet, so none needs to be told of its removals.
+        let is_hosted = kept.is_hosted();
+        let needs_tombstone =
+            |key: &str| is_hosted && !UNWATCHABLE_PREFIXES.iter().any(|prefix| key.starts_with(prefix));
+        let removed = rows.iter().filter(|(_, keyed)| keyed.1.is_empty() && needs_tombstone(&keyed.0));
+        let removed: Vec<&str> = removed.map(|(_, keyed)| keyed.0.as_str()).collect();
+        kept.graveyard.bury(&*self.store, (scope, stamp), &removed, self.tombstones, changes)?;
+
+        for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
+            let stored_key = layout::row(scope, key);
+            let value = codec::encode_onto(Vec::with_capacity(256), &(stamp, row));
+            if !row.is_empty() {
+                kept.digest.rows.add(&stored_key, &value[codec::encoded_len(&stamp)..]);
+            }
+            changes.push((stored_key, (!row.is_empty() || needs_tombstone(key)).then_some(value)));
+        }
+        Ok(())
+    }
+
+    fn change_marks(&mut self, marks: Marks, changes: &mut Changes) {
+        if self.cached_marks.len() > CACHED_MARKS_MAX {
+            self.cached_marks.clear();
+        }
+        let mut scopes = Vec::new();
+        for ((scope, writer), (old, new)) in marks {
+            let (key, value) = (layout::mark(scope, writer), codec::encode(&new));
+            let digest = &mut self.kept_mut(scope).digest;
+            if old > 0 {
+                digest.marks.subtract(&key, &codec::encode(&old));
+            }
+            digest.marks.add(&key, &value);
+            changes.push((key, Some(value)));
+            self.cached_marks.insert((scope, writer), new);
+            scopes.push(scope);
+        }
+        scopes.dedup();
+        changes.extend(scopes.into_iter().map(|scope| self.kept_change(scope)));
+    }
+}

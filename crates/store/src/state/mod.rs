@@ -1,0 +1,248 @@
+//! The rows of the scopes that this server hosts, as of its latest cut.
+//!
+//! Each step of the lane is one atomic write, so the state is always exactly some cut, also after a crash.
+
+mod digest;
+mod graveyard;
+mod history;
+mod kept;
+mod large;
+mod late;
+mod layout;
+mod merge;
+mod meter;
+mod namesakes;
+mod orphans;
+mod spare;
+mod spill;
+mod status;
+mod stored;
+mod uses;
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+pub use digest::Digest;
+use foldhash::HashMap;
+pub use history::Stamp;
+pub use kept::{Entries, Readiness, Recount, ScopeSnapshot};
+pub use large::Surcharge;
+pub use late::late_marker;
+pub use merge::Applied;
+pub(crate) use meter::Meter;
+use seamline_core::protocol::Bookmark;
+use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
+use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
+pub use status::ScopeStatus;
+pub use stored::StoredRow;
+pub use uses::may_be_lost;
+
+use self::history::History;
+use self::kept::Kept;
+use self::large::Spills;
+use self::namesakes::Namesakes;
+use crate::disk::{DiskError, Result, Store, Volume};
+use crate::frontier::Frontier;
+
+/// The seam's own books and a restore's notes come and go all the time. Nobody may watch them, so they leave no tombstones.
+pub const UNWATCHABLE_PREFIXES: [&str; 5] =
+    [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX, NOTICE_PREFIX, orphans::NOTES_PREFIX];
+
+/// A cut that changes this row of a scope voids what any device was shown of it before. See `keeping::mend`.
+pub const MENDED_KEY: &str = "$mended";
+/// So does a cut that removes this row. See `keeping::doubt`.
+pub const DOUBTED_KEY: &str = "$doubted";
+
+/// Own batches that are on two disks, with the causes that they newly name: the step from one cut to the next.
+pub struct Step {
+    /// The last of them.
+    pub position: Position,
+    /// The other lanes' batches that it passes, in causal order.
+    pub causes: Vec<Position>,
+    /// All their groups that matter here, in causal order.
+    pub groups: Vec<Group>,
+}
+
+pub struct State {
+    store: Box<dyn Store>,
+    pub meter: Meter,
+    scopes: BTreeMap<Scope, Kept>,
+    spares: BTreeMap<Scope, Kept>,
+    history: History,
+    frontier: Frontier,
+    /// None until the first batch of this run's lane is applied.
+    position: Option<Position>,
+    cached_marks: HashMap<(Scope, WriterId), u64>,
+    namesakes: Namesakes,
+    /// Empty between merges.
+    spills: Spills,
+    tombstones: u64,
+    incarnation: Incarnation,
+}
+
+impl State {
+    pub fn open(mut store: Box<dyn Store>, tombstones: u64) -> Result<Self> {
+        let version = layout::load(&*store, layout::VERSION)?.unwrap_or(codec::FORMAT);
+        if version != codec::FORMAT {
+            return Err(DiskError::UnknownVersion(Volume::State, version));
+        }
+        let mut history: History = layout::load(&*store, layout::CUT)?.unwrap_or_default();
+        let mut frontier: Frontier = layout::load(&*store, layout::EARLIER)?.unwrap_or_default();
+        frontier.extend(std::mem::take(&mut history.advanced).positions());
+        store.write(vec![
+            (layout::VERSION.into(), Some(codec::encode(&version))),
+            (layout::EARLIER.into(), Some(codec::encode(&frontier))),
+        ])?;
+        let mut stored = Vec::new();
+        store.scan(layout::KEPT, &[layout::KEPT, &[0xff]].concat(), &mut |key, value| {
+            stored.push((String::from_utf8_lossy(&key[layout::KEPT.len()..]).parse(), codec::decode(value)));
+            ControlFlow::Continue(())
+        })?;
+        let scopes =
+            stored.into_iter().map(|(scope, kept)| Some((scope.ok()?, kept.ok()?))).collect::<Option<_>>();
+        let scopes = scopes
+            .ok_or_else(|| DiskError::Damaged(Volume::State, "a scope's record is malformed".into()))?;
+        let mut state = Self {
+            store,
+            meter: Meter::default(),
+            scopes,
+            spares: BTreeMap::new(),
+            history,
+            frontier,
+            position: None,
+            cached_marks: HashMap::default(),
+            namesakes: Namesakes::default(),
+            spills: Spills::new(),
+            tombstones,
+            incarnation: Incarnation::FIRST,
+        };
+        state.drop_old_spares().map(|()| state)
+    }
+
+    /// Must be called before anything is merged, if the cluster was ever restored. See [`late`], [`orphans`] and [`uses`].
+    pub fn expect_orphans(&mut self, incarnation: Incarnation) {
+        self.incarnation = incarnation;
+    }
+
+    /// Moves to the next cut.
+    pub fn apply(&mut self, step: Step) -> Result<Applied> {
+        self.history.step(step.position, &step.causes);
+        self.frontier.extend(step.causes.into_iter().chain([step.position]));
+        self.position = Some(step.position);
+        let hosted: Vec<Scope> = self.scopes().collect();
+        let (mut applied, mut changes) = self.merge(step.groups, &hosted)?;
+        changes.push((layout::CUT.into(), Some(codec::encode(&self.history))));
+        self.store.write(changes)?;
+        self.read_large_rows(&mut applied)?;
+        Ok(applied)
+    }
+
+    /// The cluster map that was last stored. It is no part of any cut.
+    pub fn cluster_map<ClusterMap: serde::de::DeserializeOwned>(&self) -> Result<Option<ClusterMap>> {
+        layout::load(&*self.store, layout::CLUSTER_MAP)
+    }
+
+    pub fn store_cluster_map(&mut self, cluster_map: &impl serde::Serialize) -> Result<()> {
+        self.store.write(vec![(layout::CLUSTER_MAP.into(), Some(codec::encode(cluster_map)))])
+    }
+
+    /// The name of this cut. None until the server has applied a batch of its new lane.
+    pub fn position(&self) -> Option<Position> {
+        self.position
+    }
+
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub fn includes(&self, position: Position) -> bool {
+        self.frontier.includes(position)
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.history.stamp
+    }
+
+    /// The name of this cut for a device of `home`.
+    pub fn bookmark(&self, home: Scope, topology: &Topology) -> Bookmark {
+        let position = self.position.expect("devices are served only once there is a cut");
+        let others = topology.hosts(home).into_iter().filter(|&host| host != position.lane.server);
+        let lanes = others.filter_map(|host| self.history.latest_lanes.get(&host));
+        let includes = lanes.map(|&lane| Position { lane, number: self.frontier.number(lane) }).collect();
+        Bookmark { position, includes }
+    }
+
+    /// The latest of this server's cuts that a bookmark, made by any server, is known to include.
+    pub fn stamp_of(&self, bookmark: &Bookmark) -> Option<Stamp> {
+        let positions = bookmark.includes.iter().chain([&bookmark.position]);
+        positions.filter_map(|&position| self.history.stamp_of(position)).max()
+    }
+
+    /// Makes a bookmark stand for a later cut to this server, and leaves it as it was to every other.
+    pub fn advance_bookmark(&self, bookmark: &Bookmark, stamp: Stamp) -> Bookmark {
+        let Some(position) = self.history.position_of(stamp) else { return bookmark.clone() };
+        let earlier = bookmark.includes.iter().chain([&bookmark.position]).copied();
+        Bookmark {
+            position,
+            includes: earlier.filter(|other| other.lane.server != position.lane.server).collect(),
+        }
+    }
+
+    /// Every row of a scope that was removed after this cut still has its tombstone.
+    pub fn horizon(&self, scope: Scope) -> Stamp {
+        self.scopes.get(&scope).map_or(Stamp(u64::MAX), |kept| kept.graveyard.horizon)
+    }
+
+    /// The sequence number of the last of a writer's groups that touched a scope.
+    pub fn mark(&self, scope: Scope, writer: WriterId) -> Result<u64> {
+        match self.cached_marks.get(&(scope, writer)) {
+            Some(&mark) => Ok(mark),
+            None => Ok(layout::load(&*self.store, &layout::mark(scope, writer))?.unwrap_or(0)),
+        }
+    }
+
+    /// A row as it is shown; an empty one if there is none.
+    pub fn row(&self, scope: Scope, key: &str) -> Result<Row> {
+        let Some(value) = self.store.get(&layout::row(scope, key))? else { return Ok(Row::default()) };
+        let stored = StoredRow::parse(&*self.store, scope, key.as_bytes(), &value)?;
+        self.meter.count(1, stored.bytes());
+        stored.decode()
+    }
+
+    /// Visits the rows with a prefix that come after the key `after`, in order, tombstones included.
+    pub fn scan(
+        &self,
+        scope: Scope,
+        prefix: &str,
+        after: Option<&str>,
+        mut visit: impl FnMut(StoredRow) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let from = after.map_or_else(String::new, |after| format!("{after}\0")).max(prefix.to_owned());
+        let (from, to) = (layout::row(scope, &from), layout::rows_end(scope, prefix));
+        // The empty prefix leaves out the system keys, which all sort between "$" and "%".
+        let ranges = if prefix.is_empty() {
+            let system = key::SYSTEM.to_string();
+            vec![
+                (from.clone(), layout::row(scope, &system)),
+                (from.max(layout::rows_end(scope, &system)), to),
+            ]
+        } else {
+            vec![(from, to)]
+        };
+        let mut visit = |stored: StoredRow| {
+            self.meter.count(1, stored.bytes());
+            visit(stored)
+        };
+        let mut outcome = Ok(ControlFlow::Continue(()));
+        for (from, to) in ranges.into_iter().filter(|(from, to)| from < to) {
+            if outcome == Ok(ControlFlow::Continue(())) {
+                self.store.scan(&from, &to, &mut |key, value| {
+                    outcome = StoredRow::parse(&*self.store, scope, layout::row_key(scope, key), value)
+                        .and_then(&mut visit);
+                    *outcome.as_ref().unwrap_or(&ControlFlow::Break(()))
+                })?;
+            }
+        }
+        outcome.map(drop)
+    }
+}

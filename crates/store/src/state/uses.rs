@@ -1,0 +1,100 @@
+//! Catching a second use of a right, also once the right is gone.
+//!
+//! A seam retires a right when its last unit has come back, which is after every unit has been used once. So any use
+//! that the retirement did not see is a second one. Merged before the retirement, it meets the first in the row, and
+//! the alarm is all that the retirement leaves. Merged after, it finds no right, and leaves the same alarm. An old
+//! outbox that repeats the *first* use never gets here, since its writer's mark is past it.
+//!
+//! A restore loses the rights that were granted after the backup, so their first uses find no right either. Grants
+//! from before a restore are therefore never retired, and their uses are always merged as they are.
+
+use seamline_core::rights::{Grant, Right};
+use seamline_core::{Dot, Incarnation, Op, Row, Units, codec, fail_point};
+
+/// Whether a key is that of a right which was granted before the cluster's last restore.
+pub fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
+    let is_earlier = |(_, number): (_, u64)| number >> Grant::PLACE_BITS < incarnation.first_sequence();
+    !fail_point!("lost-right-taken-for-retired")
+        && incarnation.is_restored()
+        && Right::parse_key(key).is_some_and(is_earlier)
+}
+
+/// Whether an edit adds to a seam's list of the units that are out in two places.
+pub(super) fn lists_more_twice(row: &Row, op: &Op) -> bool {
+    let units = |value: &[u8]| codec::decode::<Units>(value).unwrap_or_default();
+    let listed = || row.value().map(|value| units(value)).unwrap_or_default();
+    matches!(op, Op::Write { value, .. } if !units(value).is_subset(&listed()))
+}
+
+/// Merges any edit, and returns whether it used a unit of a right for a second time.
+pub(super) fn merge(row: &mut Row, dot: Dot, op: &Op, may_be_lost: bool) -> bool {
+    let mut is_second = false;
+    if let Op::Spend(units) | Op::HandBack(units) = op {
+        if row.versions.is_empty() && !may_be_lost && !fail_point!("no-alarm-after-retirement") {
+            if !units.is_empty() {
+                let usage = row.usage.get_or_insert_default();
+                usage.twice = &usage.twice | units;
+            }
+            return !units.is_empty();
+        }
+        is_second = row.usage.as_ref().is_some_and(|usage| !(&usage.used() & units).is_empty());
+    }
+    if let Op::ConfirmHandBack(units) = op {
+        is_second = !row.not_handed_back(units).is_empty();
+    }
+    row.merge(dot, op);
+    is_second
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use seamline_core::{Units, Usage, WriterId};
+
+    use super::*;
+
+    fn merged(ops: &[Op], may_be_lost: bool) -> Row {
+        let mut row = Row::default();
+        for (op, writer) in ops.iter().zip(0..) {
+            merge(&mut row, Dot { writer: WriterId([writer; 10]), sequence: 1 }, op, may_be_lost);
+        }
+        row
+    }
+
+    /// A retirement, among all that can be concurrent with it: second uses, and a forced seam's other voters.
+    fn ends() -> impl Strategy<Value = Vec<Op>> {
+        let units = || (0..4u64, 0..3u64).prop_map(|(first, count)| Units::from(first..first + count));
+        let other = prop_oneof![
+            units().prop_map(Op::Spend),
+            units().prop_map(Op::HandBack),
+            Just(Op::Revise("recalled".into())),
+            Just(Op::Retire),
+        ];
+        prop::collection::vec(other, 0..5).prop_map(|ops| [ops, vec![Op::Retire]].concat()).prop_shuffle()
+    }
+
+    proptest! {
+        #[test]
+        fn just_the_second_uses_outlast_a_retirement_in_any_order(end in ends()) {
+            let grant = Op::Write { replaces: Vec::new(), value: "granted".into() };
+            let life = [grant, Op::Spend((0..3).into()), Op::HandBack((3..6).into())];
+            let uses = end.iter().filter_map(|op| match op {
+                Op::Spend(units) | Op::HandBack(units) => Some(units),
+                _ => None,
+            });
+            let twice: Units = uses.flat_map(Units::ranges).collect();
+            let usage = (!twice.is_empty()).then(|| Box::new(Usage { twice, ..Usage::default() }));
+            prop_assert_eq!(merged(&[&life, &end[..]].concat(), false), Row { usage, ..Row::default() });
+        }
+    }
+
+    #[test]
+    fn only_a_second_use_of_a_right_that_a_restore_lost_is_an_alarm() {
+        let key = |sequence: u64| format!("$right/0/north/{:x}", sequence << Grant::PLACE_BITS | 1);
+        let restored = Incarnation(9);
+        assert!(may_be_lost(&key(restored.first_sequence() - 1), restored));
+        assert!(!may_be_lost(&key(restored.first_sequence() + 1), restored));
+        let row = merged(&[Op::Spend((0..2).into()), Op::Spend((1..3).into())], true);
+        assert_eq!(row.usage.unwrap().twice, (1..2).into());
+    }
+}

@@ -1,0 +1,188 @@
+//! [`Files`] as a folder of real ones.
+//!
+//! The state machine's thread appends, and another syncs. Appends gather in a buffer, so that a batch from
+//! each of many peers does not cost a system call each. An append puts its file on the list of the unsynced,
+//! and a sync empties both the buffer and the list first, so it covers every append that returned before it
+//! was asked for.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::mem;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use super::{Syncer, create_private_directory, failed_at};
+use crate::disk::{Files, Result};
+
+const EXTENSION: &str = ".log";
+const BUFFER_BYTES: usize = 128 << 10;
+
+pub struct Folder {
+    path: PathBuf,
+    tail: SharedTail,
+}
+
+#[derive(Default)]
+struct Tail {
+    /// The file last appended to. Most reads are of it too, and the rest can afford to open theirs.
+    current: Option<(u64, BufWriter<Arc<File>>)>,
+    unsynced: BTreeMap<u64, Arc<File>>,
+}
+
+#[derive(Clone, Default)]
+struct SharedTail(Arc<Mutex<Tail>>);
+
+impl SharedTail {
+    fn lock(&self) -> MutexGuard<'_, Tail> {
+        self.0.lock().expect("nothing panics while it holds the tail")
+    }
+}
+
+impl Tail {
+    fn flush(&mut self) -> io::Result<()> {
+        self.current.as_mut().map_or(Ok(()), |(_, writer)| writer.flush())
+    }
+
+    fn take_unsynced(&mut self) -> io::Result<BTreeMap<u64, Arc<File>>> {
+        self.flush().map(|()| mem::take(&mut self.unsynced))
+    }
+
+    /// A file with all that was appended to it, if it is the current one.
+    fn current_if(&mut self, number: u64) -> io::Result<Option<Arc<File>>> {
+        let Some((_, writer)) = self.current.as_mut().filter(|(current, _)| *current == number) else {
+            return Ok(None);
+        };
+        writer.flush().map(|()| Some(writer.get_ref().clone()))
+    }
+}
+
+impl Folder {
+    /// Opens a folder, and makes sure that whatever can be read from it is on the disk.
+    pub fn open(path: PathBuf) -> Result<Self> {
+        create_private_directory(&path).map_err(failed_at(&path))?;
+        let folder = Self { path, tail: SharedTail::default() };
+        for number in folder.list()? {
+            let path = folder.path_of(number);
+            File::open(&path).and_then(|file| settle(&file)).map_err(failed_at(&path))?;
+        }
+        folder.sync_names()?;
+        Ok(folder)
+    }
+
+    pub fn syncer(&self) -> Syncer {
+        let (path, tail) = (self.path.clone(), self.tail.clone());
+        Box::new(move || {
+            let files = tail.lock().take_unsynced().map_err(failed_at(&path))?;
+            files.values().try_for_each(|file| file.sync_data()).map_err(failed_at(&path))
+        })
+    }
+
+    fn path_of(&self, number: u64) -> PathBuf {
+        self.path.join(format!("{number:010}{EXTENSION}"))
+    }
+
+    fn sync_names(&self) -> Result<()> {
+        File::open(&self.path).and_then(|folder| folder.sync_all()).map_err(failed_at(&self.path))
+    }
+
+    fn try_append(&mut self, number: u64, bytes: &[u8]) -> io::Result<()> {
+        let tail = &mut *self.tail.lock();
+        let writer = match &mut tail.current {
+            Some((current, writer)) if *current == number => writer,
+            _ => {
+                tail.flush()?;
+                let file = File::options().read(true).append(true).open(self.path_of(number))?;
+                &mut tail.current.insert((number, BufWriter::with_capacity(BUFFER_BYTES, Arc::new(file)))).1
+            }
+        };
+        tail.unsynced.entry(number).or_insert_with(|| writer.get_ref().clone());
+        writer.write_all(bytes)
+    }
+
+    fn try_read(&self, number: u64, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let current = self.tail.lock().current_if(number)?;
+        let file = current.map_or_else(|| File::open(self.path_of(number)).map(Arc::new), Ok)?;
+        let available = file.metadata()?.len().saturating_sub(offset);
+        let mut bytes = vec![0; length.min(usize::try_from(available).unwrap_or(usize::MAX))];
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+}
+
+impl Files for Folder {
+    fn list(&self) -> Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(failed_at(&self.path))? {
+            let name = entry.map_err(failed_at(&self.path))?.file_name();
+            numbers.extend(name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse::<u64>().ok()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    fn create(&mut self, file: u64) -> Result<()> {
+        let path = self.path_of(file);
+        self.tail.lock().flush().map_err(failed_at(&path))?;
+        File::create(&path).map_err(failed_at(&path))?;
+        self.sync_names()
+    }
+
+    fn append(&mut self, file: u64, bytes: &[u8]) -> Result<()> {
+        self.try_append(file, bytes).map_err(failed_at(&self.path))
+    }
+
+    fn read(&self, file: u64, offset: u64, length: usize) -> Result<Vec<u8>> {
+        self.try_read(file, offset, length).map_err(failed_at(&self.path))
+    }
+
+    fn truncate(&mut self, file: u64, length: u64) -> Result<()> {
+        let path = self.path_of(file);
+        self.tail.lock().flush().map_err(failed_at(&path))?;
+        let shorten = |file: File| file.set_len(length).and_then(|()| file.sync_all());
+        File::options().write(true).open(&path).and_then(shorten).map_err(failed_at(&path))
+    }
+
+    fn remove(&mut self, file: u64) -> Result<()> {
+        self.tail.lock().current.take_if(|(current, _)| *current == file);
+        let path = self.path_of(file);
+        fs::remove_file(&path).map_err(failed_at(&path))?;
+        self.sync_names()
+    }
+}
+
+/// Syncs what an earlier process wrote. If that one stopped because a sync failed, Linux still has the bytes
+/// in its cache, marked clean, and this sync succeeds without them. So the cache is dropped too.
+fn settle(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_keep_what_was_done_to_them_across_a_reopening() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(directory.path().join("log"))?;
+        for file in [9, 10, 11] {
+            folder.create(file)?;
+            folder.append(file, b"torn tail")?;
+        }
+        folder.remove(9)?;
+        folder.truncate(11, 4)?;
+        folder.append(11, b" and mended")?;
+        folder.syncer()()?;
+
+        let folder = Folder::open(directory.path().join("log"))?;
+        assert_eq!(folder.list()?, [10, 11]);
+        assert_eq!(folder.read(11, 0, usize::MAX)?, b"torn and mended");
+        assert_eq!(folder.read(10, 5, 2)?, b"ta");
+        assert_eq!(folder.read(10, 50, 2)?, b"");
+        Ok(())
+    }
+}

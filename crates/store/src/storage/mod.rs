@@ -1,0 +1,173 @@
+//! A server's data directory, and the real disk behind the traits of [`crate::disk`].
+//!
+//! ```text
+//! stamp     the format's version, and whose data this is
+//! lanes/    the lane log
+//! seams/    the seams' Raft logs
+//! state/    RocksDB
+//! damaged/  a damaged state, until it has been rebuilt
+//! ```
+
+mod files;
+mod layer;
+mod rocks;
+mod stamp;
+mod store;
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+pub use files::Folder;
+use nix::sys::statvfs::fstatvfs;
+use seamline_core::codec::FORMAT;
+pub use store::Database;
+
+use crate::disk::{self, Disk, DiskError, Volume};
+
+const STAMP_FILE: &str = "stamp";
+pub const STATE_FOLDER: &str = "state";
+const DAMAGED_FOLDER: &str = "damaged";
+const PROBE_FILE: &str = "probe";
+const PROBE_BYTES: usize = 4 << 20;
+/// Enough for a checkpoint and some log. With less, a server would fail again at once.
+const ROOM_BYTES_MIN: u64 = 64 << 20;
+
+/// Why a server will not use a directory. Nothing in it has been changed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum DirectoryError {
+    #[error("another process is using it")]
+    InUse,
+    #[error(
+        "it has format {0}, which this release cannot read (it has {FORMAT}): run the release that wrote it"
+    )]
+    OtherFormat(u32),
+    #[error(
+        "its file `stamp` is damaged. If you are sure that this is the data of {0}, and that this release wrote it, \
+         delete that one file and start again. If not, start with an empty directory, and without --found"
+    )]
+    DamagedStamp(String),
+    #[error("it belongs to {owner}, and this is {claimant}")]
+    WrongOwner { owner: String, claimant: String },
+    #[error("it already holds data, and --found is only for a new cluster's first start: leave it out")]
+    AlreadyFounded,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Makes all that was written to one volume durable. It blocks, so it is called on a thread of its own.
+pub type Syncer = Box<dyn Fn() -> disk::Result<()> + Send>;
+
+/// A data directory that no other process can use while this exists.
+pub struct DataDirectory {
+    path: PathBuf,
+    lock: File,
+    /// The stamp to write, if there is none yet.
+    new_stamp: Option<String>,
+}
+
+impl DataDirectory {
+    /// Takes a directory for `claimant`, if it is empty or was stamped for the same one.
+    pub fn lock(path: &Path, claimant: &str, is_founding: bool) -> Result<Self, DirectoryError> {
+        create_directory(path)?;
+        let lock = File::open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DirectoryError::InUse,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let new_stamp = match fs::read(path.join(STAMP_FILE)) {
+            Ok(stamp) => stamp::check(&String::from_utf8_lossy(&stamp), claimant).map(|()| None)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(stamp::text(FORMAT, claimant)),
+            Err(error) => return Err(error.into()),
+        };
+        // Ignoring it would let it stay in a start-up script, until the day that the disk is empty.
+        if is_founding && new_stamp.is_none() {
+            return Err(DirectoryError::AlreadyFounded);
+        }
+        Ok(Self { path: path.to_owned(), lock, new_stamp })
+    }
+
+    /// Opens the three volumes, making whichever is missing.
+    pub fn open(&mut self) -> disk::Result<(Disk, [(Volume, Syncer); 3])> {
+        if let Some(stamp) = &self.new_stamp {
+            self.write_stamp(stamp).map_err(failed_at(&self.path))?;
+        }
+        self.new_stamp = None;
+        let lanes = Folder::open(self.path.join("lanes"))?;
+        let seams = Folder::open(self.path.join("seams"))?;
+        let state = Database::open(&self.path.join(STATE_FOLDER))?;
+        let syncers = [
+            (Volume::Lanes, lanes.syncer()),
+            (Volume::Seams, seams.syncer()),
+            (Volume::State, state.syncer()),
+        ];
+        Ok((Disk { lanes: Box::new(lanes), seams: Box::new(seams), state: Box::new(state) }, syncers))
+    }
+
+    /// Fails unless there is room, and a write can be synced. It leaves nothing behind.
+    pub fn probe(&self) -> disk::Result<()> {
+        let space = fstatvfs(&self.lock).map_err(|error| failed_at(&self.path)(error.into()))?;
+        let room_bytes = u128::from(space.blocks_available()) * u128::from(space.fragment_size());
+        if room_bytes < ROOM_BYTES_MIN.into() {
+            return Err(DiskError::Io(format!(
+                "{room_bytes} bytes are free, and {ROOM_BYTES_MIN} are needed"
+            )));
+        }
+        let path = self.path.join(PROBE_FILE);
+        let mut file = File::create(&path).map_err(failed_at(&path))?;
+        let written = fs::remove_file(&path).and_then(|()| file.write_all(&vec![0xa5; PROBE_BYTES]));
+        written.and_then(|()| file.sync_all()).map_err(failed_at(&path))
+    }
+
+    /// Moves the state out of the way. If one is set aside already, this one was never whole, and is deleted.
+    pub fn set_state_aside(&self) -> disk::Result<()> {
+        let (state, aside) = (self.path.join(STATE_FOLDER), self.path.join(DAMAGED_FOLDER));
+        let outcome = match (state.exists(), aside.exists()) {
+            (false, _) => Ok(()),
+            (true, false) => fs::rename(&state, aside),
+            (true, true) => fs::remove_dir_all(&state),
+        };
+        outcome.and_then(|()| self.lock.sync_all()).map_err(failed_at(&state))
+    }
+
+    pub fn has_state_set_aside(&self) -> bool {
+        self.path.join(DAMAGED_FOLDER).exists()
+    }
+
+    pub fn delete_state_set_aside(&self) -> disk::Result<()> {
+        let path = self.path.join(DAMAGED_FOLDER);
+        if path.exists() { fs::remove_dir_all(&path).map_err(failed_at(&path)) } else { Ok(()) }
+    }
+
+    fn write_stamp(&self, stamp: &str) -> io::Result<()> {
+        let path = self.path.join(STAMP_FILE);
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(stamp.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        self.lock.sync_all()
+    }
+}
+
+/// Makes a volume's folder if it is missing, and closes it to other users, since it has every customer's details.
+/// The directory above it is the operator's, and is left as it is.
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    create_directory(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o700))
+}
+
+/// Makes a directory and its missing parents, durably: a synced file is lost if the path to it is.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    fs::create_dir_all(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+fn failed_at(path: &Path) -> impl FnOnce(io::Error) -> DiskError {
+    move |error| DiskError::Io(format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,261 @@
+//! [`Store`] as [layers](super::layer) in memory over [RocksDB](super::rocks).
+//!
+//! Writes go to the top layer. Now and then another thread *files* the layers: it writes each to RocksDB whole,
+//! oldest first, and only then takes them away. So a crash leaves the state as it was after some write, and a
+//! reader may meet a change twice, but never misses one.
+//!
+//! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+
+use super::layer::{self, Layer, Layered};
+use super::rocks::{Frozen, Rocks};
+use super::{Syncer, create_private_directory, failed_at};
+use crate::disk::{DiskError, Result, Snapshot, Store, Visit};
+
+pub struct Database {
+    shared: Arc<Shared>,
+    /// The last filing that a write started.
+    filer: Option<JoinHandle<Result<()>>>,
+}
+
+struct Shared {
+    rocks: Rocks,
+    /// Oldest first.
+    layers: Mutex<Vec<Arc<Layer>>>,
+    /// Held throughout a filing, so that layers are written once and in order.
+    filing: Mutex<()>,
+}
+
+struct DatabaseSnapshot {
+    layers: Vec<Arc<Layer>>,
+    base: Frozen,
+}
+
+impl Database {
+    pub fn open(path: &Path) -> Result<Self> {
+        create_private_directory(path).map_err(failed_at(path))?;
+        let shared = Shared { rocks: Rocks::open(path)?, layers: Mutex::default(), filing: Mutex::default() };
+        Ok(Self { shared: Arc::new(shared), filer: None })
+    }
+
+    pub fn syncer(&self) -> Syncer {
+        let shared = self.shared.clone();
+        Box::new(move || shared.sync())
+    }
+
+    /// If a whole layer has filled since the last filing began, the writer waits for that.
+    fn start_filing(&mut self) -> Result<()> {
+        self.finish_filing()?;
+        let shared = self.shared.clone();
+        shared.layers().push(Arc::default());
+        let filer = thread::Builder::new().name("file state".into()).spawn(move || shared.sync());
+        self.filer = Some(filer.map_err(|error| DiskError::Io(error.to_string()))?);
+        Ok(())
+    }
+
+    fn finish_filing(&mut self) -> Result<()> {
+        self.filer.take().map_or(Ok(()), |filer| filer.join().expect("filing does not panic"))
+    }
+}
+
+/// The database may be opened again at once, so nothing must be left that uses it.
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.finish_filing().ok();
+    }
+}
+
+impl Shared {
+    fn layers(&self) -> MutexGuard<'_, Vec<Arc<Layer>>> {
+        self.layers.lock().expect("nothing panics while it holds the layers")
+    }
+
+    fn file(&self) -> Result<()> {
+        let _filing = self.filing.lock().expect("filing does not panic");
+        let layers = self.layers().clone();
+        for layer in layers {
+            self.rocks.write(&layer)?;
+            self.layers().remove(0);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.file()?;
+        self.rocks.flush()
+    }
+}
+
+impl Store for Database {
+    fn write(&mut self, changes: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> Result<()> {
+        let mut layers = self.shared.layers();
+        if layers.last_mut().and_then(Arc::get_mut).is_none() {
+            layers.push(Arc::default());
+        }
+        let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
+        changes.iter().for_each(|(key, value)| top.set(key, value.as_deref()));
+        let is_full = top.is_full();
+        drop(layers);
+        if is_full { self.start_filing() } else { Ok(()) }
+    }
+
+    /// It waits for the layers to be filed. That is rare: every scope that arrives is cleared, but few have keys.
+    fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        let mut is_empty = true;
+        self.scan(from, to, &mut |_, _| {
+            is_empty = false;
+            ControlFlow::Break(())
+        })?;
+        if is_empty {
+            return Ok(());
+        }
+        self.shared.file()?;
+        self.shared.rocks.clear(from, to)
+    }
+
+    fn snapshot(&self) -> Box<dyn Snapshot> {
+        let layers = self.shared.layers().clone();
+        Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
+    }
+}
+
+impl Snapshot for Database {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let latest = layer::latest(&self.shared.layers(), key);
+        latest.map_or_else(|| self.shared.rocks.get(key), Ok)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+        let layers = self.shared.layers().clone();
+        Layered { base: &self.shared.rocks, layers: &layers }.scan(from, to, visit)
+    }
+}
+
+impl Snapshot for DatabaseSnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Layered { base: &self.base, layers: &self.layers }.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
+        Layered { base: &self.base, layers: &self.layers }.scan(from, to, visit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn set(keys: &str) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        keys.bytes().map(|key| (vec![key], Some(vec![key]))).collect()
+    }
+
+    fn keys(snapshot: &dyn Snapshot) -> Result<String> {
+        let mut keys = String::new();
+        snapshot.scan(b"b", b"y", &mut |key, _| {
+            keys.push(key[0].into());
+            ControlFlow::Continue(())
+        })?;
+        Ok(keys)
+    }
+
+    #[derive(Debug, Clone)]
+    enum Step {
+        Write(Vec<(u8, Option<u8>)>),
+        Clear(u8, u8),
+        Snapshot,
+        StartFiling,
+        Sync,
+    }
+
+    fn any_step() -> impl Strategy<Value = Step> {
+        prop_oneof![
+            6 => prop::collection::vec((0..16u8, any::<Option<u8>>()), 0..6).prop_map(Step::Write),
+            1 => (0..16u8, 1..4u8).prop_map(|(from, count)| Step::Clear(from, from + count)),
+            3 => Just(Step::Snapshot),
+            1 => Just(Step::StartFiling),
+            1 => Just(Step::Sync),
+        ]
+    }
+
+    fn assert_reads_as(snapshot: &dyn Snapshot, model: &BTreeMap<u8, u8>) {
+        for key in 0..16 {
+            assert_eq!(snapshot.get(&[key]).unwrap(), model.get(&key).map(|&value| vec![value]));
+            let mut seen = Vec::new();
+            let mut take_four = |key: &[u8], value: &[u8]| {
+                seen.push((key[0], value[0]));
+                if seen.len() < 4 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            };
+            snapshot.scan(&[key], &[key + 7], &mut take_four).unwrap();
+            assert!(model.range(key..key + 7).take(4).map(|(&key, &value)| (key, value)).eq(seen));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(24))]
+
+        #[test]
+        fn it_reads_like_one_map_wherever_its_changes_are(steps in prop::collection::vec(any_step(), 0..60)) {
+            let directory = tempfile::tempdir().unwrap();
+            let mut database = Database::open(directory.path())?;
+            let (mut model, mut snapshots) = (BTreeMap::new(), Vec::new());
+            for step in steps {
+                match step {
+                    Step::Write(changes) => {
+                        for &(key, value) in &changes {
+                            model.remove(&key);
+                            model.extend(value.map(|value| (key, value)));
+                        }
+                        let bytes = |(key, value): (u8, Option<u8>)| (vec![key], value.map(|value| vec![value]));
+                        database.write(changes.into_iter().map(bytes).collect())?;
+                    }
+                    Step::Clear(from, to) => {
+                        model.retain(|key, _| !(from..to).contains(key));
+                        database.clear(&[from], &[to])?;
+                    }
+                    Step::Snapshot => snapshots.push((database.snapshot(), model.clone())),
+                    Step::StartFiling => database.start_filing()?,
+                    Step::Sync => database.syncer()()?,
+                }
+                assert_reads_as(&database, &model);
+            }
+            snapshots.iter().for_each(|(snapshot, model)| assert_reads_as(&**snapshot, model));
+        }
+    }
+
+    #[test]
+    fn a_snapshot_is_unaffected_by_later_changes() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        database.write(set("abcdy"))?;
+        let before = database.snapshot();
+        database.clear(b"b", b"d")?;
+        database.write([set("ef"), vec![(b"e".to_vec(), None)]].concat())?;
+
+        assert_eq!((keys(&*before)?, keys(&database)?), ("bcd".into(), "df".into()));
+        assert_eq!((before.get(b"b")?, database.get(b"b")?), (Some(b"b".to_vec()), None));
+        Ok(())
+    }
+
+    /// Copying the files of an open database gives what a crash would leave.
+    #[test]
+    fn a_crash_keeps_what_was_synced() -> Result<()> {
+        let (directory, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut database = Database::open(directory.path())?;
+        database.write(set("bc"))?;
+        database.syncer()()?;
+        database.write(set("de"))?;
+        for entry in std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap()) {
+            std::fs::copy(entry.path(), crashed.path().join(entry.file_name())).unwrap();
+        }
+        assert_eq!(keys(&Database::open(crashed.path())?)?, "bc");
+        Ok(())
+    }
+}

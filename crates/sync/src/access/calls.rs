@@ -1,0 +1,128 @@
+//! What an operator can ask a host about the devices of one home. A console can ask the same.
+
+use std::ops::ControlFlow;
+
+use seamline_cluster::{Progress, Ruling};
+use seamline_core::limits::GROUP_DOTS_MAX;
+use seamline_core::rights::Enrolment;
+use seamline_core::{DeviceId, Dot, Edit, Group, Identity, Op, Scope, codec, key};
+use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
+
+use super::{Clerk, QuarantinedRun, Unsold, quarantine, release};
+use crate::cuts::Context;
+
+/// How much of a quarantine is shown, or accepted, at a time.
+const PAGE_BYTES: usize = 512 << 10;
+
+/// A question about one home's devices, or an order that needs no agreement.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceCall {
+    /// Which have enrolled?
+    Roster,
+    /// What do they have in quarantine?
+    Quarantine,
+    /// What is in a run's quarantined groups after this one?
+    Groups(Dot),
+    /// Merge a run's quarantined groups, up to this one. Repeat it until it is [`Progress::Agreed`].
+    Accept(Dot),
+    /// What does this device hold, unsold?
+    Unsold(DeviceId),
+    /// Put that back on sale, if the device is revoked. Repeat it until it is [`Progress::Agreed`].
+    Release(DeviceId),
+    /// Remove every version of a register, without reading any. Repeat it until it is [`Progress::Agreed`].
+    RemoveRow(String),
+}
+
+/// The answer to the [`DeviceCall`] of the same name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is documented with its call")]
+pub enum DeviceAnswer {
+    Roster(Vec<Identity>),
+    Quarantine(Vec<QuarantinedRun>),
+    Groups(Vec<Group>),
+    Accept(Progress),
+    Unsold(Vec<Unsold>),
+    Release(Progress),
+    RemoveRow(Progress),
+    /// To any call.
+    Refused(DeviceRefusal),
+}
+
+/// Why a [`DeviceCall`] was not carried out.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum DeviceRefusal {
+    #[error("the server does not serve scope {0}: ask one of its hosts")]
+    NotAHost(Scope),
+    #[error("what device {0} has in quarantine was discarded, which is final")]
+    Discarded(DeviceId),
+    #[error("device {0} has earlier groups in quarantine, which these may depend on: accept those first")]
+    OutOfOrder(DeviceId),
+    #[error("device {0} may still be selling: revoke it first")]
+    NotRevoked(DeviceId),
+    #[error("device {0} has groups in quarantine, which may be sales: accept or discard those first")]
+    HasQuarantine(DeviceId),
+    #[error("keys that start with '$' belong to Seamline, and cannot be removed")]
+    SystemKey,
+}
+
+impl DeviceCall {
+    pub fn answer(self, home: Scope, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+        let state = context.state;
+        Ok(match self {
+            _ if !state.hosts(home) => DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)),
+            Self::Roster => DeviceAnswer::Roster(roster(home, context)?),
+            Self::Quarantine => DeviceAnswer::Quarantine(quarantine::runs(state, home)?),
+            Self::Groups(after) => DeviceAnswer::Groups(quarantine::groups(state, home, after, PAGE_BYTES)?),
+            Self::Accept(through) => accept(home, through, clerk, context)?,
+            Self::Unsold(device) => DeviceAnswer::Unsold(release::unsold(home, device, context)?),
+            Self::Release(device) => release::release(home, device, clerk, context)?,
+            Self::RemoveRow(key) => remove_row(home, key, clerk, context)?,
+        })
+    }
+}
+
+fn roster(home: Scope, context: &Context) -> Result<Vec<Identity>> {
+    let mut identities = Vec::new();
+    context.state.scan(home, Enrolment::PREFIX, None, |stored| {
+        let enrolment = stored.decode()?.value().and_then(|value| codec::decode::<Enrolment>(value).ok());
+        identities.extend(enrolment.map(|enrolment| enrolment.identity));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(identities)
+}
+
+/// Removes some versions as a device would that had seen them, so hosts converge and concurrent writes survive.
+fn remove_row(scope: Scope, key: String, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+    if key::is_system(&key) {
+        return Ok(DeviceAnswer::Refused(DeviceRefusal::SystemKey));
+    }
+    let replaces = context.state.dots(scope, &key, GROUP_DOTS_MAX)?;
+    if replaces.is_empty() {
+        return Ok(DeviceAnswer::RemoveRow(Progress::Agreed));
+    }
+    clerk.note.get_or_insert(Edit { scope, key, op: Op::Remove { replaces } });
+    Ok(DeviceAnswer::RemoveRow(Progress::Submitted))
+}
+
+fn accept(home: Scope, through: Dot, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+    let merged = Dot { sequence: context.state.last_merged(home, through.writer)?, ..through };
+    if merged.sequence >= through.sequence {
+        return Ok(DeviceAnswer::Accept(Progress::Agreed));
+    }
+    let runs = quarantine::runs(context.state, home)?;
+    // Another host may have listed it before it came here.
+    if let Some(run) = runs.iter().find(|run| run.writer == through.writer) {
+        let device = run.identity.device;
+        if context.cluster_map.placement.rulings.on(device) == Some(Ruling::Discarded) {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::Discarded(device)));
+        } else if runs.iter().any(|earlier| Some(earlier.writer) == run.follows) {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::OutOfOrder(device)));
+        } else if clerk.accepted.is_empty() {
+            let groups = quarantine::groups(context.state, home, merged, PAGE_BYTES)?;
+            clerk.accepted.extend(groups.into_iter().filter(|group| group.dot.sequence <= through.sequence));
+        }
+    }
+    Ok(DeviceAnswer::Accept(Progress::Submitted))
+}

@@ -1,0 +1,46 @@
+//! Keys that a device's role may create, and not edit.
+//!
+//! A creation names no versions, so it replaces nobody else's. But a run always replaces its *own* earlier write, and a
+//! later run's value can win over an earlier one's. Only the stored row shows either, so the server looks it up.
+//!
+//! | the row has | which is | so the group is |
+//! | --- | --- | --- |
+//! | nothing, or this very group | a sale, or the same one uploaded again | taken |
+//! | an earlier write of the same run | what the library never saves | refused |
+//! | a write of another run | tampering, or a rolled-back device that settles a pending sale again | taken, with an alarm |
+//!
+//! This only decides what enters a lane. Merging knows nothing of it, so hosts converge whatever each has seen. The
+//! price is that a server cannot defend a row that it does not have: one of another scope, or one that is still on its way.
+
+use seamline_core::{Dot, Edit, Forbidden, Identity};
+use seamline_store::disk;
+
+use crate::cuts::Context;
+
+/// No honest key is created this often. It bounds what is read of one that has been.
+const VERSIONS_MAX: usize = 16;
+
+/// Checks the edits that the group named `dot` may make only as creations.
+pub(crate) fn check_creations(
+    creations: &[&Edit],
+    dot: Dot,
+    identity: &Identity,
+    context: &mut Context,
+) -> disk::Result<Result<(), Forbidden>> {
+    let mut created_twice = None;
+    for Edit { scope, key, .. } in creations.iter().filter(|edit| context.state.hosts(edit.scope)) {
+        let versions = context.state.dots(*scope, key, VERSIONS_MAX)?;
+        let is_replaced = |version: &Dot| version.writer == dot.writer && version.sequence < dot.sequence;
+        if versions.len() >= VERSIONS_MAX || versions.iter().any(is_replaced) {
+            return Ok(Err(Forbidden::Change(identity.role, *scope, key.clone())));
+        }
+        if !versions.is_empty() && !versions.contains(&dot) {
+            created_twice = Some((scope, key));
+        }
+    }
+    if let Some((scope, key)) = created_twice {
+        tracing::error!(device = %identity.device, %scope, ?key, "alarm: a device has created a key that exists");
+        context.output.counters.second_creations += 1;
+    }
+    Ok(Ok(()))
+}

@@ -1,0 +1,110 @@
+//! The entitlement of one session: whether its device is barred, and which editions of its role count.
+//!
+//! A certificate's age is the only thing here that rests on a wall clock, and that is a server's. One that runs
+//! ahead bars a device at that server alone, which still takes its uploads. One that runs behind renews nothing.
+
+use std::time::Duration;
+
+use seamline_cluster::{Placement, Ruling};
+use seamline_core::protocol::{Bar, Goodbye};
+use seamline_core::{Edit, Forbidden, Identity, Issuance, Moment, Permit};
+
+use crate::cuts::Context;
+
+/// A certificate is renewed once this fraction of its life has passed, so a device that goes offline has the rest.
+const RENEWAL_DIVISOR: u32 = 10;
+
+/// A device's certificate, as its server found it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Presented {
+    /// What the certificate says of itself.
+    pub issuance: Issuance,
+    /// The server's date when the device connected.
+    pub unix_s: u64,
+}
+
+/// Fixed for as long as a session lasts. If an operator changes it, the session ends.
+pub(crate) struct Entitlement {
+    pub bar: Option<Bar>,
+    presented: Presented,
+    /// The edition of the device's role.
+    edition: usize,
+    /// How old the device's latest certificate was, and when.
+    age: (Duration, Moment),
+    /// Whether it has uploaded what only an earlier edition allows. That is logged once.
+    is_outdated: bool,
+}
+
+impl Entitlement {
+    /// The entitlement for a device that has just connected, unless it is not let in at all.
+    pub fn new(identity: &Identity, presented: Presented, context: &Context) -> Result<Self, Goodbye> {
+        let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.issuance.issued_unix_s));
+        Ok(Self {
+            bar: bar(identity, presented, &context.cluster_map.placement)?,
+            edition: context.topology.roles.edition(identity.role),
+            age: (age, context.now),
+            is_outdated: false,
+            presented,
+        })
+    }
+
+    /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
+    pub fn still_holds(&self, identity: &Identity, context: &Context) -> bool {
+        let bar = bar(identity, self.presented, &context.cluster_map.placement);
+        (bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
+            && context.topology.roles.edition(identity.role) == self.edition
+    }
+
+    /// Whether to renew the device's certificate now. If so, it counts as renewed.
+    pub fn take_renewal(&mut self, context: &Context) -> bool {
+        let (age, known_at) = self.age;
+        let life = context.cluster_map.placement.rulings.certificate_life;
+        let is_due = self.bar.is_none() && age + (context.now - known_at) > life / RENEWAL_DIVISOR;
+        if is_due {
+            self.age = (Duration::ZERO, context.now);
+        }
+        is_due
+    }
+
+    /// Checks a group against every edition of the role that the device can have known when it committed it.
+    /// Returns its creations, as [`Permit::check_group`] does.
+    pub fn check_group<'e>(
+        &mut self,
+        identity: &Identity,
+        edits: &'e [Edit],
+        context: &mut Context,
+    ) -> Result<Vec<&'e Edit>, Forbidden> {
+        let current = context.topology.permit(identity);
+        let verdict = current.check_group(edits);
+        if verdict.as_ref().is_ok_and(Vec::is_empty) {
+            return verdict;
+        }
+        let known =
+            context.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
+        let earlier =
+            known.rev().skip(1).map(|permissions| Permit { permissions, ..current }.check_group(edits));
+        match (verdict, earlier.flatten().min_by_key(Vec::len)) {
+            (Err(forbidden), Some(creations)) => {
+                if !std::mem::replace(&mut self.is_outdated, true) {
+                    tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
+                }
+                context.output.counters.outdated_groups += 1;
+                Ok(creations)
+            }
+            // What it may now only create, it may have rewritten while that was allowed.
+            (Ok(creations), Some(fewer)) if fewer.len() < creations.len() => Ok(fewer),
+            (verdict, _) => verdict,
+        }
+    }
+}
+
+fn bar(identity: &Identity, presented: Presented, placement: &Placement) -> Result<Option<Bar>, Goodbye> {
+    let vouched_unix_s = match placement.rulings.on(identity.device) {
+        Some(Ruling::Discarded) => return Err(Goodbye::Discarded),
+        Some(Ruling::Revoked) => return Ok(Some(Bar::Revoked)),
+        Some(Ruling::Reinstated(unix_s)) => unix_s.max(presented.issuance.issued_unix_s),
+        None => presented.issuance.issued_unix_s,
+    };
+    let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
+    Ok((age > placement.rulings.certificate_life).then_some(Bar::Expired))
+}

@@ -1,0 +1,27 @@
+//! What each device may do.
+//!
+//! | file | |
+//! | --- | --- |
+//! | `rulings` | what operators have agreed about single devices, and when certificates expire |
+//! | `entitlement` | what follows for one session, from those, the device's certificate and its role |
+//! | `creations` | whether the keys that a device may only create are new |
+//! | `allowances` | how many connections, claims and rights each device has |
+//! | `quarantine` | where a revoked device's uploads wait for an operator |
+//! | `release` | how an operator puts what a lost device held back on sale |
+//! | `calls` | what an operator can ask about all this |
+
+mod allowances;
+mod calls;
+mod creations;
+mod entitlement;
+mod quarantine;
+mod release;
+
+pub(crate) use allowances::Allowances;
+pub use calls::{DeviceAnswer, DeviceCall, DeviceRefusal};
+pub(crate) use creations::check_creations;
+pub(crate) use entitlement::Entitlement;
+pub use entitlement::Presented;
+pub use quarantine::QuarantinedRun;
+pub(crate) use quarantine::{Clerk, Custody};
+pub use release::Unsold;

@@ -1,0 +1,199 @@
+//! Where a revoked device's uploads wait for an operator: as rows of its home, so on two disks and in nobody's way.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `$quarantine/<device>/<writer>` | a `Run` |
+//! | `$quarantined/<writer>/<sequence>` | one group's edits |
+//!
+//! The server writes those rows under a dot of its own, never the group's. The same group may already be in the lane
+//! of a server that had not heard of the revocation, and a dot with two meanings would merge differently in different
+//! orders. So the device's marks do not move, and nothing of the group takes effect, its returns included.
+//!
+//! Accepting a group puts it into a lane under its own dot, just as a late upload would, so it is merged once however
+//! often that happens. Its causes are there, because they were there before its rows. Only the oldest groups can be
+//! accepted, since the later ones may depend on them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::ControlFlow;
+
+use seamline_core::{Dot, Edit, Group, Identity, LaneId, Op, Scope, WriterId, codec};
+use seamline_store::State;
+use seamline_store::disk::{Result, Volume};
+use serde::{Deserialize, Serialize};
+
+const RUN_PREFIX: &str = "$quarantine/";
+
+#[derive(Serialize, Deserialize)]
+struct Run {
+    identity: Identity,
+    writer: WriterId,
+    follows: Option<WriterId>,
+}
+
+/// The groups of one run of a device that are in quarantine and have not been merged.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuarantinedRun {
+    /// The device.
+    pub identity: Identity,
+    /// The run.
+    pub writer: WriterId,
+    /// The run before it in the device's outbox.
+    pub follows: Option<WriterId>,
+    /// The sequence number of the first of them.
+    pub first: u64,
+    /// That of the last.
+    pub last: u64,
+}
+
+/// Wraps the uploads of one session of a revoked device.
+pub(crate) struct Custody {
+    /// The runs in its outbox, oldest first.
+    pub writers: Vec<WriterId>,
+}
+
+/// What this server puts into its lane on its own account.
+pub struct Clerk {
+    last: Dot,
+    /// Groups that an operator has accepted. It is refilled only when empty.
+    pub accepted: VecDeque<Group>,
+    /// An edit of the server's own, which gets its dot as it goes into the lane.
+    pub note: Option<Edit>,
+    /// Likewise a lost device's home, and the edits that hand back its rights.
+    pub release: Option<(Scope, Vec<Edit>)>,
+    /// The last such group that has gone into the lane.
+    released: Option<(Scope, Dot)>,
+}
+
+impl Custody {
+    /// The edits that put a group into quarantine; none if it is there already, or merged.
+    pub fn wrap(&self, identity: &Identity, dot: Dot, edits: &[Edit], state: &State) -> Result<Vec<Edit>> {
+        let (home, writer) = (identity.home, dot.writer);
+        if state.is_merged(home, dot)? || is_kept(state, home, dot)? {
+            return Ok(Vec::new());
+        }
+        let follows = self.writers.iter().copied().take_while(|&earlier| earlier != writer).last();
+        let run = Run { identity: identity.clone(), writer, follows };
+        let write = |key, value: Vec<u8>| Edit {
+            scope: home,
+            key,
+            op: Op::Write { replaces: Vec::new(), value: value.into() },
+        };
+        Ok(vec![
+            write(format!("{RUN_PREFIX}{}/{writer}", identity.device), codec::encode(&run)),
+            write(group_key(dot), codec::encode(edits)),
+        ])
+    }
+}
+
+impl Clerk {
+    pub fn new(lane: LaneId) -> Self {
+        Self {
+            last: Dot { writer: WriterId::of_lane(lane), sequence: 0 },
+            accepted: VecDeque::new(),
+            note: None,
+            release: None,
+            released: None,
+        }
+    }
+
+    /// Whether it has anything for the lane.
+    pub fn has_groups(&self) -> bool {
+        !self.accepted.is_empty() || self.note.is_some() || self.release.is_some()
+    }
+
+    /// The group of hand-backs that goes into the lane now, if there is one.
+    pub fn take_release(&mut self) -> Option<Group> {
+        let (home, edits) = self.release.take()?;
+        let dot = self.next_dot();
+        self.released = Some((home, dot));
+        Some(Group { dot, home, edits })
+    }
+
+    /// Whether there are hand-backs that the cut does not show yet.
+    pub fn is_releasing(&self, state: &State) -> Result<bool> {
+        let last = self.released.filter(|(home, _)| state.hosts(*home));
+        let is_merged = last.map_or(Ok(true), |(home, dot)| state.is_merged(home, dot))?;
+        Ok(self.release.is_some() || !is_merged)
+    }
+
+    /// The dot for a group that goes into the lane now.
+    pub fn next_dot(&mut self) -> Dot {
+        self.last.sequence += 1;
+        self.last
+    }
+}
+
+/// What a home has in quarantine, each run after the one that it follows.
+pub(crate) fn runs(state: &State, home: Scope) -> Result<Vec<QuarantinedRun>> {
+    let mut stored = Vec::new();
+    state.scan(home, RUN_PREFIX, None, |row| {
+        stored.extend(row.decode()?.value().cloned());
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let mut runs = Vec::new();
+    for value in stored {
+        let Run { identity, writer, follows } = codec::decode(&value).map_err(Volume::State.damaged())?;
+        let merged = Dot { writer, sequence: state.last_merged(home, writer)? };
+        if let Some(first) = groups(state, home, merged, 0)?.first().map(|group| group.dot) {
+            let last = last_kept(state, home, first)?;
+            runs.push(QuarantinedRun { identity, writer, follows, first: first.sequence, last });
+        }
+    }
+    Ok(in_order(runs))
+}
+
+/// A run's groups after a dot: at least one if there are any, and no more once they take `bytes_max`.
+pub(crate) fn groups(state: &State, home: Scope, after: Dot, bytes_max: usize) -> Result<Vec<Group>> {
+    let (prefix, mut groups, mut bytes) = (group_prefix(after.writer), Vec::new(), 0);
+    state.scan(home, &prefix, Some(&group_key(after)), |stored| {
+        let sequence = u64::from_str_radix(&stored.key[prefix.len()..], 16);
+        if let (Ok(sequence), Some(value)) = (sequence, stored.decode()?.value()) {
+            let edits = codec::decode(value).map_err(Volume::State.damaged())?;
+            groups.push(Group { dot: Dot { sequence, ..after }, home, edits });
+            bytes += stored.bytes();
+        }
+        Ok(if bytes > bytes_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    })?;
+    Ok(groups)
+}
+
+/// Groups are uploaded in order, so those kept have no gaps, and a search finds the last without reading them all.
+fn last_kept(state: &State, home: Scope, first: Dot) -> Result<u64> {
+    let (mut last, mut stride, mut is_growing) = (first.sequence, 1, true);
+    while stride > 0 {
+        let is_there = is_kept(state, home, Dot { sequence: last + stride, ..first })?;
+        last += if is_there { stride } else { 0 };
+        is_growing &= is_there;
+        stride = if is_growing { stride * 2 } else { stride / 2 };
+    }
+    Ok(last)
+}
+
+/// A dishonest device can make its runs follow each other in a circle. Those come last, and cannot be accepted.
+fn in_order(runs: Vec<QuarantinedRun>) -> Vec<QuarantinedRun> {
+    let mut followers = BTreeMap::<_, Vec<_>>::new();
+    let writers: BTreeSet<_> = runs.iter().map(|run| run.writer).collect();
+    for run in runs {
+        followers.entry(run.follows.filter(|earlier| writers.contains(earlier))).or_default().push(run);
+    }
+    let (mut ordered, mut next) = (followers.remove(&None).unwrap_or_default(), 0);
+    while let Some(run) = ordered.get(next) {
+        ordered.extend(followers.remove(&Some(run.writer)).unwrap_or_default());
+        next += 1;
+    }
+    ordered.extend(followers.into_values().flatten());
+    ordered.sort_by_key(|run| run.identity.device);
+    ordered
+}
+
+fn is_kept(state: &State, home: Scope, dot: Dot) -> Result<bool> {
+    Ok(!state.row(home, &group_key(dot))?.is_empty())
+}
+
+fn group_prefix(writer: WriterId) -> String {
+    format!("$quarantined/{writer}/")
+}
+
+fn group_key(dot: Dot) -> String {
+    format!("{}{:016x}", group_prefix(dot.writer), dot.sequence)
+}

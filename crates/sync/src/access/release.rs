@@ -1,0 +1,93 @@
+//! Putting the units of a lost device back on sale, on an operator's word that it did not sell them.
+//!
+//! A host of the device's home makes the hand-backs that the device would have made, under a dot of its own. So nothing
+//! else needs a rule for this. If a sale of a released unit turns up after all, it is the second use of that unit: both
+//! are kept, and the right raises the alarm. Releasing one device at two hosts at once also raises it, needlessly.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use seamline_cluster::{Progress, Ruling};
+use seamline_core::rights::{Grant, Return, Right};
+use seamline_core::{DeviceId, Edit, Op, Scope, Units, codec};
+use seamline_store::disk::Result;
+use seamline_store::may_be_lost;
+use serde::{Deserialize, Serialize};
+
+use super::{Clerk, DeviceAnswer, DeviceRefusal, quarantine};
+use crate::cuts::Context;
+
+/// About how much is handed back in one group.
+const GROUP_BYTES: usize = 128 << 10;
+
+/// What a device holds of one item, as far as servers have heard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsold {
+    /// The scope that owns the item.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// How many units.
+    pub count: u64,
+}
+
+pub(super) fn unsold(home: Scope, device: DeviceId, context: &Context) -> Result<Vec<Unsold>> {
+    let mut counts = BTreeMap::<_, u64>::new();
+    for (Grant { scope, item, .. }, units) in unsold_rights(home, device, context)? {
+        *counts.entry((scope, item)).or_default() += units.len();
+    }
+    Ok(counts.into_iter().map(|((scope, item), count)| Unsold { scope, item, count }).collect())
+}
+
+/// Hands back one more group of a device's rights, unless the last is still on its way.
+pub(super) fn release(
+    home: Scope,
+    device: DeviceId,
+    clerk: &mut Clerk,
+    context: &Context,
+) -> Result<DeviceAnswer> {
+    let is_its_own = |run: &quarantine::QuarantinedRun| run.identity.device == device;
+    match context.cluster_map.placement.rulings.on(device) {
+        None | Some(Ruling::Reinstated(_)) => {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::NotRevoked(device)));
+        }
+        Some(Ruling::Revoked) if quarantine::runs(context.state, home)?.iter().any(is_its_own) => {
+            return Ok(DeviceAnswer::Refused(DeviceRefusal::HasQuarantine(device)));
+        }
+        Some(Ruling::Revoked | Ruling::Discarded) => {}
+    }
+    if clerk.is_releasing(context.state)? {
+        return Ok(DeviceAnswer::Release(Progress::Submitted));
+    }
+    let (mut edits, mut bytes) = (Vec::new(), 0);
+    for (grant, units) in unsold_rights(home, device, context)? {
+        let using = Edit { scope: home, key: grant.right_key(), op: Op::HandBack(units.clone()) };
+        let pair = [Return::new(grant, units, true).edit(), using];
+        bytes += codec::encoded_len(&pair);
+        edits.extend(pair);
+        if bytes >= GROUP_BYTES {
+            break;
+        }
+    }
+    if edits.is_empty() {
+        return Ok(DeviceAnswer::Release(Progress::Agreed));
+    }
+    clerk.release = Some((home, edits));
+    Ok(DeviceAnswer::Release(Progress::Submitted))
+}
+
+/// The rights of all of a device's lives that have units left, but for those whose units a restore has frozen.
+fn unsold_rights(home: Scope, device: DeviceId, context: &Context) -> Result<Vec<(Grant, Units)>> {
+    let mut rights = Vec::new();
+    context.state.scan(home, &Right::prefix_of_device(device), None, |stored| {
+        if let Some((right, left)) = Right::from_row(&stored.decode()?)
+            && right.device == device
+            && !left.is_empty()
+            && !may_be_lost(stored.key, context.topology.incarnation)
+        {
+            rights.push((right.grant, left));
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(rights)
+}

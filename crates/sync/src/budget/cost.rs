@@ -1,0 +1,111 @@
+//! What a device's message is taken to cost.
+//!
+//! Costs are counted and not timed. So the simulator replays them, a busy machine blames no device, and a group can be
+//! charged for its merge before it enters a lane. `journal/device-budgets.md` says how the prices were set.
+
+use std::ops::Add;
+use std::time::Duration;
+
+use seamline_core::protocol::ToServer;
+use seamline_core::rights::{Claim, Want};
+use seamline_core::{Edit, Op, codec};
+use seamline_store::Surcharge;
+
+/// To copy, hash, compress or decode one.
+const BYTE_NS: usize = 8;
+/// To look up a key, and perhaps write it: an edit, a dot, a run's mark, a claim or a key to read.
+const LOOKUP_NS: usize = 4_000;
+/// To begin a scan, for a prefix to read.
+const SCAN_NS: usize = 20_000;
+/// To start or stop following a shape.
+const SHAPE_NS: usize = 100_000;
+/// To find one seat by its label.
+const SEAT_NS: usize = 400;
+/// To search a seat map for seats side by side.
+const TOGETHER_NS: usize = 50_000;
+
+/// The bytes that a server must keep or send for something, and the time that it takes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Cost {
+    pub bytes: usize,
+    pub time: Duration,
+}
+
+impl Cost {
+    /// Of any message, however empty.
+    pub const MESSAGE: Self = Self { bytes: 0, time: Duration::from_micros(2) };
+
+    /// Of as much as can be told from the message alone.
+    pub fn of_message(message: &ToServer) -> Self {
+        let content = match message {
+            ToServer::Upload(upload) => {
+                upload.groups.iter().map(|edits| Self::of_group(edits)).fold(Self::default(), Add::add)
+            }
+            ToServer::Hello(hello) => {
+                Self::of_time(hello.runs.len() * LOOKUP_NS + (hello.shapes.len() + 1) * SHAPE_NS)
+                    + Self::of_bytes(codec::encoded_len(hello))
+            }
+            ToServer::Watch(..) | ToServer::Unwatch(_) => Self::of_time(SHAPE_NS),
+            ToServer::Read(_, read) => {
+                Self::of_time(read.keys.len() * LOOKUP_NS + read.prefixes.len() * SCAN_NS)
+                    + Self::of_bytes(codec::encoded_len(read))
+            }
+            ToServer::Claims(claims) => claims.iter().map(Self::of_claim).fold(Self::default(), Add::add),
+            ToServer::Stock(request) => {
+                let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
+                Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
+            }
+            ToServer::Applied(_) | ToServer::Heartbeat | ToServer::Cancel(..) => Self::default(),
+        };
+        content + Self::MESSAGE
+    }
+
+    pub fn of_group(edits: &[Edit]) -> Self {
+        let (mut lookups, mut bytes) = (1, 0);
+        for edit in edits {
+            lookups += 1 + edit.replaces().len();
+            bytes += edit.key.len() + size_of_val(edit.replaces());
+            bytes += match &edit.op {
+                Op::Write { value, .. } => value.len(),
+                Op::Add(_) | Op::Remove { .. } => 0,
+                other => codec::encoded_len(other),
+            };
+        }
+        Self::of_time(lookups * LOOKUP_NS) + Self::of_bytes(bytes)
+    }
+
+    pub fn of_claim(claim: &Claim) -> Self {
+        let nanoseconds = match &claim.want {
+            Want::Count(_) => LOOKUP_NS,
+            Want::Seats(labels) => LOOKUP_NS + labels.len() * SEAT_NS,
+            Want::Together(_) => TOGETHER_NS,
+        };
+        Self::of_time(nanoseconds) + Self::of_bytes(codec::encoded_len(claim))
+    }
+
+    pub fn of_surcharge(surcharge: &Surcharge) -> Self {
+        Self::of_time(surcharge.entries * LOOKUP_NS) + Self::of_bytes(surcharge.bytes)
+    }
+
+    /// Of keeping or sending so many bytes.
+    pub fn of_bytes(bytes: usize) -> Self {
+        Self { bytes, ..Self::of_reading(bytes) }
+    }
+
+    /// Of reading so much of the state, by its [meter](crate::state::Meter).
+    pub fn of_reading(bytes: usize) -> Self {
+        Self::of_time(bytes * BYTE_NS)
+    }
+
+    fn of_time(nanoseconds: usize) -> Self {
+        Self { bytes: 0, time: Duration::from_nanos(nanoseconds as u64) }
+    }
+}
+
+impl Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, time: self.time + other.time }
+    }
+}

@@ -1,0 +1,180 @@
+//! The cuts that go to one device.
+
+use std::collections::BTreeMap;
+
+use seamline_cluster::{SessionId, Wait};
+use seamline_core::limits::CUT_WINDOW;
+use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
+use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point};
+use seamline_store::disk::Result;
+
+use super::follower::{Age, Follower, Next};
+use super::late::LateGroups;
+use super::watches::Watches;
+use crate::cuts::Context;
+
+/// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,
+/// a shape at a time, so that every message fits a frame.
+const CUT_BYTES_MAX: usize = 4 << 20;
+
+pub(super) struct Feed {
+    session: SessionId,
+    pub home: Scope,
+    pub followers: BTreeMap<ShapeId, Follower>,
+    /// The device's runs, and those of their marks that it has not been told.
+    pub writers: Vec<WriterId>,
+    pub marks: BTreeMap<WriterId, u64>,
+    pub late: LateGroups,
+    /// Answers that must follow the next cut.
+    pub after_cut: Vec<ToDevice>,
+    /// Whether a cut is owed even if it is empty.
+    pub is_owed: bool,
+    sent: u64,
+    applied: u64,
+    pub cut_at: Moment,
+    /// When the oldest unsent row that the device wants at once was merged.
+    pub news_at: Option<Moment>,
+    /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
+    pub due_at: Option<Moment>,
+    pub is_scanning: bool,
+    /// How many rows its shapes have taken from the wake.
+    pub reached_back_rows: usize,
+}
+
+/// Why a feed stopped.
+pub(super) struct Served {
+    /// It has more to send from memory.
+    pub has_more: bool,
+    /// It needs a scan.
+    pub needs_scan: bool,
+}
+
+impl Feed {
+    pub fn new(
+        session: SessionId,
+        home: Scope,
+        writers: Vec<WriterId>,
+        late: LateGroups,
+        now: Moment,
+    ) -> Self {
+        Self {
+            session,
+            home,
+            followers: BTreeMap::new(),
+            writers,
+            marks: BTreeMap::new(),
+            late,
+            after_cut: Vec::new(),
+            is_owed: true,
+            sent: 0,
+            applied: 0,
+            cut_at: now,
+            news_at: None,
+            due_at: None,
+            is_scanning: false,
+            reached_back_rows: 0,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.sent < self.applied + CUT_WINDOW
+    }
+
+    /// Returns whether that made room where there was none.
+    pub fn on_applied(&mut self, count: u64) -> bool {
+        let had_room = self.has_room();
+        self.applied = count.clamp(self.applied, self.sent);
+        !had_room && self.has_room()
+    }
+
+    /// Sends a cut if every held shape can be brought to it. A new shape that cannot joins a later one.
+    pub fn serve(
+        &mut self,
+        watches: &Watches,
+        latest: &Age,
+        page_bytes: usize,
+        context: &mut Context,
+    ) -> Served {
+        let mut served = Served { has_more: false, needs_scan: false };
+        let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
+        let mut room_bytes = CUT_BYTES_MAX;
+        for (&id, follower) in &mut self.followers {
+            if room_bytes == 0 {
+                is_whole = false;
+                break;
+            }
+            match follower.next(
+                watches.get(&follower.shape),
+                context.state,
+                latest,
+                page_bytes,
+                &mut room_bytes,
+            ) {
+                Next::Ready(rows) => {
+                    ready.push((id, rows));
+                    continue;
+                }
+                Next::Stage(stage) => {
+                    served.has_more = true;
+                    stages.push(*stage);
+                }
+                Next::Scan => served.needs_scan = true,
+            }
+            is_whole &= !follower.is_held || fail_point!("cut-leaves-a-shape-behind");
+        }
+        stages.into_iter().for_each(|stage| self.send_stage(stage, context));
+        if is_whole {
+            self.send_cut(ready, latest, context);
+        }
+        served
+    }
+
+    /// Scans one page for the first shape that needs it. Held shapes go first, since cuts wait for them.
+    pub fn scan(
+        &mut self,
+        watches: &mut Watches,
+        latest: &Age,
+        budget_bytes: &mut usize,
+        context: &mut Context,
+    ) -> Result<()> {
+        let behind =
+            self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
+        if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
+            && let Some(stage) = follower.scan(watches, context.state, latest, budget_bytes)?
+        {
+            self.send_stage(stage, context);
+        }
+        Ok(())
+    }
+
+    fn send_stage(&mut self, stage: Stage, context: &mut Context) {
+        self.sent += 1;
+        context.output.counters.rows_sent += stage.rows.len() as u64;
+        context.tell_device(self.session, ToDevice::Stage(stage));
+    }
+
+    fn send_cut(&mut self, mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>, latest: &Age, context: &mut Context) {
+        shapes.retain(|(id, rows)| {
+            let follower = self.followers.get_mut(id).expect("the shape is followed");
+            let has_news = follower.is_staged || !rows.is_empty();
+            follower.on_shown(latest);
+            has_news
+        });
+        if let Some(news_at) = self.news_at.take() {
+            context.output.probe.waited(Wait::MergeToCut, context.now - news_at);
+        }
+        if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {
+            return;
+        }
+        let marks =
+            std::mem::take(&mut self.marks).into_iter().map(|(writer, sequence)| Dot { writer, sequence });
+        let cut = Cut { bookmark: (*latest.bookmark).clone(), marks: marks.collect(), shapes };
+        let counters = &mut context.output.counters;
+        counters.cuts_sent += 1;
+        counters.cut_metadata_bytes += codec::encoded_len(&(&cut.bookmark, &cut.marks)) as u64;
+        counters.rows_sent += cut.shapes.iter().map(|(_, rows)| rows.len() as u64).sum::<u64>();
+        (self.sent, self.cut_at, self.is_owed) = (self.sent + 1, context.now, false);
+        context.tell_device(self.session, ToDevice::Cut(cut));
+        self.after_cut.drain(..).for_each(|answer| context.tell_device(self.session, answer));
+    }
+}

@@ -1,0 +1,314 @@
+//! Cuts: what devices receive.
+//!
+//! A device is sent merged rows, not groups: those in its shapes that differ between the last cut it was shown
+//! and the latest. Every cut is a state that this server was really in, so it has each group whole or not at
+//! all, and none without its causes, even when they lie in scopes that the device never sees.
+
+mod changes;
+mod feed;
+mod follower;
+mod late;
+mod look_back;
+mod page;
+mod reads;
+mod wake;
+mod watches;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+pub(crate) use reads::Reads;
+pub use reads::{ReadMessage, read_page};
+use seamline_cluster::{SessionId, Tuning};
+use seamline_core::limits::SHAPES_MAX;
+use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
+use seamline_core::rights::RIGHT_PREFIX;
+use seamline_core::{Moment, OverLimit, Scope, Shape, WriterId, check_nesting};
+use seamline_store::disk::Result;
+use seamline_store::{Applied, UNWATCHABLE_PREFIXES};
+
+use self::feed::Feed;
+use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
+use self::late::LateGroups;
+use self::wake::Wake;
+use self::watches::Watches;
+
+pub(crate) type Context<'a> = seamline_cluster::Context<'a, ReadMessage>;
+
+/// A device whose shapes never change still gets a cut this often, so that its bookmark stays usable.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// The least time between two cuts when the second would only tell a device what it did itself.
+const ECHO_INTERVAL: Duration = Duration::from_millis(500);
+/// How many pages' worth of scanning is done in one poll. Live traffic goes in between.
+const SCAN_PAGES_PER_POLL: usize = 2;
+/// However little a scan finds, it counts as this fraction of a page.
+const SHORT_SCANS_PER_PAGE: usize = 16;
+/// Once a greeting has taken this many rows from the wake, its other shapes are scanned, a page at a time.
+const REACHED_BACK_ROWS_MAX: usize = 1 << 16;
+
+pub(crate) struct Cuts {
+    feeds: BTreeMap<SessionId, Feed>,
+    watches: Watches,
+    wake: Wake,
+    /// Who wants each writer's mark. A device that has reconnected may briefly have two sessions.
+    listeners: HashMap<WriterId, Vec<SessionId>>,
+    schedule: BTreeSet<(Moment, SessionId)>,
+    scans: VecDeque<SessionId>,
+    /// The latest cut as devices of each home know it, made once.
+    latest: BTreeMap<Scope, Age>,
+    tuning: Tuning,
+}
+
+impl Cuts {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            feeds: BTreeMap::new(),
+            watches: Watches::new(tuning.recent_bytes),
+            wake: Wake::default(),
+            listeners: HashMap::default(),
+            schedule: BTreeSet::new(),
+            scans: VecDeque::new(),
+            latest: BTreeMap::new(),
+            tuning,
+        }
+    }
+
+    /// Starts a device's feed. The latest cut must include all that the device has seen.
+    pub fn open(
+        &mut self,
+        session: SessionId,
+        home: Scope,
+        mut writers: Vec<WriterId>,
+        late_runs: Vec<Range<u64>>,
+        context: &Context,
+    ) -> Result<()> {
+        let late = LateGroups::new(&writers, late_runs);
+        writers.sort_unstable();
+        writers.dedup();
+        let mut feed = Feed::new(session, home, writers, late, context.now);
+        for &writer in &feed.writers {
+            self.listeners.entry(writer).or_default().push(session);
+            let mark = context.state.mark(home, writer)?;
+            feed.marks.extend((mark > 0 && !feed.late.has_run(writer)).then_some((writer, mark)));
+        }
+        self.feeds.insert(session, feed);
+        self.serve_by(session, context.now);
+        Ok(())
+    }
+
+    pub fn close(&mut self, session: SessionId) {
+        let Some(feed) = self.feeds.remove(&session) else { return };
+        feed.followers.iter().for_each(|(&id, follower)| self.watches.remove(&follower.shape, (session, id)));
+        for writer in feed.writers {
+            self.listeners.entry(writer).or_default().retain(|&other| other != session);
+            if self.listeners[&writer].is_empty() {
+                self.listeners.remove(&writer);
+            }
+        }
+        if let Some(at) = feed.due_at {
+            self.schedule.remove(&(at, session));
+        }
+    }
+
+    /// Adds a shape to a feed, or says why the device may not watch it.
+    pub fn watch(
+        &mut self,
+        session: SessionId,
+        watched: Watched,
+        shown: Option<&Bookmark>,
+        context: &Context,
+    ) -> std::result::Result<(), String> {
+        let feed = self.feeds.get_mut(&session).expect("the session has a feed");
+        let (id, shape) = (watched.id, &watched.shape);
+        let overlaps = |prefix: &&str| shape.covers(shape.scope, prefix) || shape.prefix.starts_with(prefix);
+        if !context.topology.can_watch(feed.home, shape.scope) {
+            return Err(format!("a device of {} cannot watch scope {}", feed.home, shape.scope));
+        } else if UNWATCHABLE_PREFIXES.iter().any(overlaps) {
+            return Err("that prefix cannot be watched".into());
+        } else if feed
+            .followers
+            .get(&id)
+            .map_or(feed.followers.len() >= SHAPES_MAX, |old| old.shape != *shape)
+        {
+            return Err(format!("a device may watch {SHAPES_MAX} shapes, each under its own number"));
+        }
+        let least =
+            if shape.prefix.starts_with(RIGHT_PREFIX) { ECHO_INTERVAL } else { self.tuning.cut_interval };
+        let interval = watched.interval.min(REFRESH_INTERVAL).max(least);
+        self.watches.add(shape, (session, id), interval, context.state.stamp());
+        let follower =
+            feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
+        if let Some(since) =
+            follower.since().filter(|&since| context.state.horizon(follower.shape.scope) <= since)
+            && feed.reached_back_rows < REACHED_BACK_ROWS_MAX
+        {
+            let rows = self.watches.reach_back(&follower.shape, since, &self.wake);
+            feed.reached_back_rows += rows;
+            context.state.meter.count(rows, 0);
+        }
+        self.serve_by(session, context.now);
+        Ok(())
+    }
+
+    /// Checks that a feed's shapes would not be nested too deep with one more.
+    pub fn check_nesting(
+        &self,
+        session: SessionId,
+        id: ShapeId,
+        shape: &Shape,
+    ) -> std::result::Result<(), OverLimit> {
+        let others = self.feeds[&session].followers.iter().filter(|(other, _)| **other != id);
+        check_nesting(others.map(|(_, follower)| &follower.shape).chain([shape]))
+    }
+
+    pub fn unwatch(&mut self, session: SessionId, id: ShapeId, now: Moment) {
+        if let Some(follower) = self.feeds.get_mut(&session).and_then(|feed| feed.followers.remove(&id)) {
+            self.watches.remove(&follower.shape, (session, id));
+            self.serve_by(session, now);
+        }
+    }
+
+    pub fn on_applied_by_device(&mut self, session: SessionId, count: u64, now: Moment) {
+        if self.feeds.get_mut(&session).is_some_and(|feed| feed.on_applied(count)) {
+            self.serve_by(session, now);
+        }
+    }
+
+    /// Sends a message once the device has been sent a cut no older than the latest.
+    pub fn tell_after_cut(&mut self, session: SessionId, message: ToDevice, now: Moment) {
+        if let Some(feed) = self.feeds.get_mut(&session) {
+            feed.after_cut.push(message);
+            feed.is_owed = true;
+            self.serve_by(session, now);
+        }
+    }
+
+    /// How many such messages are waiting.
+    pub fn waiting_answers(&self, session: SessionId) -> usize {
+        self.feeds.get(&session).map_or(0, |feed| feed.after_cut.len())
+    }
+
+    /// Whether any of a device's shapes is too far behind for one cut.
+    pub fn is_catching_up(&self, session: SessionId) -> bool {
+        let is_behind = |follower: &Follower| {
+            follower.is_staged || follower.needs_scan(self.watches.get(&follower.shape))
+        };
+        self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(is_behind))
+    }
+
+    /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
+    pub fn on_cut(&mut self, applied: &Applied, context: &Context) {
+        self.latest.clear();
+        let (now, stamp) = (context.now, context.state.stamp());
+        let Self { feeds, watches, schedule, tuning, .. } = self;
+        let mut notify = |session, interval| {
+            let feed = feeds.get_mut(&session).expect("watchers have feeds");
+            if interval <= tuning.cut_interval {
+                feed.news_at.get_or_insert(now);
+            }
+            reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
+        };
+        applied.mended.iter().for_each(|&scope| watches.forget(scope, stamp, &mut notify));
+        for row in &applied.rows {
+            watches.record(row, stamp, &mut notify);
+        }
+        if applied.unread.is_empty() {
+            self.wake.push(stamp, applied.rows.clone(), self.tuning.recent_bytes);
+        } else {
+            applied.unread.iter().for_each(|row| watches.forget_row(row.scope, &row.key, stamp, &mut notify));
+            self.wake = Wake::default();
+        }
+        for dot in &applied.marks {
+            for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
+                let feed = feeds.get_mut(&session).expect("listeners have feeds");
+                if !feed.late.has_run(dot.writer) {
+                    feed.marks.insert(dot.writer, dot.sequence);
+                }
+                reschedule(schedule, session, feed, now.max(feed.cut_at + ECHO_INTERVAL));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, context: &Context) {
+        let now = context.now;
+        self.watches.tick(context.state.stamp());
+        for (&session, feed) in self.feeds.iter_mut().filter(|(_, feed)| now - feed.cut_at > REFRESH_INTERVAL)
+        {
+            feed.is_owed = true;
+            reschedule(&mut self.schedule, session, feed, now);
+        }
+    }
+
+    /// Sends what is due, and returns when more will be.
+    pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
+        let (now, page_bytes) = (context.now, self.tuning.page_bytes);
+        self.scan(context)?;
+        while let Some(&(at, session)) = self.schedule.first()
+            && at <= now
+        {
+            self.schedule.pop_first();
+            let feed = self.feeds.get_mut(&session).expect("scheduled sessions have feeds");
+            feed.due_at = None;
+            // A cut waits for its marks, or the device would count a group's additions twice.
+            if !feed.late.advance(context.state, feed.home, &mut feed.marks)? {
+                reschedule(&mut self.schedule, session, feed, now + ECHO_INTERVAL);
+                continue;
+            }
+            // A feed with no room is scheduled again when its device makes some.
+            if feed.has_room() {
+                let latest = latest(&mut self.latest, feed.home, context);
+                let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
+                let served = feed.serve(&self.watches, latest, share_bytes, context);
+                if served.has_more {
+                    reschedule(&mut self.schedule, session, feed, now);
+                }
+                if served.needs_scan && !std::mem::replace(&mut feed.is_scanning, true) {
+                    self.scans.push_back(session);
+                }
+            }
+        }
+        Ok(if self.scans.is_empty() { self.schedule.first().map(|&(at, _)| at) } else { Some(now) })
+    }
+
+    /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.
+    fn scan(&mut self, context: &mut Context) -> Result<()> {
+        let page_bytes = self.tuning.page_bytes.div_ceil(STAGED_PAGE_DIVISOR);
+        let mut spent_bytes = 0;
+        while spent_bytes < SCAN_PAGES_PER_POLL * page_bytes
+            && let Some(session) = self.scans.pop_front()
+        {
+            let Some(feed) = self.feeds.get_mut(&session) else { continue };
+            feed.is_scanning = false;
+            if feed.has_room() {
+                let (latest, mut left_bytes) = (latest(&mut self.latest, feed.home, context), page_bytes);
+                feed.scan(&mut self.watches, latest, &mut left_bytes, context)?;
+                spent_bytes += (page_bytes - left_bytes).max(page_bytes.div_ceil(SHORT_SCANS_PER_PAGE));
+                reschedule(&mut self.schedule, session, feed, context.now);
+            }
+        }
+        Ok(())
+    }
+
+    fn serve_by(&mut self, session: SessionId, at: Moment) {
+        let feed = self.feeds.get_mut(&session).expect("the session has a feed");
+        reschedule(&mut self.schedule, session, feed, at);
+    }
+}
+
+/// Has a feed served by `at`, unless it is due sooner already.
+fn reschedule(schedule: &mut BTreeSet<(Moment, SessionId)>, session: SessionId, feed: &mut Feed, at: Moment) {
+    if feed.due_at.is_none_or(|due_at| at < due_at) {
+        if let Some(due_at) = feed.due_at.replace(at) {
+            schedule.remove(&(due_at, session));
+        }
+        schedule.insert((at, session));
+    }
+}
+
+fn latest<'a>(cache: &'a mut BTreeMap<Scope, Age>, home: Scope, context: &Context) -> &'a Age {
+    let bookmark = || Arc::new(context.state.bookmark(home, context.topology));
+    cache.entry(home).or_insert_with(|| Age { stamp: context.state.stamp(), bookmark: bookmark() })
+}

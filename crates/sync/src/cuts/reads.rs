@@ -1,0 +1,264 @@
+//! Detached reads: rows of any scope, from one cut of one of its hosts.
+//!
+//! The host answers from a cut that includes this server's, so the answer is no older than anything the device
+//! has seen. And the device gets it only after a cut of this server that includes the host's, so whatever the
+//! device does next comes after what it read, without a second position to keep track of.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_cluster::SessionId;
+use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
+use seamline_core::{Dot, Moment, Position, Row, ServerId, WriterId, fail_point, key};
+use seamline_store::State;
+use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
+
+use super::Cuts;
+use crate::cuts::Context;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(600);
+const ATTEMPTS_MAX: usize = 6;
+/// How many other servers' reads may wait here for a cut.
+const GUESTS_MAX: usize = 4096;
+/// How many pages' worth of those is answered in one poll. Live traffic goes in between.
+const GUEST_PAGES_PER_POLL: usize = 2;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ReadMessage {
+    Ask { id: ReadId, read: Read, writers: Vec<WriterId> },
+    Answer { id: ReadId, page: Page, at: Position },
+}
+
+/// Names a read across servers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadId {
+    /// The asking server's cut. It also keeps an answer from being taken for one to a later run's read.
+    after: Position,
+    number: u64,
+}
+
+pub(crate) struct Reads {
+    /// Reads of this server's devices that other servers must answer, by their numbers.
+    asked: BTreeMap<u64, Asked>,
+    ids_issued: u64,
+    /// Reads of other servers' devices, waiting for a cut here.
+    guests: Vec<Guest>,
+    page_bytes: usize,
+}
+
+struct Asked {
+    id: ReadId,
+    session: SessionId,
+    request: RequestId,
+    read: Read,
+    writers: Vec<WriterId>,
+    attempts: usize,
+    retry_at: Moment,
+    answer: Option<(Page, Position)>,
+}
+
+struct Guest {
+    from: ServerId,
+    id: ReadId,
+    read: Read,
+    writers: Vec<WriterId>,
+    until: Moment,
+}
+
+impl Reads {
+    pub fn new(page_bytes: usize) -> Self {
+        Self { asked: BTreeMap::new(), ids_issued: 0, guests: Vec::new(), page_bytes }
+    }
+
+    pub fn under_way(&self, session: SessionId) -> usize {
+        self.asked.values().filter(|asked| asked.session == session).count()
+    }
+
+    pub fn start(
+        &mut self,
+        (session, request): (SessionId, RequestId),
+        read: Read,
+        cuts: &mut Cuts,
+        context: &mut Context,
+    ) -> Result<()> {
+        let writers = cuts.feeds.get(&session).map(|feed| feed.writers.clone()).unwrap_or_default();
+        if context.state.hosts(read.scope) {
+            let page = read_marked_page(&read, &writers, context.state, self.page_bytes)?;
+            cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), context.now);
+        } else if !context.topology.scopes.contains_key(&read.scope) {
+            context.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
+        } else {
+            self.ids_issued += 1;
+            let after = context.state.position().expect("devices are served only once there is a cut");
+            let id = ReadId { after, number: self.ids_issued };
+            let asked = Asked {
+                id,
+                session,
+                request,
+                read,
+                writers,
+                attempts: 0,
+                retry_at: context.now,
+                answer: None,
+            };
+            self.asked.insert(id.number, asked);
+        }
+        Ok(())
+    }
+
+    pub fn on_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
+        match message {
+            ReadMessage::Ask { id, read, writers } if self.guests.len() < GUESTS_MAX => {
+                self.guests.push(Guest { from, id, read, writers, until: now + RETRY_INTERVAL * 2 });
+            }
+            ReadMessage::Ask { .. } => {}
+            ReadMessage::Answer { id, page, at } => {
+                if let Some(asked) = self.asked.get_mut(&id.number).filter(|asked| asked.id == id) {
+                    asked.answer = Some((page, at));
+                }
+            }
+        }
+    }
+
+    /// Moves every read along as far as it can go. Hosts that are present get asked first.
+    /// Returns whether it left some for the next poll.
+    pub fn poll(
+        &mut self,
+        is_present: impl Fn(ServerId) -> bool,
+        cuts: &mut Cuts,
+        context: &mut Context,
+    ) -> Result<bool> {
+        let (now, state) = (context.now, context.state);
+        self.guests.retain(|guest| now < guest.until && state.hosts(guest.read.scope));
+        let (read_bytes, bytes_max) = (state.meter.start(), GUEST_PAGES_PER_POLL * self.page_bytes);
+        if let Some(at) = state.position() {
+            while read_bytes() < bytes_max
+                && let Some(ready) =
+                    self.guests.iter().position(|guest| context.await_position(guest.id.after))
+            {
+                let Guest { from, id, read, writers, .. } = self.guests.remove(ready);
+                let page = read_marked_page(&read, &writers, state, self.page_bytes)?;
+                context.tell_peer(from, ReadMessage::Answer { id, page, at });
+            }
+        }
+        self.asked.retain(|_, asked| {
+            let Asked { session, request, id, .. } = *asked;
+            if let Some((page, _)) =
+                asked.answer.take_if(|(_, at)| fail_point!("read-before-cut") || context.await_position(*at))
+            {
+                cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), now);
+                return false;
+            }
+            if now < asked.retry_at {
+                return true;
+            }
+            if asked.attempts == ATTEMPTS_MAX {
+                context.tell_device(
+                    session,
+                    ToDevice::Read(request, Err(ReadError::Unavailable(asked.read.scope))),
+                );
+                return false;
+            }
+            let mut hosts = context.topology.hosts(asked.read.scope);
+            hosts.retain(|&host| host != context.me && is_present(host));
+            if let Some(&host) = hosts.get((id.number as usize + asked.attempts) % hosts.len().max(1)) {
+                let ask = ReadMessage::Ask { id, read: asked.read.clone(), writers: asked.writers.clone() };
+                context.tell_peer(host, ask);
+            }
+            (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
+            true
+        });
+        Ok(read_bytes() >= bytes_max)
+    }
+}
+
+/// A page that says how much it has of the asking device's own groups.
+fn read_marked_page(read: &Read, writers: &[WriterId], state: &State, page_bytes: usize) -> Result<Page> {
+    state.meter.count(writers.len(), 0);
+    let mark = |&writer| Ok(Dot { writer, sequence: state.last_merged(read.scope, writer)? });
+    Ok(Page {
+        marks: writers.iter().map(mark).collect::<Result<_>>()?,
+        ..read_page(read, state, page_bytes)?
+    })
+}
+
+/// Reads in key order until the page is full, so that the next page can start where this one stops.
+pub fn read_page(read: &Read, state: &State, page_bytes: usize) -> Result<Page> {
+    // The system keys lie in the midst of the empty prefix, so the page ends at the lowest key at which any target
+    // was cut short.
+    let mut rows = BTreeMap::new();
+    let mut limit: Option<String> = None;
+    let read_bytes = state.meter.start();
+    for (target, kind) in distinct_targets(read) {
+        if limit.as_deref().is_some_and(|limit| target > limit) {
+            break;
+        }
+        let mut add = |key: &str, row: Row| {
+            if !row.is_empty() {
+                rows.insert(key.to_owned(), row);
+            }
+            if read_bytes() < page_bytes {
+                return ControlFlow::Continue(());
+            }
+            if limit.as_deref().is_none_or(|limit| key < limit) {
+                limit = Some(key.to_owned());
+            }
+            ControlFlow::Break(())
+        };
+        if kind == Kind::Prefix {
+            state.scan(read.scope, target, read.after.as_deref(), |stored| {
+                Ok(add(stored.key, stored.decode()?))
+            })?;
+        } else if read.after.as_deref().is_none_or(|after| target > after) {
+            let _ = add(target, state.row(read.scope, target)?);
+        }
+    }
+    let rows = rows.into_iter().take_while(|(key, _)| limit.as_ref().is_none_or(|limit| key <= limit));
+    Ok(Page { rows: rows.map(Arc::new).collect(), stopped_at: limit, marks: Vec::new() })
+}
+
+/// A prefix sorts before the key that it equals, which it covers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Prefix,
+    Key,
+}
+
+/// A read's keys and prefixes in order, less those that another covers, so that no row is read twice.
+fn distinct_targets(read: &Read) -> Vec<(&str, Kind)> {
+    let keys = read.keys.iter().map(|key| (key.as_str(), Kind::Key));
+    let mut targets: Vec<_> =
+        keys.chain(read.prefixes.iter().map(|prefix| (prefix.as_str(), Kind::Prefix))).collect();
+    targets.sort_unstable();
+    targets.dedup();
+    let mut around: Vec<&str> = Vec::new();
+    targets.retain(|&(target, kind)| {
+        around.retain(|prefix| target.starts_with(prefix));
+        let is_covered = around.iter().any(|prefix| key::has_prefix(target, prefix));
+        if !is_covered && kind == Kind::Prefix {
+            around.push(target);
+        }
+        !is_covered
+    });
+    targets
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_row_is_in_two_targets() {
+        let targets = |keys: &[&str], prefixes: &[&str]| {
+            let strings = |all: &[&str]| all.iter().map(|&it| it.to_owned()).collect();
+            let scope = "north".parse().unwrap();
+            let read = Read { scope, keys: strings(keys), prefixes: strings(prefixes), after: None };
+            distinct_targets(&read).into_iter().map(|(target, _)| target).collect::<Vec<_>>().join(" ")
+        };
+        assert_eq!(targets(&["b", "b", "a/1", "a/"], &["a/", "a/", "a/1", "ba"]), "a/ b ba");
+        assert_eq!(targets(&["!", "$item/a", "$open/a", "z"], &["", "$item/", "y"]), " $item/ $open/a");
+    }
+}

@@ -1,0 +1,257 @@
+//! The shapes that connected devices watch, each with its latest changes.
+//!
+//! A change is kept once for its shape, however many devices watch it and however far behind each is. A device
+//! itself costs only a stamp, so a slow one has no queue to grow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use seamline_cluster::SessionId;
+use seamline_core::protocol::{KeyedRow, ShapeId};
+use seamline_core::rights::{RIGHT_PREFIX, Right};
+use seamline_core::{Row, Scope, Shape, key};
+use seamline_store::disk::Result;
+use seamline_store::{Stamp, State};
+
+use super::changes::Changes;
+use super::look_back::LookBack;
+use super::wake::Wake;
+
+/// Changes are kept for this many stamps: twenty seconds on a busy server, enough for a device to fail over.
+pub(super) const RECENT_STAMPS: u64 = 2048;
+/// A look back goes this many stamps further than its device needs, since others are likely to be a little further behind.
+const LOOK_BACK_MARGIN: u64 = 256;
+/// No look back begins once they hold as much as this many full shapes between them. Those under way may double that.
+const LOOKED_BACK_SHAPES_MAX: usize = 4;
+
+pub(super) struct Watches {
+    scopes: BTreeMap<Scope, ScopeWatches>,
+    /// How much of each shape's changes is kept.
+    bytes_max: usize,
+    /// What is held by the shapes that have lately looked back.
+    looked_back_bytes: usize,
+}
+
+#[derive(Default)]
+struct ScopeWatches {
+    by_prefix: HashMap<String, Watch>,
+    /// How many prefixes have each length. There are few lengths, so matching a key is a few lookups.
+    lengths: BTreeMap<usize, usize>,
+}
+
+pub(super) struct Watch {
+    /// Each with the least time between its cuts.
+    watchers: BTreeMap<(SessionId, ShapeId), Duration>,
+    pub changes: Changes,
+    bytes_max: usize,
+    /// The changes since any earlier cut than this are known not to fit.
+    overflowed_at: Stamp,
+    look_back: Option<LookBack>,
+    /// When a device last needed it to look back. What was found is kept as long as changes of that moment.
+    needed_at: Option<Stamp>,
+}
+
+impl Watches {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { scopes: BTreeMap::new(), bytes_max, looked_back_bytes: 0 }
+    }
+
+    pub fn add(&mut self, shape: &Shape, watcher: (SessionId, ShapeId), interval: Duration, now: Stamp) {
+        let ScopeWatches { by_prefix, lengths } = self.scopes.entry(shape.scope).or_default();
+        let watch = by_prefix.entry(shape.prefix.clone()).or_insert_with(|| {
+            *lengths.entry(shape.prefix.len()).or_default() += 1;
+            let (watchers, overflowed_at, look_back, needed_at) = Default::default();
+            Watch {
+                watchers,
+                changes: Changes::new(now),
+                bytes_max: self.bytes_max,
+                overflowed_at,
+                look_back,
+                needed_at,
+            }
+        });
+        watch.watchers.insert(watcher, interval);
+    }
+
+    pub fn remove(&mut self, shape: &Shape, watcher: (SessionId, ShapeId)) {
+        let ScopeWatches { by_prefix, lengths } =
+            self.scopes.get_mut(&shape.scope).expect("the shape is watched");
+        let watchers = &mut by_prefix.get_mut(&shape.prefix).expect("the shape is watched").watchers;
+        watchers.remove(&watcher);
+        if watchers.is_empty() {
+            by_prefix.remove(&shape.prefix);
+            lengths.entry(shape.prefix.len()).and_modify(|count| *count -= 1);
+            lengths.retain(|_, count| *count > 0);
+        }
+    }
+
+    pub fn get(&self, shape: &Shape) -> &Watch {
+        &self.scopes[&shape.scope].by_prefix[&shape.prefix]
+    }
+
+    fn get_mut(&mut self, shape: &Shape) -> &mut Watch {
+        let watch =
+            self.scopes.get_mut(&shape.scope).and_then(|watches| watches.by_prefix.get_mut(&shape.prefix));
+        watch.expect("the shape is watched")
+    }
+
+    /// Makes a shape's changes reach back to a cut, if the wake still has those before the ones that it kept.
+    /// Returns how many rows it went through.
+    pub fn reach_back(&mut self, shape: &Shape, since: Stamp, wake: &Wake) -> usize {
+        let (changes, mut rows) = (&mut self.get_mut(shape).changes, 0);
+        if !changes.reaches(since)
+            && let Some(older) = wake.changes(shape, since)
+        {
+            changes.reach_back(since, older.inspect(|_| rows += 1));
+        }
+        rows
+    }
+
+    /// Whether to look back for a shape's changes after a cut. A lone watcher is better off with a pass, which it can
+    /// resume after losing its connection.
+    pub fn is_worth_looking_back(&self, shape: &Shape, since: Stamp) -> bool {
+        let watch = self.get(shape);
+        let shapes_max =
+            if watch.look_back.is_some() { 2 * LOOKED_BACK_SHAPES_MAX } else { LOOKED_BACK_SHAPES_MAX };
+        watch.watchers.len() > 1
+            && watch.overflowed_at <= since
+            && self.looked_back_bytes < shapes_max * self.bytes_max
+    }
+
+    /// Scans a page of the shape's [`LookBack`], or of a new one for the changes after `since`.
+    pub fn look_back(
+        &mut self,
+        shape: &Shape,
+        since: Stamp,
+        state: &State,
+        budget_bytes: &mut usize,
+    ) -> Result<()> {
+        let watch = self.get_mut(shape);
+        let before = watch.looked_back_bytes();
+        watch.look_back(shape, since, state, budget_bytes)?;
+        self.looked_back_bytes += watch.looked_back_bytes().saturating_sub(before);
+        Ok(())
+    }
+
+    /// Lets go of what was looked back for long ago, also in shapes that have not changed since.
+    pub fn tick(&mut self, now: Stamp) {
+        if self.looked_back_bytes > 0 {
+            self.looked_back_bytes = 0;
+            let watches = self.scopes.values_mut().flat_map(|watches| watches.by_prefix.values_mut());
+            for watch in watches.filter(|watch| watch.needed_at.is_some()) {
+                watch.trim(now);
+                self.looked_back_bytes += watch.looked_back_bytes();
+            }
+        }
+    }
+
+    /// Forgets a scope's changes up to a cut, so that every watcher needs a pass. Calls `notify` for each.
+    pub fn forget(&mut self, scope: Scope, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
+        for watch in
+            self.scopes.get_mut(&scope).into_iter().flat_map(|watches| watches.by_prefix.values_mut())
+        {
+            watch.forget(stamp, notify);
+        }
+    }
+
+    /// The same, for just the shapes that cover a row whose change cannot be recorded.
+    pub fn forget_row(
+        &mut self,
+        scope: Scope,
+        key: &str,
+        stamp: Stamp,
+        notify: &mut impl FnMut(SessionId, Duration),
+    ) {
+        let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(&scope) else { return };
+        for prefix in prefixes_of(key, lengths) {
+            if let Some(watch) = by_prefix.get_mut(prefix).filter(|it| it.changes.complete_since() < stamp) {
+                watch.forget(stamp, notify);
+            }
+        }
+    }
+
+    /// Files a changed row under every shape that covers it. Calls `notify` for each of their watchers, with
+    /// how long after its last cut the row should be sent.
+    pub fn record(
+        &mut self,
+        (scope, row): &(Scope, KeyedRow),
+        stamp: Stamp,
+        notify: &mut impl FnMut(SessionId, Duration),
+    ) {
+        let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(scope) else { return };
+        let key = &row.0;
+        for prefix in prefixes_of(key, lengths) {
+            let Some(watch) = by_prefix.get_mut(prefix) else { continue };
+            let is_urgent = is_awaited(key, &row.1);
+            if is_urgent || watch.changes.latest_stamp() < Some(stamp) {
+                for (&(session, _), &interval) in &watch.watchers {
+                    notify(session, if is_urgent { Duration::ZERO } else { interval });
+                }
+            }
+            watch.changes.push(stamp, row);
+            watch.trim(stamp);
+        }
+    }
+}
+
+impl Watch {
+    fn forget(&mut self, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
+        self.changes = Changes::new(stamp);
+        self.look_back = None;
+        self.watchers.keys().for_each(|&(session, _)| notify(session, Duration::ZERO));
+    }
+
+    fn look_back(
+        &mut self,
+        shape: &Shape,
+        since: Stamp,
+        state: &State,
+        budget_bytes: &mut usize,
+    ) -> Result<()> {
+        self.needed_at = Some(state.stamp());
+        let begin = || LookBack::new(Stamp(since.0.saturating_sub(LOOK_BACK_MARGIN)), state.stamp());
+        let mut look_back = self.look_back.take().unwrap_or_else(begin);
+        let flow = look_back.scan(shape, state, budget_bytes)?;
+        if look_back.shrink_to(self.bytes_max) {
+            self.overflowed_at = self.overflowed_at.max(look_back.since);
+        }
+        if flow.is_break() {
+            look_back.finish(&mut self.changes, state.horizon(shape.scope));
+            self.trim(state.stamp());
+        } else {
+            self.look_back = Some(look_back);
+        }
+        Ok(())
+    }
+
+    /// What it holds, if some of that was read for it alone. Live changes share their rows with other shapes.
+    fn looked_back_bytes(&self) -> usize {
+        let found = self.look_back.as_ref().map_or(0, |look_back| look_back.bytes);
+        self.needed_at.map_or(0, |_| self.changes.bytes() + found)
+    }
+
+    fn trim(&mut self, now: Stamp) {
+        let recent = Stamp(now.0.saturating_sub(RECENT_STAMPS));
+        if self.needed_at.is_none_or(|at| at < recent) {
+            (self.needed_at, self.look_back) = (None, None);
+            while self.changes.drop_oldest(recent) {}
+        }
+        while self.changes.bytes() > self.bytes_max {
+            self.changes.drop_oldest(Stamp(u64::MAX));
+            self.overflowed_at = self.overflowed_at.max(self.changes.complete_since());
+        }
+    }
+}
+
+/// The prefixes that select a key, of those lengths that any shape has.
+fn prefixes_of<'a>(key: &'a str, lengths: &BTreeMap<usize, usize>) -> impl Iterator<Item = &'a str> {
+    let prefixes = lengths.range(..=key.len()).filter_map(|(&length, _)| key.get(..length));
+    prefixes.filter(|prefix| key::has_prefix(key, prefix))
+}
+
+/// A customer may be waiting for a new right, here, or for a recalled one, elsewhere.
+fn is_awaited(key: &str, row: &Row) -> bool {
+    let is_recalled = || Right::from_row(row).is_some_and(|(right, left)| right.recalled && !left.is_empty());
+    key.starts_with(RIGHT_PREFIX) && !row.is_empty() && (row.usage.is_none() || is_recalled())
+}

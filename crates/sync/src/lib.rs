@@ -1,0 +1,19 @@
+//! A server's side of its devices.
+//!
+//! `sessions` takes devices' groups and gives them receipts, `cuts` sends each device the rows that it watches, and
+//! `access` says what each device may do.
+
+#![allow(
+    missing_docs,
+    reason = "only the server uses this crate, so an item that explains itself needs no comment"
+)]
+
+mod access;
+mod budget;
+mod cuts;
+mod sessions;
+
+pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Unsold};
+pub use budget::SlowedDevice;
+pub use cuts::{ReadMessage, read_page};
+pub use sessions::{Contact, Presence, Sessions};

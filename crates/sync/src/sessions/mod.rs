@@ -1,0 +1,424 @@
+//! Connected devices.
+//!
+//! A session opens only once this server's cut includes the last one that its device was shown. Everything that
+//! the device uploads therefore enters the lane after its causes, and every cut that it is sent is a step
+//! forward. Until then that device waits alone: nothing of it is in any lane, so nothing can queue behind it.
+
+mod admission;
+mod backlogs;
+mod contacts;
+mod forgers;
+mod pacing;
+mod uploads;
+mod uses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub use contacts::{Contact, Presence};
+use seamline_cluster::{Action, SessionId, TICK_INTERVAL, Tuning};
+use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
+use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
+use seamline_core::{
+    Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec, fail_point,
+};
+use seamline_escrow::Claimant;
+use seamline_log::Shedding;
+use seamline_seam::Seams;
+use seamline_store::Applied;
+use seamline_store::disk::{self, DiskError};
+
+use self::contacts::Departures;
+use self::uploads::Uploads;
+use crate::access::{Allowances, Clerk, Entitlement};
+use crate::budget::{Budgets, Cost};
+use crate::cuts::{Context, Cuts, ReadMessage, Reads};
+
+const SILENCE_MAX: Duration = DEVICE_HEARTBEAT_INTERVAL.saturating_mul(3);
+
+pub struct Sessions {
+    sessions: BTreeMap<SessionId, Session>,
+    waiting: BTreeSet<SessionId>,
+    uploads: Uploads,
+    cuts: Cuts,
+    reads: Reads,
+    allowances: Allowances,
+    budgets: Budgets,
+    departures: Departures,
+    reassured_at: Moment,
+}
+
+struct Session {
+    identity: Identity,
+    entitlement: Entitlement,
+    phase: Phase,
+    heard_at: Moment,
+    told_at: Moment,
+}
+
+enum Phase {
+    Connected,
+    /// For a cut that includes all that the device has seen.
+    Waiting(Box<Hello>),
+    /// With the holder that its claims are for.
+    Open(HolderId),
+    /// Revoked or expired: it only uploads.
+    Barred,
+}
+
+/// What can go wrong with a device's message.
+enum Trouble {
+    /// The device broke the protocol. Its session ends, and nothing else is affected.
+    Rejected(String),
+    Disk(DiskError),
+}
+
+impl From<DiskError> for Trouble {
+    fn from(error: DiskError) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl From<String> for Trouble {
+    fn from(reason: String) -> Self {
+        Self::Rejected(reason)
+    }
+}
+
+impl From<Forbidden> for Trouble {
+    fn from(error: Forbidden) -> Self {
+        Self::Rejected(error.to_string())
+    }
+}
+
+impl From<&str> for Trouble {
+    fn from(reason: &str) -> Self {
+        Self::Rejected(reason.into())
+    }
+}
+
+impl Sessions {
+    pub fn new(lane: LaneId, tuning: &Tuning) -> Self {
+        Self {
+            sessions: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            uploads: Uploads::new(Clerk::new(lane), tuning),
+            allowances: Allowances::default(),
+            budgets: Budgets::new(tuning),
+            departures: Departures::default(),
+            reassured_at: Moment::default(),
+            cuts: Cuts::new(tuning.clone()),
+            reads: Reads::new(tuning.page_bytes),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn contains(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id)
+    }
+
+    pub fn forgers(&self) -> Vec<Identity> {
+        self.uploads.forgers.caught()
+    }
+
+    pub fn clerk(&mut self) -> &mut Clerk {
+        &mut self.uploads.clerk
+    }
+
+    /// Sends away the devices that this server can no longer serve, now that it hosts less.
+    pub fn dismiss_homeless(&mut self, context: &mut Context) {
+        self.allowances.forget_holdings();
+        let ids: Vec<_> = self.sessions.keys().copied().collect();
+        ids.into_iter().for_each(|id| self.dismiss_if_homeless(id, context));
+    }
+
+    /// Tells every device of a new topology, and sends on those whose home has left.
+    pub fn on_topology(&mut self, context: &mut Context) {
+        self.dismiss_homeless(context);
+        for (&id, _) in self.sessions.iter().filter(|(_, session)| matches!(session.phase, Phase::Open(_))) {
+            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+        }
+    }
+
+    fn dismiss_if_homeless(&mut self, id: SessionId, context: &mut Context) {
+        let (home, topology) = (self.sessions[&id].identity.home, context.topology);
+        if !topology.is_host(context.me, home) {
+            context.tell_device(id, ToDevice::Topology(topology.clone()));
+            self.dismiss(id, Goodbye::NotAHost, context);
+        } else if !context.state.hosts(home) || !context.state.hosts(topology.root) {
+            self.dismiss(id, Goodbye::CatchingUp, context);
+        }
+    }
+
+    pub fn forget(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.remove(&id) {
+            self.allowances.close(session.identity.device, id);
+            self.departures.note(&session);
+        }
+        self.waiting.remove(&id);
+        self.budgets.close(id);
+        self.uploads.close(id);
+        self.cuts.close(id);
+    }
+
+    pub fn dismiss(&mut self, id: SessionId, reason: Goodbye, context: &mut Context) {
+        self.forget(id);
+        context.tell_device(id, ToDevice::Goodbye(reason));
+        context.actions.push(Action::Close(id));
+    }
+
+    pub fn dismiss_all(&mut self, reason: &Goodbye, context: &mut Context) {
+        while let Some((&id, _)) = self.sessions.first_key_value() {
+            self.dismiss(id, reason.clone(), context);
+        }
+    }
+
+    /// Sends devices of some homes to another host.
+    pub fn shed(&mut self, homes: &BTreeSet<Scope>, shedding: Shedding, context: &mut Context) {
+        let step = match shedding {
+            Shedding::All => 1,
+            Shedding::OneInThree => 3,
+        };
+        let theirs = self.sessions.iter().filter(|(_, session)| homes.contains(&session.identity.home));
+        for id in theirs.step_by(step).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.dismiss(id, Goodbye::Limping, context);
+        }
+    }
+
+    /// Tells the devices that are waiting for receipts that this server is only busy. If they gave up on it, they would
+    /// upload it all again to a host that has the same groups to merge, and is just as busy.
+    pub fn reassure(&mut self, context: &mut Context) {
+        if context.now >= self.reassured_at + HEARTBEAT_INTERVAL {
+            self.reassured_at = context.now;
+            self.uploads.unreceived().for_each(|id| context.tell_device(id, ToDevice::Waiting));
+        }
+    }
+
+    fn settle(
+        &mut self,
+        id: SessionId,
+        outcome: Result<(), Trouble>,
+        context: &mut Context,
+    ) -> disk::Result<()> {
+        match outcome {
+            Ok(()) => {}
+            Err(Trouble::Disk(error)) => return Err(error),
+            Err(Trouble::Rejected(reason)) => {
+                tracing::warn!(device = %self.sessions[&id].identity.device, reason, "rejected a device's message");
+                self.dismiss(id, Goodbye::Rejected(reason), context);
+            }
+        }
+        Ok(())
+    }
+
+    fn dispatch(
+        &mut self,
+        id: SessionId,
+        message: ToServer,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<(), Trouble> {
+        let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
+        match (&session.phase, message) {
+            (_, ToServer::Heartbeat) => {}
+            (Phase::Connected, ToServer::Hello(hello))
+                if hello.incarnation != context.topology.incarnation =>
+            {
+                context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+                self.dismiss(id, Goodbye::OtherIncarnation, context);
+            }
+            (Phase::Connected, ToServer::Hello(hello)) => {
+                session.phase = Phase::Waiting(Box::new(hello));
+                self.waiting.insert(id);
+                self.try_to_open(id, context)?;
+            }
+            (Phase::Connected | Phase::Waiting(_), _) => {
+                return Err("a device must wait for its welcome".into());
+            }
+            (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
+            (Phase::Open(_) | Phase::Barred, ToServer::Upload(upload)) => {
+                self.uploads.admit(id, (&session.identity, &mut session.entitlement), upload, context)?
+            }
+            (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
+            (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
+                context.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
+                self.cuts.check_nesting(id, shape_id, &shape).map_err(|error| error.to_string())?;
+                let watched = Watched { id: shape_id, shape, interval, held: false, staged: None };
+                self.cuts.watch(id, watched, None, context)?;
+            }
+            (Phase::Open(_), ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, context.now),
+            (Phase::Open(_), ToServer::Applied(count)) => {
+                self.cuts.on_applied_by_device(id, count, context.now)
+            }
+            (Phase::Open(_), ToServer::Read(request, read)) => self.start_read(id, request, read, context)?,
+            (&Phase::Open(holder), ToServer::Claims(claims)) => {
+                let Identity { device, home, .. } = session.identity;
+                let claims = self.allowances.screen((id, &session.identity, holder), claims, context)?;
+                seams.on_claims(id, Claimant { device, holder, home }, claims, context)?;
+            }
+            (&Phase::Open(holder), ToServer::Cancel(scope, before)) => {
+                let Identity { device, home, .. } = session.identity;
+                if self.allowances.admit_cancellation(device, context.now) {
+                    seams.on_cancel(scope, Claimant { device, holder, home }, before, context);
+                }
+            }
+            (Phase::Open(_), ToServer::Stock(request)) => {
+                seams.on_stock(id, &session.identity, request, context)
+            }
+        }
+        Ok(())
+    }
+
+    fn start_read(
+        &mut self,
+        id: SessionId,
+        request: RequestId,
+        read: Read,
+        context: &mut Context,
+    ) -> Result<(), Trouble> {
+        let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
+        if under_way >= READS_MAX {
+            return Err("too many detached reads".into());
+        }
+        match context.topology.permit(&self.sessions[&id].identity).check_read(&read) {
+            Ok(()) => self.reads.start((id, request), read, &mut self.cuts, context)?,
+            Err(error) => context.tell_device(id, ToDevice::Read(request, Err(ReadError::Forbidden(error)))),
+        }
+        Ok(())
+    }
+
+    /// Welcomes a waiting device if the latest cut includes all that it has seen, staged rows too.
+    fn try_to_open(&mut self, id: SessionId, context: &mut Context) -> Result<(), Trouble> {
+        let session = self.sessions.get_mut(&id).expect("waiting sessions exist");
+        let Phase::Waiting(hello) = &session.phase else { unreachable!("the session is waiting") };
+        let staged = hello.shapes.iter().filter_map(|watched| Some(watched.staged.as_ref()?.latest));
+        let mut seen = hello.shown.iter().map(|shown| shown.position).chain(staged);
+        let is_behind =
+            !fail_point!("cut-behind-device") && !seen.all(|position| context.await_position(position));
+        // A device that knows a later topology may have edited scopes that this server has never heard of.
+        if (is_behind && !fail_point!("upload-before-causes"))
+            || hello.topology_version > context.topology.version
+        {
+            return Ok(());
+        }
+        let open = Phase::Open(HolderId::of_life(session.identity.device, hello.life));
+        let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, open) else { unreachable!() };
+        self.waiting.remove(&id);
+        if !hello.late_runs.is_empty() && !context.topology.incarnation.is_restored() {
+            return Err("no run is late in a cluster that was never restored".into());
+        }
+        context.output.counters.uploaded_metadata_bytes +=
+            codec::encoded_len(&(&hello.shown, &hello.runs)) as u64;
+        if hello.topology_version < context.topology.version {
+            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+        }
+        let home = session.identity.home;
+        let Some(writers) = self.answer_hello(id, &hello, context)? else { return Ok(()) };
+        if fail_point!("upload-before-causes") && is_behind {
+            return Ok(());
+        }
+        self.cuts.open(id, home, writers, hello.late_runs, context)?;
+        for watched in hello.shapes {
+            self.cuts.watch(id, watched, hello.shown.as_ref(), context)?;
+        }
+        Ok(())
+    }
+
+    pub fn on_read_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
+        self.reads.on_message(from, message, now);
+    }
+
+    pub fn groups_at(&self) -> Option<Moment> {
+        self.uploads.groups_at()
+    }
+
+    /// Groups for the next batch. [`Self::on_sealed`] must follow.
+    pub fn take_groups(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
+        self.uploads.take(bytes_max, now)
+    }
+
+    pub fn on_sealed(&mut self, position: Position) {
+        self.uploads.on_sealed(position);
+    }
+
+    /// Counts the groups that are about to be applied against their homes' pace.
+    pub fn note_groups(&mut self, groups: &[Group], now: Moment) {
+        groups.iter().for_each(|group| self.uploads.backlogs.note_group(group.home, now));
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {
+        self.uploads.on_cut(context);
+        self.uploads.forgers.on_cut(applied, context);
+        self.allowances.on_cut(applied);
+        self.budgets.surcharge(&applied.surcharges, context.now);
+        self.cuts.on_cut(applied, context);
+        self.open_waiting(context)
+    }
+
+    fn open_waiting(&mut self, context: &mut Context) -> disk::Result<()> {
+        for id in self.waiting.clone() {
+            self.charged(id, context, |sessions, context| sessions.try_to_open(id, context))?;
+        }
+        Ok(())
+    }
+
+    /// Sends cuts and answers. Returns when it next wants to be called.
+    pub fn poll(
+        &mut self,
+        is_present: impl Fn(ServerId) -> bool,
+        context: &mut Context,
+    ) -> disk::Result<Option<Moment>> {
+        let has_more = self.reads.poll(is_present, &mut self.cuts, context)?;
+        let cuts_at = self.cuts.poll(context)?;
+        Ok(if has_more { Some(context.now) } else { cuts_at })
+    }
+
+    /// Notes what is going out, since any message does for a heartbeat, and a device pays for what it fetches.
+    pub fn on_sent<Message>(&mut self, actions: &[Action<Message>], now: Moment) {
+        for action in actions {
+            if let Action::Device(id, message) = action
+                && let Some(session) = self.sessions.get_mut(id)
+            {
+                session.told_at = now;
+                if let ToDevice::Read(_, Ok(page)) = message {
+                    self.budgets.charge(
+                        session.identity.device,
+                        Cost::of_bytes(codec::encoded_len(page)),
+                        now,
+                    );
+                }
+                if let (ToDevice::Refused(refused), Phase::Open(holder)) = (message, &session.phase) {
+                    self.allowances.on_refused(session.identity.device, *holder, refused);
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) -> disk::Result<()> {
+        let now = context.now;
+        let mut silent = Vec::new();
+        for (&id, session) in &mut self.sessions {
+            if matches!(session.phase, Phase::Open(_)) && session.entitlement.take_renewal(context) {
+                context.actions.push(Action::Renew(id));
+            }
+            if now - session.heard_at > SILENCE_MAX {
+                silent.push(id);
+            } else if now - session.told_at + TICK_INTERVAL > HEARTBEAT_INTERVAL {
+                let is_waiting = matches!(session.phase, Phase::Waiting(_));
+                context.tell_device(id, if is_waiting { ToDevice::Waiting } else { ToDevice::Heartbeat });
+            }
+        }
+        for id in silent {
+            self.forget(id);
+            context.actions.push(Action::Close(id));
+        }
+        self.cuts.tick(context);
+        self.allowances.tick(now);
+        self.budgets.tick(now);
+        self.reassure_held(context);
+        self.open_waiting(context)
+    }
+}
