@@ -66,13 +66,24 @@ fn ticket_code(error: &TicketError) -> Code {
     use TicketError as E;
     match error {
         E::Device(error) => device_code(error),
-        E::NoLines | E::Price | E::CustomerTooLarge | E::OtherSite(_) | E::Catalog { .. } => Code::BadRequest,
+        E::MayNotSell(..) => Code::Rejected,
+        E::NoLines
+        | E::Price
+        | E::DrawerTooLarge
+        | E::TooManyDays
+        | E::Unlimited
+        | E::TooManyCodes
+        | E::NoPlaces
+        | E::CustomerTooLarge
+        | E::OtherSite(_)
+        | E::Catalog { .. } => Code::BadRequest,
         E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
         | E::Ambiguous(..)
         | E::NotConfirmed(_)
         | E::LineInUse(_)
         | E::LineEnded(_)
+        | E::PlaceEnded(_)
         | E::Refunded(_)
         | E::Broken(_) => Code::Conflict,
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use seamline_device::{Need, Scope, SeatMap, Supply, Want};
-use seamline_tickets::{Customer, Money, Name, Offer, SaleName};
+use seamline_tickets::{Customer, Drawer, Money, Name, Offer, SaleName};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -69,10 +69,13 @@ pub enum Op {
     Sell(Sell),
     Refund(Refund),
     Upgrade(Upgrade),
-    Scan {
+    Scan(Scan),
+    Codes {
         sale: SaleName,
-        day: Option<Name>,
-        scan: Option<Name>,
+    },
+    Takings {
+        day: Name,
+        site: Option<Scope>,
     },
     Note {
         sale: SaleName,
@@ -81,6 +84,7 @@ pub enum Op {
     },
     Order {
         sale: SaleName,
+        admitted: Option<bool>,
     },
     ForgetDay {
         day: Name,
@@ -240,6 +244,9 @@ pub struct Sell {
     pub customer: Option<Customer>,
     pub wait_ms: Option<u32>,
     pub pending: Option<bool>,
+    pub codes: Option<bool>,
+    pub cashier: Option<String>,
+    pub tender: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -249,6 +256,8 @@ pub struct Line {
     units: Units,
     price: Money,
     admits: Option<bool>,
+    days: Option<Vec<Name>>,
+    unlimited: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -256,6 +265,10 @@ pub struct Line {
 pub struct Refund {
     pub sale: SaleName,
     pub lines: Option<Vec<Name>>,
+    pub places: Option<Vec<u64>>,
+    pub cashier: Option<String>,
+    pub tender: Option<String>,
+    pub day: Option<Name>,
 }
 
 #[derive(Deserialize)]
@@ -266,6 +279,23 @@ pub struct Upgrade {
     pub to: Line,
     pub new_line: Option<Name>,
     pub wait_ms: Option<u32>,
+    pub codes: Option<bool>,
+    pub cashier: Option<String>,
+    pub tender: Option<String>,
+    pub day: Option<Name>,
+}
+
+/// Of either a `code` or a `sale`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scan {
+    pub code: Option<String>,
+    pub sale: Option<SaleName>,
+    pub count: Option<u64>,
+    pub day: Option<Name>,
+    pub scan: Option<Name>,
+    pub exit: Option<bool>,
+    pub items: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -310,8 +340,19 @@ impl Item {
 
 impl Line {
     pub fn offer(self, home: Scope) -> Result<Offer, Failure> {
-        Ok(Offer { need: self.units.need(home)?, price: self.price, admits: self.admits })
+        let Self { units, price, admits, days, unlimited } = self;
+        Ok(Offer {
+            need: units.need(home)?,
+            price,
+            admits,
+            days: days.unwrap_or_default(),
+            is_unlimited: unlimited == Some(true),
+        })
     }
+}
+
+pub fn drawer(cashier: Option<String>, tender: Option<String>) -> Drawer {
+    Drawer { cashier: cashier.unwrap_or_default(), tender: tender.unwrap_or_default() }
 }
 
 pub fn milliseconds(count: u32) -> Duration {

@@ -3,8 +3,8 @@
 use seamline_core::{HolderId, codec};
 use seamline_device::{Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Spend, Spends, Status};
 use seamline_tickets::{
-    Account, Admission, Answer, Broken, Line, Order, Parts, Payment, Purchase, Receipt, Scan, State, Taken,
-    Ticket,
+    Account, Admission, Answer, Broken, Code, Drawer, Line, Name, Order, Parts, Pass, Payment, Purchase,
+    Receipt, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -132,13 +132,19 @@ pub fn refunded(receipt: &Receipt) -> Value {
     json!({ "sale": receipt.sale, "group": group(receipt.group), "total": -receipt.total(), "lines": list(&receipt.ended, purchase) })
 }
 
-fn purchase(Line { id, detail, .. }: &Line<Purchase>) -> Value {
+fn purchase(Line { id, places, detail, .. }: &Line<Purchase>) -> Value {
     let ((scope, item), units) = (detail.item().unzip(), detail.units());
     let mut line = json!({
-        "line": id, "scope": scope, "item": item, "count": units.len(), "units": units, "seats": detail.seats(),
+        "line": id, "scope": scope, "item": item, "count": detail.count(), "units": units, "seats": detail.seats(),
         "grants": list(&detail.spends, |spend| spend.grant.number.into()), "price": detail.price,
-        "admits": detail.admits,
+        "admits": detail.admits, "places": places,
     });
+    if !detail.days.is_empty() {
+        line["days"] = json!(detail.days);
+    }
+    if detail.unlimited.is_some() {
+        line["unlimited"] = true.into();
+    }
     if let Some(old) = &detail.replaces {
         line["replaces"] = json!(old);
     }
@@ -151,20 +157,66 @@ pub fn order(Order { sale, state, gate, customer, lines, notes }: Order) -> Valu
         State::Pending => json!({ "state": "pending" }),
         State::Declined(reason) => json!({ "state": "declined", "reason": reason }),
     };
-    let lines = list(&lines, |line| merged(purchase(line), json!({ "ended": line.ended })));
+    let lines = list(&lines, |line| merged(purchase(line), ending(line)));
     let order = json!({ "sale": sale, "gate_site": gate.site, "gate_day": gate.day, "customer": customer, "lines": lines, "notes": notes });
     merged(order, state)
 }
 
-pub fn ticket(Ticket { sale, lines, scans }: Ticket) -> Value {
-    let line = |Line { id, ended, detail: Admission { item, count, seats, admits } }| json!({ "line": id, "item": item, "count": count, "seats": seats, "admits": admits, "ended": ended });
-    let scan =
-        |Scan { id, verdict, flagged, .. }| json!({ "scan": id, "verdict": verdict, "flagged": flagged });
-    json!({ "sale": sale, "lines": list(lines, line), "scans": list(scans, scan) })
+fn ending<Detail>(line: &Line<Detail>) -> Value {
+    json!({ "ended": line.ended, "ended_places": line.ended_places })
+}
+
+pub fn code(Code { text, pass: says }: Code) -> Value {
+    merged(json!({ "code": text }), pass(says))
+}
+
+pub fn pass(Pass { line, place, item, seat, days, .. }: Pass) -> Value {
+    json!({ "line": line, "place": place, "item": item, "seat": seat, "days": days })
+}
+
+pub fn scanned(Scanned { sale, verdict, places, on_trust, group: dot }: Scanned, id: &Name) -> Value {
+    json!({
+        "verdict": verdict, "sale": sale, "places": places, "count": places.len(), "on_trust": on_trust,
+        "group": group(dot), "scan": id,
+    })
+}
+
+pub fn ticket(ticket: Ticket) -> Value {
+    let line = |line: &Line<Admission>| {
+        let Admission { item, count, seats, admits } = &line.detail;
+        let shown = json!({ "line": line.id, "item": item, "count": count, "seats": seats, "admits": admits, "places": line.places });
+        merged(shown, ending(line))
+    };
+    let scan = |Scan { id, verdict, flagged, places, trust, unbacked, .. }: &Scan| {
+        json!({
+            "scan": id, "verdict": verdict, "flagged": flagged, "places": places, "on_trust": trust.is_some(),
+            "unbacked": unbacked,
+        })
+    };
+    json!({
+        "sale": ticket.sale, "listed": ticket.listed, "lines": list(&ticket.lines, line),
+        "scans": list(&ticket.scans, scan), "inside": ticket.inside(),
+    })
+}
+
+pub fn takings(takings: &Takings) -> Value {
+    let sum = |((till, drawer), sum): (&(String, Drawer), &Sum)| {
+        json!({
+            "till": till, "cashier": drawer.cashier, "tender": drawer.tender, "payments": sum.payments,
+            "taken": sum.taken, "paid_out": sum.paid_out, "total": sum.total(),
+        })
+    };
+    json!({ "total": takings.total(), "takings": list(&takings.sums, sum), "unreadable": takings.unreadable })
 }
 
 pub fn parts(parts: Parts) -> Value {
-    let taken = |Line { id, ended, detail: Taken { scope, item, units, seats } }| json!({ "line": id, "scope": scope, "item": item, "units": units, "seats": seats, "ended": ended });
+    let taken = |line: Line<Taken>| {
+        let Taken { scope, item, units, seats } = &line.detail;
+        merged(
+            json!({ "line": line.id, "scope": scope, "item": item, "units": units, "seats": seats }),
+            ending(&line),
+        )
+    };
     json!({
         "sale": parts.sale,
         "order": parts.order.map(|part| or_broken(part, order)),
@@ -175,12 +227,14 @@ pub fn parts(parts: Parts) -> Value {
 }
 
 pub fn account(account: Account) -> Value {
-    let payment = |Payment { group: dot, amount, till, site, clock_ms, added, ended }: &Payment| {
-        json!({
-            "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,
-            "added": added, "ended": ended,
-        })
-    };
+    let payment =
+        |Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended }: &Payment| {
+            let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
+            json!({
+                "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,
+                "day": day, "cashier": drawer.cashier, "tender": drawer.tender, "added": added, "ended": ended,
+            })
+        };
     json!({
         "balance": account.balance(), "overpaid": account.overpaid(), "payments": list(account.payments(), payment),
         "sale": account.sale.amount, "added": account.added(), "ended": account.ended(),

@@ -34,7 +34,7 @@ pub enum Rule {
     LedgerBalances,
     /// In the end a counter has each addition with a receipt once, and no addition twice.
     CountersAddUp,
-    /// Of a sale's scans only the first is an admission, and the others are flagged.
+    /// A scan is flagged just if its holder was inside already, or has no valid ticket.
     SecondScansFlagged,
     /// A unit is sold again only after the line that had it was ended.
     OneOwner,

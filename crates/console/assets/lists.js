@@ -10,6 +10,7 @@ const ALARMS = {
   double_spend: ["bad", "Double spend"],
   quarantined_upload: ["warn", "Quarantined upload"],
   ended_twice: ["warn", "Ended twice"],
+  ticket_without_sale: ["warn", "Ticket without sale"],
   second_scan: ["warn", "Second scan"],
 };
 

@@ -6,20 +6,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use seamline_core::rights::Right;
-use seamline_core::{Identity, Scope};
+use seamline_core::{DeviceId, Identity, Scope};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
-use seamline_tickets::{Account, Payment, SaleName, Ticket, Verdict};
+use seamline_tickets::{Account, Payment, SaleName, Scan, Verdict};
 use serde::Serialize;
 
 use crate::cluster::RollCall;
 use crate::devices::Fleet;
-use crate::survey::{DoubleSpend, OutTwice, PendingSale};
+use crate::survey::{DoubleSpend, Examples, OutTwice, PendingSale};
 use crate::{Console, Coverage, Error};
 
 const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
 const LISTED_MAX: usize = 200;
 const PAYMENTS_LISTED_MAX: usize = 8;
+const SALES_LISTED_MAX: usize = 3;
 
 /// All that needs a person's attention. The lists stop short of the counts if those are large.
 #[derive(Debug, Clone, Default, Serialize)]
@@ -66,7 +67,9 @@ pub enum AlarmKind {
     QuarantinedUpload,
     /// Two tills that were out of contact each refunded or upgraded one line, so it was credited twice.
     EndedTwice,
-    /// A ticket was shown at the gates more than once.
+    /// Someone was admitted by a till's signature, and the sale has not arrived. This ends if it does.
+    TicketWithoutSale,
+    /// A ticket was shown at the gates while its holder was inside.
     SecondScan,
 }
 
@@ -96,6 +99,10 @@ impl Console {
             attention.alarms.extend(findings.second_scans.first.iter().map(second_scan));
             attention.alarm_count += findings.ended_twice.count;
             attention.alarms.extend(findings.ended_twice.first.iter().map(ended_twice));
+            attention.alarm_count += findings.without_sale.len();
+            attention
+                .alarms
+                .extend(findings.without_sale.iter().map(|(till, sales)| without_sale(*till, sales, &fleet)));
             attention.pending_count += findings.pending.count;
             attention.pending.extend_from_slice(&findings.pending.first);
         }
@@ -212,14 +219,28 @@ fn ended_twice((sale, account): &(SaleName, Option<Account>)) -> Alarm {
     }
 }
 
-fn second_scan(ticket: &Ticket) -> Alarm {
-    let admissions = ticket.scans.iter().filter(|scan| scan.verdict == Verdict::Admitted).count();
+fn without_sale(till: DeviceId, sales: &Examples<SaleName>, fleet: &Fleet) -> Alarm {
+    let named: Vec<_> = sales.first.iter().take(SALES_LISTED_MAX).map(ToString::to_string).collect();
+    Alarm {
+        kind: AlarmKind::TicketWithoutSale,
+        subject: fleet.get(till).map_or_else(|| till.to_string(), |it| it.name.clone()),
+        detail: format!(
+            "It signed tickets for {} that no server has, such as {}, and they were admitted. Get it to sync. If it \
+             has, or is lost: `seamline cluster revoke {till}`.",
+            counted(sales.count as u64, "sale"),
+            named.join(", ")
+        ),
+    }
+}
+
+fn second_scan((sale, scans): &(SaleName, Vec<Scan>)) -> Alarm {
+    let admissions = scans.iter().filter(|scan| scan.verdict == Verdict::Admitted).count();
     Alarm {
         kind: AlarmKind::SecondScan,
-        subject: ticket.sale.to_string(),
+        subject: sale.to_string(),
         detail: format!(
             "{}, {}.",
-            counted(ticket.scans.len() as u64, "scan"),
+            counted(scans.len() as u64, "scan"),
             counted(admissions as u64, "admission")
         ),
     }

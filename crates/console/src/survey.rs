@@ -1,20 +1,20 @@
-//! The search for what no index lists: pending sales, second scans, lines ended twice, and units used or lent twice.
+//! The search for what no index lists: pending sales, second scans, tickets with no sale, lines ended twice, and units used or lent twice.
 //!
 //! A second scan is two rows that were written apart, so no device could have indexed it, and an index kept by servers
 //! would cost every sale something. Instead a *pass* walks a scope's keys in small steps, with a pause after each. A
 //! request is answered at once from the last pass, and starts the next if one is due. A pass that nobody is waiting for
 //! stops where it is, and goes on when someone looks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
-use seamline_core::{Scope, Shape, Units, codec};
-use seamline_device::{Need, PendingRow, PendingState, RowSource};
+use seamline_core::{DeviceId, Scope, Shape, Units, codec};
+use seamline_device::{Entry, Need, PendingRow, PendingState, RowSource};
 use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
-use seamline_tickets::{Account, Landmark, SaleName, Sample, Ticket};
+use seamline_tickets::{Account, Ending, Landmark, SaleName, Sample, Scan, Ticket, Verdict};
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -30,6 +30,8 @@ const REST_MIN: Duration = Duration::from_secs(2);
 const ATTENTION_SPAN: Duration = Duration::from_secs(5);
 /// How many of each kind are kept for a scope. The rest are only counted.
 const EXAMPLES_MAX: usize = 50;
+/// How many tickets one step reads in full.
+const STEP_TICKETS: usize = 200;
 
 /// How much of the cluster has been searched.
 #[derive(Debug, Clone, Default, Serialize)]
@@ -46,7 +48,9 @@ pub struct Coverage {
 #[derive(Default)]
 pub(crate) struct Findings {
     pub pending: Examples<PendingSale>,
-    pub second_scans: Examples<Ticket>,
+    pub second_scans: Examples<(SaleName, Vec<Scan>)>,
+    /// By the till that signed them: the sales that were admitted on its word, and have not arrived.
+    pub without_sale: BTreeMap<DeviceId, Examples<SaleName>>,
     pub ended_twice: Examples<(SaleName, Option<Account>)>,
     pub double_spends: Examples<DoubleSpend>,
     pub out_twice: Examples<OutTwice>,
@@ -136,6 +140,26 @@ impl Console {
     }
 }
 
+/// The tickets whose scans call for a closer look.
+#[derive(Default)]
+struct Suspects {
+    second_scans: Examples<(SaleName, Vec<Scan>)>,
+    /// The prefixes of those that were admitted by a signature alone.
+    on_trust: Vec<String>,
+}
+
+impl Suspects {
+    fn sift(&mut self, (sale, rows): (SaleName, Shape), scans: &[Entry]) {
+        let scans = Scan::read_all(scans);
+        if scans.iter().any(|scan| scan.trust.is_some()) {
+            self.on_trust.push(rows.prefix);
+        }
+        if scans.iter().any(|scan| scan.repeats) {
+            self.second_scans.add((sale, scans));
+        }
+    }
+}
+
 struct Surveyor<'a> {
     console: &'a Console,
     scope: Scope,
@@ -144,8 +168,10 @@ struct Surveyor<'a> {
 
 impl Surveyor<'_> {
     async fn run(&mut self) -> Result<Findings, Error> {
+        let Suspects { second_scans, on_trust } = self.scans().await?;
         Ok(Findings {
-            second_scans: self.second_scans().await?,
+            second_scans,
+            without_sale: self.without_sale(&on_trust).await?,
             ended_twice: self.ended_twice().await?,
             double_spends: self.double_spends().await?,
             out_twice: self.out_twice().await?,
@@ -169,33 +195,62 @@ impl Surveyor<'_> {
     }
 
     /// A ticket's scans have neighbouring keys.
-    async fn second_scans(&mut self) -> Result<Examples<Ticket>, Error> {
-        let (scope, mut repeated) = (self.scope, Examples::default());
-        let mut run: Option<(Shape, usize)> = None;
+    async fn scans(&mut self) -> Result<Suspects, Error> {
+        let (scope, mut suspects) = (self.scope, Suspects::default());
+        let mut run: Option<((SaleName, Shape), Vec<Entry>)> = None;
         self.walk_to(Landmark::Scan, |keyed| {
-            let Some((_, ticket)) = Landmark::Scan.at(scope, &keyed.0) else { return };
-            let earlier = run.take().filter(|(last, _)| *last == ticket).map_or(0, |(_, scans)| scans);
-            if earlier == 1 {
-                repeated.add(ticket.prefix.clone());
+            let Some(ticket) = Landmark::Scan.at(scope, &keyed.0) else { return };
+            if let Some((last, scans)) = run.take_if(|(last, _)| *last != ticket) {
+                suspects.sift(last, &scans);
             }
-            run = Some((ticket, earlier + 1));
+            let (key, row) = Arc::unwrap_or_clone(keyed);
+            run.get_or_insert((ticket, Vec::new())).1.push(Entry { scope, key, row });
         })
         .await?;
-        let read = Read { scope, keys: Vec::new(), prefixes: repeated.first, after: None };
-        let tickets = Ticket::read_all(&self.console.read_all(read).await?).flatten().collect();
-        Ok(Examples { count: repeated.count, first: tickets })
+        if let Some((last, scans)) = run {
+            suspects.sift(last, &scans);
+        }
+        Ok(suspects)
+    }
+
+    async fn without_sale(
+        &mut self,
+        prefixes: &[String],
+    ) -> Result<BTreeMap<DeviceId, Examples<SaleName>>, Error> {
+        let mut found = BTreeMap::<_, Examples<_>>::new();
+        for prefixes in prefixes.chunks(STEP_TICKETS) {
+            // One sale may be on several days' lists, and each must be read by itself.
+            let read = Read { scope: self.scope, keys: Vec::new(), prefixes: prefixes.to_vec(), after: None };
+            let entries = self.console.read_all(read).await?;
+            for list in entries.chunk_by(|one, next| one.key.split('/').nth(1) == next.key.split('/').nth(1))
+            {
+                for Ticket { sale, scans, .. } in Ticket::read_all(list).flatten() {
+                    let unbacked =
+                        scans.into_iter().filter(|scan| scan.unbacked && scan.verdict == Verdict::Admitted);
+                    for signer in BTreeSet::from_iter(unbacked.filter_map(|scan| Some(scan.trust?.signer))) {
+                        found.entry(signer).or_default().add(sale.clone());
+                    }
+                }
+            }
+            self.steps += 1;
+            sleep(STEP_PAUSE).await;
+        }
+        Ok(found)
     }
 
     /// The endings of one line have neighbouring keys, which differ only in their last part.
     async fn ended_twice(&mut self) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
         let (scope, mut sales) = (self.scope, Examples::default());
-        let (mut last_line, mut last_found) = (String::new(), None);
+        let (mut last_line, mut ended, mut last_found) = (String::new(), Ending::default(), None);
         self.walk_to(Landmark::Ending, |keyed| {
             let Some((sale, _)) = Landmark::Ending.at(scope, &keyed.0) else { return };
             let line = keyed.0.rsplit_once('/').map_or("", |(line, _)| line);
-            if line == last_line && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
+            let ending = keyed.1.value().map(|value| Ending::read(value)).unwrap_or_default();
+            let is_twice = line == last_line && ended.overlaps(&ending);
+            if is_twice && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
                 sales.add(sale);
             }
+            ended = if line == last_line { ended.and(&ending) } else { ending };
             line.clone_into(&mut last_line);
         })
         .await?;

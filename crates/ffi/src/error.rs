@@ -81,6 +81,7 @@ impl From<TicketsError> for SeamlineError {
         use TicketsError as E;
         let variant = match error {
             E::Device(error) => return error.into(),
+            E::MayNotSell(..) => Self::Rejected,
             E::NoSuchSale(_) => Self::NoSuchSale,
             E::NameInUse(_) => Self::NameInUse,
             E::Ambiguous(..)
@@ -88,6 +89,7 @@ impl From<TicketsError> for SeamlineError {
             | E::NotConfirmed(_)
             | E::NoSuchLine(_)
             | E::LineEnded(_)
+            | E::PlaceEnded(_)
             | E::Refunded(_) => Self::OrderState,
             _ => Self::InvalidArgument,
         };

@@ -14,6 +14,7 @@
 
 mod device;
 mod error;
+mod gates;
 mod limited;
 mod loan;
 mod orders;

@@ -1,12 +1,13 @@
-//! What tills and gates are asked and what they answer, as apps see it.
+//! What tills are asked and what they answer, as apps see it.
 
 use std::collections::HashMap;
 
 use seamline_core::Scope;
 use seamline_device::Refusal;
-use seamline_tickets::{self as tickets, GateList, Money, Name, Purchase, SaleName, State, Verdict};
+use seamline_tickets::{self as tickets, Drawer, GateList, Money, Name, Purchase, SaleName, State};
 
 use crate::error::{Result, SeamlineError, signed};
+use crate::gates::{Code, places};
 use crate::limited::{Need, Refused};
 
 crate::crosses_as_text!(Name);
@@ -25,9 +26,49 @@ pub struct Offer {
     pub need: Need,
     /// The price of each unit, in pence, cents or the like.
     pub price: i64,
-    /// Whether they let their holder in at the gates. By default seats do, and counted items do not.
+    /// Whether they let their holder in at the gates. By default seats and lines with days do, and the rest do not.
     #[uniffi(default = None)]
     pub admits: Option<bool>,
+    /// The days on which they admit. By default, the day of the sale's gate list.
+    #[uniffi(default = [])]
+    pub days: Vec<Name>,
+    /// Whether the item has no stock limit. It then needs no rights and no entry in the catalog.
+    #[uniffi(default = false)]
+    pub unlimited: bool,
+}
+
+/// Who handles a payment, and how it is paid. Either may be left empty.
+#[uniffi::remote(Record)]
+pub struct Drawer {
+    #[uniffi(default = "")]
+    pub cashier: String,
+    #[uniffi(default = "")]
+    pub tender: String,
+}
+
+/// The payments of one trading day.
+#[derive(uniffi::Record)]
+pub struct Takings {
+    /// What the tills hold in all.
+    pub total: i64,
+    /// One for each till, cashier and tender.
+    pub sums: Vec<Sum>,
+    /// How many rows of the ledger make no sense, and are left out. No honest till writes one.
+    pub unreadable: i64,
+}
+
+/// Some payments, added up.
+#[derive(uniffi::Record)]
+pub struct Sum {
+    pub till: String,
+    pub cashier: String,
+    pub tender: String,
+    /// How many sales, refunds and upgrades.
+    pub payments: i64,
+    pub taken: i64,
+    pub paid_out: i64,
+    /// What is left in the drawer.
+    pub total: i64,
 }
 
 /// What was bought on one line of a sale.
@@ -35,8 +76,14 @@ pub struct Offer {
 pub struct Line {
     /// "1", "2" and so on for the basket. An upgrade's line has a stamp.
     pub id: Name,
-    /// Whether it has been refunded or upgraded away.
+    /// Whether all of it has been refunded or upgraded away.
     pub ended: bool,
+    /// A number for each unit, counted from 1 through the basket. At most the first 10,000 are listed.
+    pub places: Vec<i64>,
+    /// Those that have been refunded or upgraded away.
+    pub ended_places: Vec<i64>,
+    /// The days on which it admits, unless that is just the day of the sale's gate list.
+    pub days: Vec<Name>,
     pub item: String,
     pub count: i64,
     /// For seats, their labels.
@@ -52,7 +99,7 @@ pub struct Line {
 /// What one group did to a sale.
 #[derive(uniffi::Record)]
 pub struct Receipt {
-    /// The sale's whole name, for its barcode.
+    /// The sale's whole name.
     pub sale: SaleName,
     /// The lines that it sold.
     pub sold: Vec<Line>,
@@ -60,6 +107,8 @@ pub struct Receipt {
     pub ended: Vec<Line>,
     /// What the customer pays, or if negative is paid.
     pub total: i64,
+    /// A signed code for each person whom `sold` admits. If they could not be signed, `reprint` says why.
+    pub codes: Vec<Code>,
 }
 
 /// The answer at the till.
@@ -106,86 +155,51 @@ pub struct Order {
     pub notes: HashMap<String, String>,
 }
 
-/// What a gate says of a ticket on its list.
-#[uniffi::remote(Enum)]
-pub enum Verdict {
-    /// Come in.
-    Admitted,
-    /// It has been admitted before.
-    Duplicate,
-    /// No valid line admits: it was refunded, or is a receipt for something else.
-    Void,
-}
-
-/// One line of a ticket.
-#[derive(uniffi::Record)]
-pub struct Admission {
-    pub id: Name,
-    /// Whether it has been refunded or upgraded away.
-    pub ended: bool,
-    pub item: String,
-    pub count: i64,
-    pub seats: Vec<String>,
-    /// Whether it lets its holder in.
-    pub admits: bool,
-}
-
-/// One showing of a ticket at a gate.
-#[derive(uniffi::Record)]
-pub struct Scan {
-    pub id: Name,
-    /// What its gate said at the time.
-    pub verdict: Verdict,
-    /// Whether staff should look into it: it is not the first admission, or no line admits any more.
-    pub flagged: bool,
-}
-
-/// A sale, as a gate sees it.
-#[derive(uniffi::Record)]
-pub struct Ticket {
-    pub sale: SaleName,
-    pub lines: Vec<Admission>,
-    /// The earliest first.
-    pub scans: Vec<Scan>,
-}
-
 impl TryFrom<Offer> for tickets::Offer {
     type Error = SeamlineError;
 
-    fn try_from(Offer { need, price, admits }: Offer) -> Result<Self> {
-        Ok(Self { need: need.try_into()?, price: Money(price), admits })
+    fn try_from(Offer { need, price, admits, days, unlimited }: Offer) -> Result<Self> {
+        Ok(Self { need: need.try_into()?, price: Money(price), admits, days, is_unlimited: unlimited })
     }
 }
 
 fn lines(lines: Vec<tickets::Line<Purchase>>) -> Vec<Line> {
-    let line = |tickets::Line::<Purchase> { id, ended, detail }| Line {
+    let line = |tickets::Line::<Purchase> { id, places: all, ended_places, ended, detail }| Line {
         id,
         ended,
+        places: places(&all),
+        ended_places: places(&ended_places),
         item: detail.item().map_or("", |(_, item)| item).to_owned(),
-        count: signed(detail.units().len()),
+        count: signed(detail.count()),
         seats: detail.seats(),
         price: detail.price.0,
         admits: detail.admits,
         replaces: detail.replaces,
+        days: detail.days,
     };
     lines.into_iter().map(line).collect()
 }
 
-impl From<tickets::Receipt> for Receipt {
-    fn from(receipt: tickets::Receipt) -> Self {
+impl Receipt {
+    /// What is confirmed is answered so, even if its codes cannot be signed.
+    pub(crate) async fn signed(receipt: tickets::Receipt, till: &tickets::Till) -> Self {
+        let codes = till.sign(&receipt).await.unwrap_or_default();
         Self {
             total: receipt.total().0,
             sale: receipt.sale,
             sold: lines(receipt.sold),
             ended: lines(receipt.ended),
+            codes: codes.into_iter().map(Into::into).collect(),
         }
     }
 }
 
-impl From<tickets::Answer> for Answer {
-    fn from(answer: tickets::Answer) -> Self {
+impl Answer {
+    pub(crate) async fn signed(answer: tickets::Answer, till: &tickets::Till) -> Self {
         match answer {
-            tickets::Answer::Confirmed(receipt) => Self::Confirmed { receipt: receipt.into() },
+            tickets::Answer::Confirmed(receipt) => {
+                Self::Confirmed { receipt: Receipt::signed(receipt, till).await }
+            }
             tickets::Answer::Refused(refused) => {
                 let Refused { need, reason } = refused.into();
                 Self::Refused { need, reason }
@@ -195,10 +209,12 @@ impl From<tickets::Answer> for Answer {
     }
 }
 
-impl From<tickets::Settled> for Settled {
-    fn from(settled: tickets::Settled) -> Self {
+impl Settled {
+    pub(crate) async fn signed(settled: tickets::Settled, till: &tickets::Till) -> Self {
         match settled {
-            tickets::Settled::Confirmed(receipt) => Self::Confirmed { receipt: receipt.into() },
+            tickets::Settled::Confirmed(receipt) => {
+                Self::Confirmed { receipt: Receipt::signed(receipt, till).await }
+            }
             tickets::Settled::Declined(sale, reason, _) => Self::Declined { sale, reason },
         }
     }
@@ -223,17 +239,21 @@ impl From<tickets::Order> for Order {
     }
 }
 
-impl From<tickets::Ticket> for Ticket {
-    fn from(tickets::Ticket { sale, lines, scans }: tickets::Ticket) -> Self {
-        let line =
-            |tickets::Line { id, ended, detail: tickets::Admission { item, count, seats, admits } }| {
-                Admission { id, ended, item, count: signed(count), seats, admits }
-            };
-        let scan = |tickets::Scan { id, verdict, flagged, .. }| Scan { id, verdict, flagged };
+impl From<tickets::Takings> for Takings {
+    fn from(takings: tickets::Takings) -> Self {
+        let sum = |((till, Drawer { cashier, tender }), sum): (_, tickets::Sum)| Sum {
+            till,
+            cashier,
+            tender,
+            payments: signed(sum.payments),
+            taken: sum.taken.0,
+            paid_out: sum.paid_out.0,
+            total: sum.total().0,
+        };
         Self {
-            sale,
-            lines: lines.into_iter().map(line).collect(),
-            scans: scans.into_iter().map(scan).collect(),
+            total: takings.total().0,
+            unreadable: signed(takings.unreadable),
+            sums: takings.sums.into_iter().map(sum).collect(),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Tills and gates. Sales are named by their barcodes, so an app never hands an order back in.
+//! Tills. Sales go by their names, so an app never hands an order back in.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use seamline_core::{Scope, Shape};
 use seamline_tickets::{
-    Gate, GateList, Name, OrdersByCustomer, Sale, SaleName, Sample, Till, Upgrade, Verdict,
+    self as tickets, Drawer, GateList, Name, OrdersByCustomer, Refund, Sale, SaleName, Sample, Till, Upgrade,
 };
 
 use crate::device::RawDevice;
-use crate::error::{Result, SeamlineError};
+use crate::error::{Result, SeamlineError, unsigned};
+use crate::gates::{Code, Ticket};
 use crate::loan::{Guarded, RawClosure, RawGiven, lend};
-use crate::orders::{Answer, Offer, Order, Receipt, Settled, Ticket};
+use crate::orders::{Answer, Offer, Order, Receipt, Settled, Takings};
 use crate::queries::Collectable;
 
 /// A device that sells.
@@ -21,10 +22,6 @@ pub struct RawTill {
     device: Arc<RawDevice>,
     till: Guarded<Till>,
 }
-
-/// A device at its home's gates on one day.
-#[derive(uniffi::Object)]
-pub struct RawGate(Guarded<Gate>);
 
 /// An index of orders by one of their customer's fields.
 #[derive(uniffi::Object)]
@@ -49,6 +46,7 @@ impl RawTill {
         Ok(sample(self.device.device()?.home(), day, stall).orders())
     }
 
+    #[allow(clippy::too_many_arguments, reason = "the SDKs name them, and give them defaults")]
     async fn sell(
         &self,
         sale: SaleName,
@@ -57,11 +55,13 @@ impl RawTill {
         gate: Option<GateList>,
         wait: Option<Duration>,
         may_pend: bool,
+        drawer: Drawer,
     ) -> Result<Answer> {
         let lines = offers.into_iter().map(TryInto::try_into).collect::<Result<_>>()?;
         let (gate, customer) = (gate.unwrap_or_else(|| GateList::of(&sale)), customer.into_iter().collect());
-        let answer = self.till.get()?.sell(Sale { name: sale, lines, gate, customer, wait, may_pend });
-        Ok(answer.await?.into())
+        let (till, sale) =
+            (self.till.get()?, Sale { name: sale, lines, gate, customer, wait, may_pend, drawer });
+        Ok(Answer::signed(till.sell(sale).await?, till).await)
     }
 
     /// Settles the next pending transaction. One that is not a sale goes to `other`, or with none stays pending.
@@ -69,7 +69,7 @@ impl RawTill {
         let till = self.till.get()?;
         let settle = self.device.device()?.settle(|transaction, pending, answer| {
             match (till.settle(transaction, pending, &answer)?, other) {
-                (Some(settled), _) => Ok(Some(settled.into())),
+                (Some(settled), _) => Ok(Some(settled)),
                 (None, Some(other)) => {
                     lend(transaction, &*other, RawGiven::settling(pending, answer)).map(|()| None)
                 }
@@ -79,16 +79,45 @@ impl RawTill {
                 ))),
             }
         });
-        Ok(settle.await?.value)
+        let Some(settled) = settle.await?.value else { return Ok(None) };
+        Ok(Some(Settled::signed(settled, till).await))
     }
 
     async fn order(&self, sale: SaleName) -> Result<Order> {
         Ok(self.till.get()?.order(&sale).await?.into())
     }
 
-    async fn refund(&self, sale: SaleName, lines: Vec<Name>) -> Result<Receipt> {
+    async fn reprint(&self, sale: SaleName) -> Result<Vec<Code>> {
+        Ok(self.till.get()?.reprint(&sale).await?.into_iter().map(Into::into).collect())
+    }
+
+    /// By day.
+    async fn admissions(&self, sale: SaleName) -> Result<HashMap<String, Ticket>> {
         let till = self.till.get()?;
-        Ok(till.refund(&till.open(&sale).await?, &lines).await?.into())
+        let tickets = till.admissions(&till.order(&sale).await?).await?;
+        Ok(tickets.into_iter().map(|(list, ticket)| (list.day.to_string(), ticket.into())).collect())
+    }
+
+    /// A site's, or with none named this till's own.
+    async fn takings(&self, day: Name, site: Option<Scope>) -> Result<Takings> {
+        let takings = match site {
+            Some(site) => tickets::Takings::of_site(self.device.device()?, site, day).await?,
+            None => self.till.get()?.takings(day)?,
+        };
+        Ok(takings.into())
+    }
+
+    async fn refund(
+        &self,
+        sale: SaleName,
+        lines: Vec<Name>,
+        places: Option<Vec<i64>>,
+        drawer: Drawer,
+        day: Option<Name>,
+    ) -> Result<Receipt> {
+        let places = places.map(|places| places.into_iter().map(unsigned).collect()).transpose()?;
+        let (till, refund) = (self.till.get()?, Refund { lines, places, drawer, day });
+        Ok(Receipt::signed(till.refund(&till.open(&sale).await?, &refund).await?, till).await)
     }
 
     async fn upgrade(
@@ -97,9 +126,12 @@ impl RawTill {
         to: Offer,
         line: Option<Name>,
         wait: Option<Duration>,
+        drawer: Drawer,
+        day: Option<Name>,
     ) -> Result<Answer> {
-        let (till, upgrade) = (self.till.get()?, Upgrade { line, to: to.try_into()?, new_line: None, wait });
-        Ok(till.upgrade(&till.open(&sale).await?, upgrade).await?.into())
+        let (till, upgrade) =
+            (self.till.get()?, Upgrade { line, to: to.try_into()?, new_line: None, wait, drawer, day });
+        Ok(Answer::signed(till.upgrade(&till.open(&sale).await?, upgrade).await?, till).await)
     }
 
     async fn note(&self, sale: SaleName, id: Name, text: String) -> Result<()> {
@@ -130,28 +162,6 @@ impl RawTill {
 impl RawOrdersByCustomer {
     async fn find(&self, value: String) -> Result<Vec<Order>> {
         Ok(self.0.get()?.find(&value).await?.into_iter().map(Into::into).collect())
-    }
-}
-
-/// Each is the method of that name on `Gate`.
-#[uniffi::export(async_runtime = "tokio")]
-impl RawGate {
-    #[uniffi::constructor]
-    fn new(device: Arc<RawDevice>, day: Name) -> Result<Self> {
-        Ok(Self(Guarded::new(Gate::new(device.device()?.clone(), day))))
-    }
-
-    /// Its list's rows, which the device must watch.
-    fn shape(&self) -> Result<Shape> {
-        Ok(self.0.get()?.list().shape())
-    }
-
-    fn ticket(&self, sale: SaleName) -> Result<Option<Ticket>> {
-        Ok(self.0.get()?.ticket(&sale)?.map(Into::into))
-    }
-
-    async fn scan(&self, sale: SaleName, id: Name) -> Result<Option<Verdict>> {
-        Ok(self.0.get()?.scan(&sale, &id).await?.map(|(verdict, _)| verdict))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Finding orders by their buyer, for the customer who has lost the barcode.
+//! Finding orders by their buyer, for the customer who has lost the ticket.
 
 use std::slice;
 

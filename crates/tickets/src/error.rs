@@ -3,6 +3,9 @@
 use seamline_core::Scope;
 
 use crate::books::CUSTOMER_BYTES_MAX;
+use crate::code::CODES_MAX;
+use crate::sale::{DAYS_MAX, LINES_MAX};
+use crate::takings::DRAWER_BYTES_MAX;
 use crate::{Broken, Money, Name, SaleName};
 
 /// Why a call failed. It wrote nothing, unless the device's own error says otherwise.
@@ -13,12 +16,28 @@ pub enum Error {
     Device(#[from] seamline_device::Error),
     #[error(transparent)]
     Broken(Box<Broken>),
-    #[error("a sale needs at least one line")]
+    #[error("a sale needs 1 to {LINES_MAX} lines")]
     NoLines,
     #[error("a price cannot be negative, and a line cannot cost more than {}", Money::LINE_MAX.0)]
     Price,
     #[error("the customer's fields take more than {CUSTOMER_BYTES_MAX} bytes: put the rest in notes")]
     CustomerTooLarge,
+    #[error("a cashier and a tender each have at most {DRAWER_BYTES_MAX} bytes")]
+    DrawerTooLarge,
+    #[error("a sale admits on at most {DAYS_MAX} days: sell the rest separately")]
+    TooManyDays,
+    #[error(
+        "a line with no stock limit needs an item's name and a count of at least 1, and cannot have seats"
+    )]
+    Unlimited,
+    #[error("this device's role may not sell {1:?} in {0}: ask an operator to widen it")]
+    MayNotSell(Scope, String),
+    #[error("that is more than {CODES_MAX} people's codes: sell to fewer at a time")]
+    TooManyCodes,
+    #[error("that is nobody: give at least one person, or leave it out to mean all")]
+    NoPlaces,
+    #[error("place {0} is in none of those lines, or has already been refunded")]
+    PlaceEnded(u64),
     #[error("a sale is named after its seller's home: start the name with {0}/")]
     OtherSite(Scope),
     #[error("there is already a sale named {0}: read its order, or choose another id")]

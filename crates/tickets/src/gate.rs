@@ -1,23 +1,78 @@
 //! Scanning tickets, with or without a network.
+//!
+//! A scan writes one row of its own, and depends on nothing but what the gate has seen. So it reaches the other gates
+//! even if the till that sold the ticket is never heard from.
 
-use seamline_device::{Device, Dot, View};
+use seamline_core::Units;
+use seamline_device::{Device, Dot, Entry, Transaction, View};
 
-use crate::books::Book;
-use crate::books::write::Writer;
+use crate::books::write::{clock_ms, write_scan};
+use crate::books::{Book, ScanRow, Trust, valid};
+use crate::code::{Verified, verify};
 use crate::open::only_sale;
-use crate::{Error, GateList, Name, SaleName, Ticket, Verdict};
+use crate::{BadCode, Error, GateList, Name, Pass, SaleName, Ticket, Verdict};
 
 /// A device at its home site's gates on one day. It must watch its list's [`GateList::shape`].
 #[derive(Debug, Clone)]
 pub struct Gate {
     device: Device,
     list: GateList,
+    /// Empty if it admits to every item.
+    items: Vec<String>,
+}
+
+/// Which way someone is going.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    /// Coming in.
+    In,
+    /// Going out, perhaps to come back.
+    Out,
+}
+
+/// A scan that is saved.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Scanned {
+    /// The sale's whole name.
+    pub sale: SaleName,
+    /// What to tell its holders.
+    pub verdict: Verdict,
+    /// Whom that is about.
+    pub places: Units,
+    /// Whether the gate went by the till's signature, because the line has not reached it.
+    pub on_trust: bool,
+    /// The group. None if an earlier scan had this id, and this is its verdict again.
+    pub group: Option<Dot>,
+}
+
+/// Those who stand at the gate.
+struct Party {
+    /// Their places, if valid.
+    valid: Units,
+    /// Those of them that are for this gate's items.
+    welcome: Units,
+    /// How many of those are to go through.
+    count: u64,
+    /// Set if they showed a code.
+    place: Option<Units>,
+    trust: Option<Trust>,
+}
+
+/// What the list has of one sale.
+struct Listing {
+    ticket: Ticket,
+    entries: Vec<Entry>,
 }
 
 impl Gate {
     /// The gate on a device, for a day.
     pub fn new(device: Device, day: Name) -> Self {
-        Self { list: GateList { site: device.home(), day }, device }
+        Self { list: GateList { site: device.home(), day }, device, items: Vec::new() }
+    }
+
+    /// One that admits only to these items, such as the entrance to a car park. With none, it admits to all.
+    pub fn only(self, items: Vec<String>) -> Self {
+        Self { items, ..self }
     }
 
     /// The list that it admits by.
@@ -27,34 +82,134 @@ impl Gate {
 
     /// A sale's entry. None if it is for another site or day, is not confirmed, or has not reached this gate.
     pub fn ticket(&self, sale: &SaleName) -> Result<Option<Ticket>, Error> {
-        self.device.read(|view| self.find(view, sale))
+        Ok(self.device.read(|view| self.find(view, sale))?.map(|listing| listing.ticket))
     }
 
-    /// Judges a ticket, and saves the scan whatever the verdict. None, and no scan, if it is not on the list.
+    /// Judges one person's signed code, whether or not its sale has reached this gate, and saves the scan whatever the
+    /// verdict. A bad code saves nothing.
     ///
     /// Repeating a scan's id at this gate repeats its verdict, so a caller that lost the answer can ask again.
-    pub async fn scan(&self, sale: &SaleName, id: &Name) -> Result<Option<(Verdict, Option<Dot>)>, Error> {
-        let author = self.device.identity();
-        let tag = author.device.tag();
+    pub async fn scan(
+        &self,
+        code: &str,
+        direction: Direction,
+        id: &Name,
+    ) -> Result<Result<(Scanned, Pass), BadCode>, Error> {
+        let code = match verify(&self.device, &self.device.topology()?, &self.list, code) {
+            Ok(code) => code,
+            Err(bad) => return Ok(Err(bad)),
+        };
         let commit = self.device.transact(|transaction| {
-            let Some(ticket) = self.find(transaction, sale)? else { return Ok(None) };
-            let mut own = ticket.scans.iter().filter(|scan| scan.stamped_id.as_str().ends_with(&tag));
-            if let Some(earlier) = own.find(|scan| scan.id == id.unstamped()) {
-                return Ok(Some(earlier.verdict));
+            let sale = &code.pass.sale;
+            let listing = self.find(transaction, sale)?.unwrap_or_else(|| Listing::absent(sale));
+            match self.holder(&code, &listing.ticket) {
+                Ok(party) => self.record(transaction, &listing, party, direction, id).map(Ok),
+                Err(bad) => Ok(Err(bad)),
             }
-            let verdict = ticket.verdict();
-            let mut books = Writer { transaction, author, sale: &ticket.sale, gate: &self.list };
-            books.scan(id, ticket.scans.len(), verdict)?;
-            Ok::<_, Error>(Some(verdict))
         });
-        let commit = commit.await?;
-        Ok(commit.value.map(|verdict| (verdict, commit.dot())))
+        Ok(commit.await?.value.map(|scanned| (scanned, code.pass)))
     }
 
-    fn find(&self, view: &View<'_>, sale: &SaleName) -> Result<Option<Ticket>, Error> {
+    /// Like [`Self::scan`], for a sale that staff have looked up: lets `count` of its party through, or all who have not
+    /// been. None, and no scan, if it is not on the list. A name proves nothing, so never take one from a barcode.
+    pub async fn scan_sale(
+        &self,
+        sale: &SaleName,
+        count: Option<u64>,
+        direction: Direction,
+        id: &Name,
+    ) -> Result<Option<Scanned>, Error> {
+        if count == Some(0) {
+            return Err(Error::NoPlaces);
+        }
+        let commit = self.device.transact(|transaction| {
+            let listing = self.find(transaction, sale)?.filter(|listing| !listing.ticket.lines.is_empty());
+            let Some(listing) = listing else { return Ok(None) };
+            let party = Party {
+                valid: listing.ticket.valid(),
+                welcome: valid(listing.ticket.lines.iter().filter(|line| self.admits_to(&line.detail.item))),
+                count: count.unwrap_or(u64::MAX),
+                place: None,
+                trust: None,
+            };
+            self.record(transaction, &listing, party, direction, id).map(Some)
+        });
+        Ok(commit.await?.value)
+    }
+
+    /// The holder of a code, by the list if that has the line, so that a refund wins.
+    fn holder(&self, Verified { pass, signer, trust }: &Verified, ticket: &Ticket) -> Result<Party, BadCode> {
+        let place = Units::from(pass.place..pass.place + 1);
+        let (valid, trust) = match ticket.lines.iter().find(|line| line.id == pass.line) {
+            Some(line) if line.backs(&pass.item, &place) => (&place - &line.ended_places, None),
+            Some(_) => return Err(BadCode::NotSold),
+            None if ticket.listed && pass.line.is_of_basket() => return Err(BadCode::NotSold),
+            None => {
+                (*trust)?;
+                (
+                    place.clone(),
+                    Some(Trust { signer: signer.device, line: pass.line.clone(), item: pass.item.clone() }),
+                )
+            }
+        };
+        let welcome = if self.admits_to(&pass.item) { valid.clone() } else { Units::default() };
+        Ok(Party { valid, welcome, count: 1, place: Some(place), trust })
+    }
+
+    fn record(
+        &self,
+        transaction: &mut Transaction<'_>,
+        Listing { ticket, entries }: &Listing,
+        party: Party,
+        direction: Direction,
+        id: &Name,
+    ) -> Result<Scanned, Error> {
+        let (author, sale) = (self.device.identity().device, ticket.sale.clone());
+        let tag = author.tag();
+        let mut own = ticket.scans.iter().filter(|scan| scan.stamped_id.as_str().ends_with(&tag));
+        let is_theirs = |places: &Units| party.place.as_ref().is_none_or(|place| place == places);
+        if let Some(earlier) = own.find(|scan| scan.id == id.unstamped() && is_theirs(&scan.places)) {
+            let (verdict, places) = (earlier.verdict, earlier.places.clone());
+            return Ok(Scanned { sale, verdict, places, on_trust: earlier.trust.is_some(), group: None });
+        }
+        let (verdict, places) = party.judge(&ticket.inside(), direction);
+        let on_trust = party.trust.is_some();
+        let clock_ms = ScanRow::latest_ms(entries).saturating_add(1).max(clock_ms());
+        let row = ScanRow { clock_ms, places: places.clone(), verdict, trust: party.trust };
+        write_scan(transaction, author, &self.list, &sale, id, &row)?;
+        Ok(Scanned { sale, verdict, places, on_trust, group: Some(transaction.dot()) })
+    }
+
+    fn admits_to(&self, item: &str) -> bool {
+        self.items.is_empty() || self.items.iter().any(|other| other == item)
+    }
+
+    fn find(&self, view: &View<'_>, sale: &SaleName) -> Result<Option<Listing>, Error> {
         let shape = Book::Gate(&self.list).shape(sale);
         let entries = view.scan(shape.scope, &shape.prefix)?;
         only_sale(sale, &entries)?;
-        Ok(Ticket::read_all(&entries).next().transpose()?)
+        Ok(Ticket::read_all(&entries).next().transpose()?.map(|ticket| Listing { ticket, entries }))
+    }
+}
+
+impl Party {
+    fn judge(&self, inside: &Units, direction: Direction) -> (Verdict, Units) {
+        let (within, without) = (&self.welcome & inside, &self.welcome - inside);
+        match direction {
+            _ if self.valid.is_empty() => (Verdict::Void, self.place.clone().unwrap_or_default()),
+            _ if self.welcome.is_empty() => (Verdict::WrongItem, self.valid.clone()),
+            Direction::In if without.is_empty() => (Verdict::Duplicate, within),
+            Direction::In => (Verdict::Admitted, without.lowest(self.count)),
+            // They may have come in by a gate that this one has not heard from.
+            Direction::Out if within.is_empty() => (Verdict::Left, without.lowest(self.count)),
+            Direction::Out => (Verdict::Left, within.lowest(self.count)),
+        }
+    }
+}
+
+impl Listing {
+    fn absent(sale: &SaleName) -> Self {
+        let ticket = Ticket { sale: sale.clone(), listed: false, lines: Vec::new(), scans: Vec::new() };
+        Self { ticket, entries: Vec::new() }
     }
 }

@@ -14,11 +14,12 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A [`Till`] sells, refunds, upgrades and notes; a [`Gate`] scans; a [`Catalog`] creates the items. They meet
+//! A [`Till`] sells, refunds, upgrades and signs [`Code`]s; a [`Gate`] scans them; a [`Catalog`] creates the items. They meet
 //! in four books of rows. `docs/tickets.md` has the keys, and the result of every race.
 
 mod books;
 mod catalog;
+mod code;
 mod customers;
 mod error;
 mod gate;
@@ -26,18 +27,21 @@ mod money;
 mod name;
 mod open;
 mod sale;
+mod takings;
 mod till;
 
 pub use books::{
-    Account, Admission, Books, Broken, Customer, GateList, Landmark, Line, News, Order, Parts, Payment,
-    Purchase, Sample, Scan, State, Taken, Ticket, Verdict,
+    Account, Admission, Books, Broken, Customer, Ending, GateList, Landmark, Line, News, Order, Parts,
+    Payment, Purchase, Sample, Scan, State, Taken, Ticket, Trust, Unlimited, Verdict,
 };
 pub use catalog::{Catalog, Checked};
+pub use code::{BadCode, Code, Pass};
 pub use customers::OrdersByCustomer;
 pub use error::Error;
-pub use gate::Gate;
+pub use gate::{Direction, Gate, Scanned};
 pub use money::Money;
 pub use name::{InvalidName, Name, SaleName};
 pub use open::OpenOrder;
-pub use sale::{Answer, Offer, Receipt, Sale, Settled, Upgrade};
+pub use sale::{Answer, Offer, Receipt, Refund, Sale, Settled, Upgrade};
+pub use takings::{Drawer, Sum, Takings};
 pub use till::{ORDERS_INTERVAL, Till};

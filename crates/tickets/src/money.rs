@@ -1,7 +1,7 @@
 //! Money is a whole number of the currency's smallest unit.
 
 use std::iter::Sum;
-use std::ops::{Neg, Sub};
+use std::ops::{Add, Neg, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,19 @@ impl Money {
     /// The cost of `count` units at this price.
     pub fn times(self, count: u64) -> Self {
         Self(self.0.saturating_mul(i64::try_from(count).unwrap_or(i64::MAX)))
+    }
+
+    /// The price at which `count` units cost this.
+    pub(crate) fn each_of(self, count: u64) -> Self {
+        Self(self.0 / i64::try_from(count.max(1)).unwrap_or(i64::MAX))
+    }
+}
+
+impl Add for Money {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
     }
 }
 

@@ -28,7 +28,7 @@ static STAMPS_MADE: AtomicU64 = AtomicU64::new(0);
 #[serde(try_from = "String")]
 pub struct Name(String);
 
-/// What a sale's barcode holds: enough to find its order from any site.
+/// Enough to find a sale's order from any site.
 ///
 /// Without its stamp it is the name that the seller's app asked for. That finds the sale too, if only one has it.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +63,11 @@ impl Name {
     /// The id of the line at `index` of a basket.
     pub(crate) fn of_line(index: usize) -> Self {
         Self((index + 1).to_string())
+    }
+
+    /// Whether it is the id of a basket's line, rather than an upgrade's.
+    pub(crate) fn is_of_basket(&self) -> bool {
+        self.0.len() < *STAMP_BYTES.start()
     }
 
     /// A name that has never been made before. It ends with the device's tag, so that servers can tell whose it is.

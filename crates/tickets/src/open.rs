@@ -3,6 +3,7 @@
 //! A till decides by the order as it stands *inside* the transaction, whether its rows are in the view or came from a
 //! server. Both show all that this device has committed, and transactions take turns. So one till never ends a line twice.
 
+use seamline_core::Units;
 use seamline_device::{DetachedRows, Device, Entry, View};
 
 use crate::books::Book;
@@ -56,7 +57,7 @@ pub(crate) fn only_sale(name: &SaleName, entries: &[Entry]) -> Result<Option<Sal
 }
 
 /// The lines with these ids, or with no ids all that are valid. Never none.
-pub(crate) fn valid_lines(order: &Order, ids: &[Name]) -> Result<Vec<Line<Purchase>>, Error> {
+pub(crate) fn valid_lines<'a>(order: &'a Order, ids: &[Name]) -> Result<Vec<&'a Line<Purchase>>, Error> {
     if order.state != State::Confirmed {
         return Err(Error::NotConfirmed(order.sale.clone()));
     }
@@ -71,8 +72,27 @@ pub(crate) fn valid_lines(order: &Order, ids: &[Name]) -> Result<Vec<Line<Purcha
         named.push(found);
     }
     let lines: Vec<_> =
-        order.valid_lines().filter(|line| ids.is_empty() || named.contains(&&line.id)).cloned().collect();
+        order.valid_lines().filter(|line| ids.is_empty() || named.contains(&&line.id)).collect();
     if lines.is_empty() { Err(Error::Refunded(order.sale.clone())) } else { Ok(lines) }
+}
+
+/// The same, each with its valid places, or with just those among `places`. Every one of those must be valid.
+pub(crate) fn valid_places<'a>(
+    order: &'a Order,
+    ids: &[Name],
+    places: Option<&[u64]>,
+) -> Result<Vec<(&'a Line<Purchase>, Units)>, Error> {
+    let mut lines: Vec<_> =
+        valid_lines(order, ids)?.into_iter().map(|line| (line, line.valid_places())).collect();
+    let Some(places) = places else { return Ok(lines) };
+    if let Some(&place) = places.iter().find(|&&place| !lines.iter().any(|(_, valid)| valid.contains(place)))
+    {
+        return Err(Error::PlaceEnded(place));
+    }
+    let places: Units = places.iter().copied().collect();
+    lines.iter_mut().for_each(|(_, valid)| *valid = &*valid & &places);
+    lines.retain(|(_, valid)| !valid.is_empty());
+    if lines.is_empty() { Err(Error::NoPlaces) } else { Ok(lines) }
 }
 
 fn only<T: PartialEq + ToString>(

@@ -1,12 +1,18 @@
 //! What a till is asked, and what it answers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_core::rights::Refusal;
-use seamline_device::{Basket, Dot, Need, Refused};
+use seamline_core::rights::{Refusal, Want};
+use seamline_device::{Basket, Device, Dot, Need, Refused};
 
 use crate::books::Terms;
-use crate::{Customer, Error, GateList, Line, Money, Name, Purchase, SaleName};
+use crate::{Customer, Drawer, Error, GateList, Line, Money, Name, Purchase, SaleName, Unlimited};
+
+pub(crate) const LINES_MAX: usize = 256;
+/// Each day is a row in the sale's group.
+pub(crate) const DAYS_MAX: usize = 32;
+const ITEM_BYTES_MAX: usize = 128;
 
 /// Units of one item, at a price.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -15,8 +21,12 @@ pub struct Offer {
     pub need: Need,
     /// The price of each.
     pub price: Money,
-    /// Whether they let their holder in at the gates. By default seats do, and counted items do not.
+    /// Whether they let their holder in at the gates. By default seats and lines with days do, and the rest do not.
     pub admits: Option<bool>,
+    /// The days on which they admit. By default, the day of the sale's gate list.
+    pub days: Vec<Name>,
+    /// Whether the item has no stock limit. It then needs no rights and no entry in the catalog.
+    pub is_unlimited: bool,
 }
 
 /// A basket to sell. It has one outcome, even if its items belong to several seams.
@@ -34,6 +44,21 @@ pub struct Sale {
     pub wait: Option<Duration>,
     /// Whether to save it as pending, instead of refusing it, if no seam can be asked.
     pub may_pend: bool,
+    /// The cashier and the tender.
+    pub drawer: Drawer,
+}
+
+/// What to give back of an order. By default, all that is valid.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Refund {
+    /// Only these lines.
+    pub lines: Vec<Name>,
+    /// Only these places, such as one ticket of four.
+    pub places: Option<Vec<u64>>,
+    /// The cashier and the tender.
+    pub drawer: Drawer,
+    /// The trading day on which it is paid, if not that of the sale.
+    pub day: Option<Name>,
 }
 
 /// The exchange of one line for another.
@@ -47,6 +72,10 @@ pub struct Upgrade {
     pub new_line: Option<Name>,
     /// As in [`Sale::wait`].
     pub wait: Option<Duration>,
+    /// The cashier and the tender.
+    pub drawer: Drawer,
+    /// As in [`Refund::day`].
+    pub day: Option<Name>,
 }
 
 /// The answer at the till.
@@ -63,14 +92,17 @@ pub enum Answer {
 
 /// What one group did to a sale.
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Receipt {
-    /// The sale's whole name, for its barcode.
+    /// The sale's whole name.
     pub sale: SaleName,
+    /// Where and when it admits.
+    pub gate: GateList,
     /// The group.
     pub group: Dot,
     /// The lines that it sold.
     pub sold: Vec<Line<Purchase>>,
-    /// The lines that it ended.
+    /// The lines that it ended, each with just the places and units that it did.
     pub ended: Vec<Line<Purchase>>,
 }
 
@@ -86,16 +118,39 @@ pub enum Settled {
 impl Offer {
     /// Seats, which admit, or a counted item such as a T-shirt, which does not.
     pub fn new(need: Need, price: Money) -> Self {
-        Self { need, price, admits: None }
+        Self { need, price, admits: None, days: Vec::new(), is_unlimited: false }
     }
 
     /// A counted item that admits, such as a day pass.
     pub fn pass(need: Need, price: Money) -> Self {
-        Self { need, price, admits: Some(true) }
+        Self { admits: Some(true), ..Self::new(need, price) }
+    }
+
+    /// Admitting on each of these days.
+    pub fn on(self, days: impl IntoIterator<Item = Name>) -> Self {
+        Self { days: days.into_iter().collect(), ..self }
+    }
+
+    /// With no stock limit, as for a pint of beer.
+    pub fn unlimited(self) -> Self {
+        Self { is_unlimited: true, ..self }
     }
 
     pub(crate) fn terms(&self) -> Terms {
-        Terms { price: self.price, admits: self.admits }
+        let Need { scope, item, want } = &self.need;
+        let unlimited =
+            self.is_unlimited.then(|| Unlimited { scope: *scope, item: item.clone(), count: want.count() });
+        Terms { price: self.price, admits: self.admits, days: self.days.clone(), unlimited }
+    }
+
+    /// No seam sees a line with no stock limit, so the till makes the checks that one would.
+    fn check_unlimited(&self, device: &Device) -> Result<(), Error> {
+        let Need { scope, item, want } = &self.need;
+        if !matches!(want, Want::Count(1..)) || !(1..=ITEM_BYTES_MAX).contains(&item.len()) {
+            return Err(Error::Unlimited);
+        }
+        let may_sell = device.topology()?.permit(device.identity()).may_sell(*scope, item);
+        if may_sell { Ok(()) } else { Err(Error::MayNotSell(*scope, item.clone())) }
     }
 }
 
@@ -103,7 +158,15 @@ impl Sale {
     /// A sale for its own site and day, to nobody in particular, that is never left pending.
     pub fn new(name: SaleName, lines: impl IntoIterator<Item = Offer>) -> Self {
         let (gate, lines) = (GateList::of(&name), lines.into_iter().collect());
-        Self { name, lines, gate, customer: Customer::new(), wait: None, may_pend: false }
+        Self {
+            name,
+            lines,
+            gate,
+            customer: Customer::new(),
+            wait: None,
+            may_pend: false,
+            drawer: Drawer::default(),
+        }
     }
 }
 
@@ -115,9 +178,9 @@ impl Receipt {
     }
 }
 
-/// The rights that some offers need, if their prices make sense.
-pub(crate) fn basket(offers: &[Offer], wait: Option<Duration>) -> Result<Basket, Error> {
-    if offers.is_empty() {
+/// The rights that some offers need, if they make sense.
+pub(crate) fn basket(device: &Device, offers: &[Offer], wait: Option<Duration>) -> Result<Basket, Error> {
+    if !(1..=LINES_MAX).contains(&offers.len()) {
         return Err(Error::NoLines);
     }
     let is_priced =
@@ -125,6 +188,12 @@ pub(crate) fn basket(offers: &[Offer], wait: Option<Duration>) -> Result<Basket,
     if !offers.iter().all(is_priced) {
         return Err(Error::Price);
     }
-    let basket = Basket::new(offers.iter().map(|offer| offer.need.clone()));
+    let days: BTreeSet<_> = offers.iter().flat_map(|offer| &offer.days).collect();
+    if days.len() > DAYS_MAX || offers.iter().any(|offer| offer.days.len() > DAYS_MAX) {
+        return Err(Error::TooManyDays);
+    }
+    offers.iter().filter(|offer| offer.is_unlimited).try_for_each(|offer| offer.check_unlimited(device))?;
+    let limited = offers.iter().filter(|offer| !offer.is_unlimited);
+    let basket = Basket::new(limited.map(|offer| offer.need.clone()));
     Ok(Basket { wait: wait.unwrap_or(basket.wait), ..basket })
 }

@@ -11,13 +11,14 @@ use std::time::Duration;
 use seamline_core::{InvalidGroup, Shape, codec};
 use seamline_device::{Device, Dot, Identity, Outcome, Pending, Refused, Spends, Transaction, View};
 
-use crate::books::write::Writer;
+use crate::books::row::{self, Nested};
+use crate::books::write::{Exchange, Writer, stamp, write_note};
 use crate::books::{Book, CUSTOMER_BYTES_MAX, Intent, Slot, parse};
-use crate::open::valid_lines;
+use crate::open::{valid_lines, valid_places};
 use crate::sale::basket;
 use crate::{
-    Answer, Error, GateList, Line, Name, Offer, OpenOrder, Order, Receipt, Sale, SaleName, Sample, Settled,
-    Upgrade,
+    Answer, Code, Error, GateList, Line, Name, OpenOrder, Order, Purchase, Receipt, Refund, Sale, SaleName,
+    Sample, Settled, State, Takings, Ticket, Upgrade, code,
 };
 
 /// How fresh a till needs its neighbours' orders to be. No customer is back for a refund sooner than this.
@@ -54,37 +55,77 @@ impl Till {
         sale: Sale,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
     ) -> Result<Answer, Error> {
-        let (basket, may_pend) = (basket(&sale.lines, sale.wait)?, sale.may_pend);
+        let (basket, may_pend) = (basket(&self.device, &sale.lines, sale.wait)?, sale.may_pend);
+        sale.drawer.check()?;
         if codec::encoded_len(&sale.customer) > CUSTOMER_BYTES_MAX {
             return Err(Error::CustomerTooLarge);
         }
         let _under_way = self.begin(&sale.name.unstamped(), &sale.gate)?;
-        let author = self.device.identity();
-        let intent = sale.into_intent(&Name::stamp(author.device, self.device.writer()));
+        let intent = sale.into_intent(&Name::stamp(self.device.identity().device, self.device.writer()));
         let write = |transaction: &mut Transaction<'_>, spends: Option<Spends>| {
-            // The view cannot tell a retry from a new sale, unless the stall is watched and stays so.
-            transaction.memo(&Book::Orders.shape(&intent.sale).prefix);
-            match spends {
-                Some(spends) => {
-                    let receipt = confirm(transaction, author, &intent, spends)?;
-                    also(transaction, &receipt)?;
-                    Ok::<_, Error>(receipt)
-                }
-                None => Ok(Receipt {
-                    sale: intent.sale.clone(),
-                    group: transaction.dot(),
-                    sold: Vec::new(),
-                    ended: Vec::new(),
-                }),
-            }
+            let Some(spends) = spends else {
+                transaction.memo(&memo_name(&intent.sale));
+                let (sale, gate, group) = (intent.sale.clone(), intent.gate.clone(), transaction.dot());
+                return Ok(Receipt { sale, gate, group, sold: Vec::new(), ended: Vec::new() });
+            };
+            let receipt = self.confirm(transaction, &intent, spends)?;
+            also(transaction, &receipt)?;
+            Ok::<_, Error>(receipt)
         };
         let outcome = if may_pend {
             let (_, key) = Book::Orders.place(&intent.sale, &Slot::Pending);
-            self.device.spend_or_defer(basket, &key, codec::encode(&intent), write).await?
+            self.device.spend_or_defer(basket, &key, row::encode(&intent), write).await?
         } else {
             self.device.spend(basket, |transaction, spends| write(transaction, Some(spends))).await?
         };
-        Ok(answer(outcome))
+        Ok(match answer(outcome) {
+            Answer::Refused(refused) => {
+                // The basket had only the lines with a stock limit.
+                let mut limited =
+                    intent.lines.iter().enumerate().filter(|(_, terms)| terms.0.unlimited.is_none());
+                let need = limited.nth(refused.need).map_or(0, |(index, _)| index);
+                Answer::Refused(Refused { need, ..refused })
+            }
+            answer => answer,
+        })
+    }
+
+    /// Signs a code for each person whom a confirmed sale or upgrade admits. It needs no network.
+    ///
+    /// This is a step of its own so that no signature holds up the sale's upload.
+    pub async fn sign(&self, receipt: &Receipt) -> Result<Vec<Code>, Error> {
+        self.sign_lines(&receipt.sale, &receipt.gate, &receipt.sold).await
+    }
+
+    /// The same for all that is valid of an order, whichever till sold it. Earlier codes stay good, for the same people.
+    pub async fn reprint(&self, sale: &SaleName) -> Result<Vec<Code>, Error> {
+        let order = self.order(sale).await?;
+        if order.state != State::Confirmed {
+            return Err(Error::NotConfirmed(order.sale));
+        }
+        self.sign_lines(&order.sale, &order.gate, &order.lines).await
+    }
+
+    /// This till's own payments of a trading day, uploaded or not. It needs no network.
+    pub fn takings(&self, day: Name) -> Result<Takings, Error> {
+        Takings::of_till(&self.device, day)
+    }
+
+    /// An order's entry in each of its gate lists, which says who has come in. It needs a role that may read those, and a
+    /// server unless the device watches them.
+    pub async fn admissions(&self, order: &Order) -> Result<Vec<(GateList, Ticket)>, Error> {
+        let mut tickets = Vec::new();
+        for list in order.gate_lists() {
+            let Shape { scope, prefix } = Book::Gate(&list).shape(&order.sale);
+            let held =
+                |view: &View<'_>| view.holds(scope, &prefix).then(|| view.scan(scope, &prefix)).transpose();
+            let entries = match self.device.read(held)? {
+                Some(entries) => entries,
+                None => self.device.fetch(scope, &[], &[&prefix]).await?.entries,
+            };
+            tickets.extend(Ticket::read_all(&entries).next().transpose()?.map(|ticket| (list, ticket)));
+        }
+        Ok(tickets)
     }
 
     /// Records the answer to a pending transaction, if it is a sale. A till that leaves sales pending must, in
@@ -95,13 +136,11 @@ impl Till {
         pending: &Pending,
         answer: &Result<Spends, Refused>,
     ) -> Result<Option<Settled>, Error> {
-        let intent = codec::decode_front::<Intent>(&pending.intent).ok().map(|(intent, _)| intent);
+        let intent = row::decode::<Intent>(&pending.intent).ok();
         let is_ours = |intent: &Intent| Book::Orders.place(&intent.sale, &Slot::Pending).1 == pending.key;
         let Some(intent) = intent.filter(is_ours) else { return Ok(None) };
         Ok(Some(match answer {
-            Ok(spends) => {
-                Settled::Confirmed(confirm(transaction, self.device.identity(), &intent, spends.clone())?)
-            }
+            Ok(spends) => Settled::Confirmed(self.confirm(transaction, &intent, spends.clone())?),
             Err(refused) => Settled::Declined(intent.sale, refused.reason, transaction.dot()),
         }))
     }
@@ -124,23 +163,25 @@ impl Till {
         self.device.read(|view| order.read(view))
     }
 
-    /// Refunds some lines of an order, or with none named all that are valid. It needs no network.
-    pub async fn refund(&self, order: &OpenOrder, lines: &[Name]) -> Result<Receipt, Error> {
-        self.refund_with(order, lines, |_, _| Ok(())).await
+    /// Refunds all or part of an order. It needs no network.
+    pub async fn refund(&self, order: &OpenOrder, refund: &Refund) -> Result<Receipt, Error> {
+        self.refund_with(order, refund, |_, _| Ok(())).await
     }
 
     /// Like [`Self::refund`], with the app's own edits in the refund's group.
     pub async fn refund_with(
         &self,
         order: &OpenOrder,
-        lines: &[Name],
+        Refund { lines, places, drawer, day }: &Refund,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
     ) -> Result<Receipt, Error> {
+        drawer.check()?;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let order = order.read(transaction)?;
-            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate };
-            let receipt = books.exchange(valid_lines(&order, lines)?, Vec::new())?;
+            let order = &order.read(transaction)?;
+            let ended = valid_places(order, lines, places.as_deref())?;
+            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate, drawer };
+            let receipt = books.exchange(Exchange { order, ended, sold: None, day: day.as_ref() })?;
             also(transaction, &receipt)?;
             Ok::<_, Error>(receipt)
         });
@@ -149,8 +190,9 @@ impl Till {
 
     /// Ends one line and sells another in its place. If the new one cannot be had, the old one stays.
     pub async fn upgrade(&self, order: &OpenOrder, upgrade: Upgrade) -> Result<Answer, Error> {
-        let Upgrade { line, to, new_line, wait } = upgrade;
-        let basket = basket(slice::from_ref(&to), wait)?;
+        let Upgrade { line, to, new_line, wait, drawer, day } = upgrade;
+        drawer.check()?;
+        let basket = basket(&self.device, slice::from_ref(&to), wait)?;
         let read = |view: &View<'_>| {
             let order = order.read(view)?;
             match new_line.as_ref().map(Name::unstamped) {
@@ -160,17 +202,19 @@ impl Till {
                 _ => Ok(order),
             }
         };
-        let old = valid_lines(&self.device.read(read)?, line.as_slice())?.swap_remove(0).id;
+        let old = valid_lines(&self.device.read(read)?, line.as_slice())?[0].id.clone();
         let author = self.device.identity();
         let outcome = self.device.spend(basket, |transaction, spends| {
             // The order may have changed while the till waited for the rights.
-            let order = read(transaction)?;
-            let ended = valid_lines(&order, slice::from_ref(&old))?;
-            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate };
-            let stamp = books.stamp();
+            let order = &read(transaction)?;
+            let ended = valid_places(order, slice::from_ref(&old), None)?;
+            let stamp = stamp(author.device, transaction);
             let id = new_line.as_ref().map(|id| id.stamped(&stamp)).unwrap_or(stamp);
-            let sold = Line { id, ended: false, detail: to.terms().purchase(spends.concat(), Some(old)) };
-            Ok::<_, Error>(books.exchange(ended, vec![sold])?)
+            let purchase = to.terms().purchase(&mut spends.into_iter(), Some(old));
+            let sold = Some(Line::new(id, ended[0].0.places_of_upgrade(purchase.count()), purchase));
+            let mut books =
+                Writer { transaction, author, sale: &order.sale, gate: &order.gate, drawer: &drawer };
+            Ok::<_, Error>(books.exchange(Exchange { order, ended, sold, day: day.as_ref() })?)
         });
         Ok(answer(outcome.await?))
     }
@@ -179,22 +223,42 @@ impl Till {
     /// network nor the order.
     pub async fn note(&self, sale: &SaleName, id: &Name, text: &str) -> Result<Dot, Error> {
         let sale = if sale.id.is_stamped() { sale.clone() } else { self.open(sale).await?.sale().clone() };
-        let author = self.device.identity();
+        let author = self.device.identity().device;
         let commit = self.device.transact(|transaction| {
-            let group = transaction.dot();
-            let mut books = Writer { transaction, author, sale: &sale, gate: &GateList::of(&sale) };
-            books.note(id, text).map(|()| group)
+            write_note(transaction, author, &sale, id, text).map(|()| transaction.dot())
         });
         Ok(commit.await?.value)
     }
 
-    /// Drops all that this device keeps of a day's orders. It can then no longer tell which names were used.
+    /// Drops all that this device keeps of a day's orders and takings. It can then no longer tell which names were used.
     pub async fn forget_day(&self, day: Name) -> Result<(), Error> {
         let orders = Sample::day(self.device.home(), day).orders();
         for shape in self.device.shapes()?.iter().filter(|shape| orders.covers(shape.scope, &shape.prefix)) {
             self.device.unwatch(shape.scope, &shape.prefix)?;
         }
         Ok(self.device.forget_memos(&orders.prefix).await?)
+    }
+
+    fn confirm(
+        &self,
+        transaction: &mut Transaction<'_>,
+        intent: &Intent,
+        spends: Spends,
+    ) -> Result<Receipt, Error> {
+        let receipt = write_sale(transaction, self.device.identity(), intent, spends)?;
+        intent.drawer.remember(transaction, &memo_name(&intent.sale), receipt.total());
+        Ok(receipt)
+    }
+
+    async fn sign_lines(
+        &self,
+        sale: &SaleName,
+        gate: &GateList,
+        lines: &[Line<Purchase>],
+    ) -> Result<Vec<Code>, Error> {
+        // The view shows a group before it is saved. With no edits, this waits for all that it shows.
+        self.device.transact(|_| Ok::<_, Error>(())).await?;
+        code::sign(&self.device, sale, gate, lines)
     }
 
     /// Checks all that could keep a sale from being written later, since a pending one would then be declined.
@@ -237,24 +301,37 @@ impl Sale {
         spends: Spends,
     ) -> Result<Receipt, Error> {
         let intent = self.into_intent(&Name::stamp(till.device, transaction.dot().writer));
-        confirm(transaction, till, &intent, spends)
+        write_sale(transaction, till, &intent, spends)
     }
 
     fn into_intent(self, stamp: &Name) -> Intent {
-        let lines = self.lines.iter().map(Offer::terms).collect();
-        Intent { sale: self.name.stamped(stamp), gate: self.gate, customer: self.customer, lines }
+        let lines = self.lines.iter().map(|offer| Nested(offer.terms())).collect();
+        Intent {
+            sale: self.name.stamped(stamp),
+            gate: self.gate,
+            customer: self.customer,
+            lines,
+            drawer: self.drawer,
+        }
     }
 }
 
-fn confirm(
+fn write_sale(
     transaction: &mut Transaction<'_>,
     author: &Identity,
     intent: &Intent,
     spends: Spends,
 ) -> Result<Receipt, Error> {
-    let basket = intent.lines.iter().zip(spends).map(|(terms, spends)| terms.purchase(spends, None));
-    let mut books = Writer { transaction, author, sale: &intent.sale, gate: &intent.gate };
+    let mut spends = spends.into_iter();
+    let basket = intent.lines.iter().map(|Nested(terms)| terms.purchase(&mut spends, None));
+    let mut books =
+        Writer { transaction, author, sale: &intent.sale, gate: &intent.gate, drawer: &intent.drawer };
     Ok(books.sale(basket.collect(), intent.customer.clone())?)
+}
+
+/// Each sale leaves a memo, since the view cannot tell a retry from a new sale unless the stall is watched and stays so.
+fn memo_name(sale: &SaleName) -> String {
+    Book::Orders.shape(sale).prefix
 }
 
 fn answer(outcome: Outcome<Receipt>) -> Answer {

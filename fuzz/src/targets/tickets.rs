@@ -19,14 +19,27 @@ const ROWS: u8 = 1;
 
 fn seeds() -> Vec<Vec<u8>> {
     let (item, seats, units) = (String::from("hall"), vec![String::from("A1")], Units::from(0..1));
-    let purchase = Purchase { price: Money(500), spends: after_visit().2.sold, replaces: None, admits: true };
-    let order = (vec![&purchase], None::<GateList>, Customer::from([("name".into(), "Ada".into())]));
+    let purchase = Purchase {
+        price: Money(500),
+        spends: after_visit().2.sold,
+        replaces: None,
+        admits: true,
+        days: Vec::new(),
+        unlimited: None,
+    };
+    let order = (vec![encode(&purchase)], Customer::from([("name".into(), "Ada".into())]), None::<GateList>);
     let taken = Taken { scope: home(), item: item.clone(), units, seats: seats.clone() };
-    let payment =
-        (Money(500), "till", Some(home()), 0_u64, vec![("line", Money(500))], vec![("1", Money(-1))]);
+    let payment = (
+        Money(500),
+        "till",
+        0_u64,
+        ("Ada", "cash"),
+        vec![("1", Money(-1), Units::from(1..2))],
+        vec![("line", Money(500))],
+    );
     let rows = [
         ("order/day/stall/id~aaaaaa0bbbbbb/", encode(&order)),
-        ("order/day/stall/id~aaaaaa0bbbbbb/add/line", encode(&purchase)),
+        ("order/day/stall/id~aaaaaa0bbbbbb/add/line", encode(&(Units::from(1..2), &purchase))),
         ("order/day/stall/id~aaaaaa0bbbbbb/end/line/stamp", Vec::new()),
         ("order/day/stall/id~aaaaaa0bbbbbb/note/first", encode("a note")),
         ("order/day/stall/other~aaaaaa1bbbbbb/pending", vec![0; 4]),
@@ -65,10 +78,15 @@ fn read_books(entries: &[Entry]) {
     }
     for order in Order::read_all(entries).flatten() {
         for line in order.valid_lines() {
-            let _ = (line.detail.item(), line.detail.units(), line.detail.seats(), line.detail.cost());
+            let _ = (
+                line.detail.item(),
+                line.detail.units(),
+                line.detail.seats(),
+                line.part(&line.valid_places()).detail.cost(),
+            );
         }
     }
-    Ticket::read_all(entries).flatten().for_each(|ticket| _ = ticket.verdict());
+    Ticket::read_all(entries).flatten().for_each(|ticket| _ = (ticket.valid(), ticket.inside()));
     Account::read_all(entries)
         .flat_map(|(_, account)| account)
         .for_each(|account| _ = (account.balance(), account.overpaid()));

@@ -7,7 +7,7 @@ import pytest
 from conftest import DEADLINE, NO_NETWORK, token
 
 from seamline import Confirmed, Device, Forecast, Need, Pending, Refusal, Refused, Spent, Transaction, errors, tickets
-from seamline.tickets import Gate, Offer, OrderState, Till, Verdict
+from seamline.tickets import Bad, BadCode, Gate, Offer, OrderState, Scanned, Till, Verdict
 
 
 def test_a_seat_is_sold_once_until_it_is_refunded(device: Device, operator: Device, name: str) -> None:
@@ -71,7 +71,8 @@ def test_a_ticket_from_till_to_gate(device: Device, operator: Device, name: str)
 
     device.sync(DEADLINE)
     operator.sync(DEADLINE)
-    assert [gate.scan(sale), gate.scan(sale), gate.scan(f"{sale}0")] == [Verdict.ADMITTED, Verdict.DUPLICATE, None]
+    scans = [gate.scan_sale(other) for other in (sale, sale, f"{sale}0")]
+    assert [scan and scan.verdict for scan in scans] == [Verdict.ADMITTED, Verdict.DUPLICATE, None]
     assert till.refund(sale).total == -6000
     with pytest.raises(errors.OrderState):
         till.refund(sale)
@@ -81,7 +82,39 @@ def test_a_counted_item_admits_only_if_its_offer_says_so(device: Device, name: s
     till, gate, need = Till(device), Gate(device, name, DEADLINE), Need(scope="tour", item="t-shirt")
     for offer, verdict in (Offer(need=need, price=1), Verdict.VOID), (Offer(need=need, price=2, admits=True), Verdict.ADMITTED):
         sold = till.sell(f"north/{name}/box/{offer.price}", [offer], wait=DEADLINE)
-        assert isinstance(sold, tickets.Confirmed) and gate.scan(sold.receipt.sale) == verdict
+        assert isinstance(sold, tickets.Confirmed)
+        scanned = gate.scan_sale(sold.receipt.sale)
+        assert scanned and scanned.verdict == verdict
+
+
+def test_passes_sold_offline_admit_by_their_codes_and_are_in_the_takings(tmp_path: Path, device: Device, name: str) -> None:
+    gate, sale = Gate(device, name, DEADLINE), f"north/{name}/box/1"
+    passes = Offer(need=Need(scope="north", item="pass", count=4), price=50, days=[name, "later"], unlimited=True)
+    with Device(tmp_path / "dark", token=token()) as dark:
+        Till(dark).watch_orders(name, timeout=DEADLINE)
+    with Device(tmp_path / "dark", proxy=NO_NETWORK) as dark:
+        till = Till(dark)
+        sold = till.sell(sale, [passes], cashier="Ada", tender="cash")
+        assert isinstance(sold, tickets.Confirmed)
+        assert till.refund(sale, places=[4], cashier="Ada", tender="cash").total == -50
+        assert [code.place for code in till.reprint(sale)] == [1, 2, 3]
+        takings = till.takings(name)
+        assert [(sum.cashier, sum.tender, sum.taken, sum.paid_out) for sum in takings.sums] == [("Ada", "cash", 200, 50)]
+
+    code = sold.receipt.codes[0].text
+    scans = [gate.scan(code), gate.scan(code), gate.scan(code, exit=True), gate.scan(code)]
+    verdicts = [scan.verdict for scan in scans if isinstance(scan, Scanned) and scan.on_trust]
+    assert verdicts == [Verdict.ADMITTED, Verdict.DUPLICATE, Verdict.LEFT, Verdict.ADMITTED]
+    guess = gate.scan(sold.receipt.sale)
+    assert isinstance(guess, Bad) and guess.reason == BadCode.UNREADABLE
+
+    with Device(tmp_path / "dark") as dark:
+        dark.sync(DEADLINE)
+    deadline = time.monotonic() + DEADLINE
+    while Till(device).takings(name, site="north").total != takings.total:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert Till(device).admissions(sale)[name].inside == [1]
 
 
 def test_a_customer_finds_a_pending_sale_before_and_after_it_settles(tmp_path: Path, name: str) -> None:

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures::future::poll_immediate;
 use seamline_device::{Entry, Error, Fetched, Scope, Shape, Transaction};
-use seamline_tickets::{Gate, GateList, Name, Parts, Receipt, Sale, SaleName, Sample, Ticket};
+use seamline_tickets::{
+    Answer, Direction, Gate, GateList, Name, Parts, Receipt, Sale, SaleName, Sample, Takings, Ticket,
+};
 use serde_json::{Value, json};
 
 use super::{Commands, Reply, done, within};
 use crate::failure::{Code, Failure};
-use crate::request::{Audit, Refund, Sell, Upgrade, milliseconds};
+use crate::request::{Audit, Refund, Scan, Sell, Upgrade, drawer, milliseconds};
 use crate::show;
 
 impl Commands {
@@ -21,16 +23,28 @@ impl Commands {
         sell: Sell,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
-        let Sell { sale: name, lines, gate_site, gate_day, customer, wait_ms, pending } = sell;
+        let Sell {
+            sale: name,
+            lines,
+            gate_site,
+            gate_day,
+            customer,
+            wait_ms,
+            pending,
+            codes,
+            cashier,
+            tender,
+        } = sell;
         let sale = Sale {
             lines: lines.into_iter().map(|line| line.offer(self.device.home())).collect::<Result<_, _>>()?,
             gate: self.gate_list(gate_site, gate_day.unwrap_or_else(|| name.day.clone())),
             customer: customer.unwrap_or_default(),
             wait: wait_ms.map(milliseconds),
             may_pend: pending == Some(true),
+            drawer: drawer(cashier, tender),
             name,
         };
-        Ok(show::answer(self.till.sell_with(sale, also).await?))
+        Ok(self.answer(self.till.sell_with(sale, also).await?, codes).await)
     }
 
     /// Sells, and adds to a confirmation whether the sale had to wait for a grant.
@@ -56,16 +70,41 @@ impl Commands {
     /// `also` adds edits to the refund's group.
     pub async fn refund(
         &self,
-        Refund { sale, lines }: Refund,
+        Refund { sale, lines, places, cashier, tender, day }: Refund,
         timeout: Duration,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), Error>,
     ) -> Reply {
         let order = within(timeout, self.till.open(&sale)).await?;
-        Ok(show::refunded(&self.till.refund_with(&order, &lines.unwrap_or_default(), also).await?))
+        let refund = seamline_tickets::Refund {
+            lines: lines.unwrap_or_default(),
+            places,
+            drawer: drawer(cashier, tender),
+            day,
+        };
+        Ok(show::refunded(&self.till.refund_with(&order, &refund, also).await?))
     }
 
-    pub async fn order(&self, sale: &SaleName) -> Reply {
-        Ok(json!({ "order": show::order(self.till.order(sale).await?) }))
+    pub async fn order(&self, sale: &SaleName, with_admitted: bool) -> Reply {
+        let order = self.till.order(sale).await?;
+        let tickets = if with_admitted { Some(self.till.admissions(&order).await?) } else { None };
+        let mut order = show::order(order);
+        if let Some(tickets) = tickets {
+            let days = tickets.iter().map(|(list, ticket)| (list.day.as_str(), json!(ticket.admitted())));
+            order["admitted"] = days.collect();
+        }
+        Ok(json!({ "order": order }))
+    }
+
+    pub async fn codes(&self, sale: &SaleName) -> Reply {
+        Ok(json!({ "codes": show::list(self.till.reprint(sale).await?, show::code) }))
+    }
+
+    /// A site's, or with none named this till's own.
+    pub async fn takings(&self, day: Name, site: Option<Scope>) -> Reply {
+        Ok(show::takings(&match site {
+            Some(site) => Takings::of_site(&self.device, site, day).await?,
+            None => self.till.takings(day)?,
+        }))
     }
 
     pub async fn forget_day(&self, day: Name) -> Reply {
@@ -74,20 +113,42 @@ impl Commands {
 
     pub async fn upgrade(
         &self,
-        Upgrade { sale, line, to, new_line, wait_ms }: Upgrade,
+        Upgrade { sale, line, to, new_line, wait_ms, codes, cashier, tender, day }: Upgrade,
         timeout: Duration,
     ) -> Reply {
         let to = to.offer(self.device.home())?;
-        let upgrade = seamline_tickets::Upgrade { line, to, new_line, wait: wait_ms.map(milliseconds) };
+        let upgrade = seamline_tickets::Upgrade {
+            line,
+            to,
+            new_line,
+            wait: wait_ms.map(milliseconds),
+            drawer: drawer(cashier, tender),
+            day,
+        };
         let order = within(timeout, self.till.open(&sale)).await?;
-        Ok(show::answer(self.till.upgrade(&order, upgrade).await?))
+        Ok(self.answer(self.till.upgrade(&order, upgrade).await?, codes).await)
     }
 
-    pub async fn scan(&self, sale: SaleName, day: Option<Name>, id: Option<Name>) -> Reply {
-        let id = id.unwrap_or_else(Name::random);
-        Ok(match self.gate(&sale, day).scan(&sale, &id).await? {
-            Some((verdict, dot)) => json!({ "verdict": verdict, "group": show::group(dot), "scan": id }),
-            None => json!({ "verdict": "unknown" }),
+    pub async fn scan(&self, Scan { code, sale, count, day, scan, exit, items }: Scan) -> Reply {
+        let (id, items) = (scan.unwrap_or_else(Name::random), items.unwrap_or_default());
+        let direction = if exit == Some(true) { Direction::Out } else { Direction::In };
+        Ok(match (code, sale, day) {
+            (Some(code), None, Some(day)) if count.is_none() => {
+                match Gate::new(self.device.clone(), day).only(items).scan(&code, direction, &id).await? {
+                    Ok((scanned, pass)) => show::merged(show::scanned(scanned, &id), show::pass(pass)),
+                    Err(bad) => json!({ "verdict": "refused", "reason": bad, "message": bad.to_string() }),
+                }
+            }
+            (None, Some(sale), day) => {
+                let scanned =
+                    self.gate(&sale, day).only(items).scan_sale(&sale, count, direction, &id).await?;
+                scanned.map_or_else(|| json!({ "verdict": "unknown" }), |scanned| show::scanned(scanned, &id))
+            }
+            _ => {
+                return Err(Failure::bad_request(
+                    "give either a `code` and the gate's `day`, or a `sale` and perhaps a `count`",
+                ));
+            }
         })
     }
 
@@ -132,6 +193,18 @@ impl Commands {
             (None, None) => Ok(Sample::day(self.scope(site), day)),
             (None, Some(_)) => Err(Failure::bad_request("an id_prefix needs a stall")),
         }
+    }
+
+    /// A sale that is confirmed is answered so, even if its codes cannot be signed.
+    async fn answer(&self, answer: Answer, with_codes: Option<bool>) -> Value {
+        let more = match &answer {
+            Answer::Confirmed(receipt) if with_codes == Some(true) => match self.till.sign(receipt).await {
+                Ok(codes) => json!({ "codes": show::list(codes, show::code) }),
+                Err(error) => json!({ "codes_error": Failure::from(error) }),
+            },
+            _ => Value::Null,
+        };
+        show::merged(show::answer(answer), more)
     }
 
     fn gate(&self, sale: &SaleName, day: Option<Name>) -> Gate {

@@ -92,9 +92,13 @@ impl Dialogue {
             Op::Sell(sell) => commands.sell_noting_claim(sell).await,
             Op::Refund(refund) => commands.refund(refund, timeout, |_, _| Ok(())).await,
             Op::Upgrade(upgrade) => commands.upgrade(upgrade, timeout).await,
-            Op::Scan { sale, day, scan } => commands.scan(sale, day, scan).await,
+            Op::Scan(scan) => commands.scan(scan).await,
+            Op::Codes { sale } => within(timeout, commands.codes(&sale)).await,
+            Op::Takings { day, site } => within(timeout, commands.takings(day, site)).await,
             Op::Note { sale, text, note } => commands.note(sale, text, note).await,
-            Op::Order { sale } => within(timeout, commands.order(&sale)).await,
+            Op::Order { sale, admitted } => {
+                within(timeout, commands.order(&sale, admitted == Some(true))).await
+            }
             Op::ForgetDay { day } => commands.forget_day(day).await,
             Op::WatchGate { day, events, initial } => {
                 self.watch(id, Subject::Gate(commands.gate_list(None, day)), events, initial).await

@@ -1,6 +1,6 @@
 //! Acts: the edits that devices were asked for, and what they answered.
 
-use super::{Change, Changes, Name, SaleId};
+use super::{Change, Changes, Name, SaleId, Units};
 use crate::record::DeviceNumber;
 use crate::record::reader::Moment;
 
@@ -57,8 +57,8 @@ pub struct Saved {
     pub told: Moment,
     pub group: Group,
     pub changes: Changes,
-    /// Whether it is a scan that let its holder in.
-    pub admitted: bool,
+    /// If it is a scan that let someone in, their places.
+    pub admitted: Option<Box<Units>>,
     /// The last saved act that was on the device's disk when this one was written.
     pub previous: Option<ActId>,
     pub fate: Fate,
@@ -84,6 +84,12 @@ pub enum Fate {
 }
 
 impl Act {
+    /// Whether both are scans that let in one person.
+    pub fn admitted_the_same_as(&self, other: &Self) -> bool {
+        let [one, other] = [self, other].map(|act| act.saved().and_then(|saved| saved.admitted.as_ref()));
+        one.zip(other).is_some_and(|(one, other)| !one.is_disjoint(other))
+    }
+
     pub fn saved(&self) -> Option<&Saved> {
         match &self.outcome {
             Outcome::Saved(saved) => Some(saved),

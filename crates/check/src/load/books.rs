@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::admissions::wrong_flags;
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
 use crate::history::SaleId;
@@ -62,6 +63,16 @@ impl Judge<'_> {
                 id,
                 &gate.sale,
                 Some(format!("a gate entry without the sale's own: {broken}")),
+            );
+        }
+        // Only a signed code can be scanned before its sale. The lab sells no upgrade to another day.
+        let is_early = !gate.lines.is_empty() || gate.scans.iter().any(|scan| !scan.on_trust);
+        if gate.listed == Some(false) && is_early {
+            return self.require(
+                Rule::CausalOrder,
+                id,
+                &gate.sale,
+                Some("a gate entry without the sale's own".to_owned()),
             );
         }
         let twice =
@@ -170,21 +181,4 @@ fn payments_add_up(ledger: &Ledger, payments: &[Payment]) -> bool {
         && credits.into_iter().eq(&ledger.ended)
         && repeated(payments, |payment| &payment.group).is_none()
         && i128::from(ledger.balance) == payments.iter().map(|payment| i128::from(payment.amount)).sum()
-}
-
-fn wrong_flags(gate: &Gate) -> Option<String> {
-    let is_valid = gate.lines.iter().any(|line| !line.ended && line.admits != Some(false));
-    // The documents leave open whether a scan that was turned away as void counts as the first.
-    let any_void = gate.scans.iter().any(|scan| scan.verdict == "void");
-    let unflagged: Vec<_> =
-        gate.scans.iter().filter(|scan| !scan.flagged && scan.verdict != "void").collect();
-    let flaw = match unflagged[..] {
-        [] if is_valid && !any_void => "its first scan flagged, though it is valid",
-        [] => return None,
-        [_] if !is_valid => "an admission that is not flagged, though no line is valid",
-        [only] if only.verdict != "admitted" && !any_void => "a duplicate scan that is not flagged",
-        [_] => return None,
-        _ => "a second scan that is not flagged",
-    };
-    Some(format!("{flaw}: {:?}", gate.scans))
 }

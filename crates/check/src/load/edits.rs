@@ -4,7 +4,7 @@ use super::{Loader, Origin};
 use crate::Rule;
 use crate::findings::{Subject, because};
 use crate::history::{
-    Act, ActId, Change, Changes, Deed, Fact, Fate, Goods, Group, Outcome, SaleId, Saved, SoldLine,
+    Act, ActId, Change, Changes, Deed, Fact, Fate, Goods, Group, Outcome, SaleId, Saved, SoldLine, Units,
     unit_count, units,
 };
 use crate::record::Line;
@@ -139,7 +139,8 @@ impl Loader {
                 self.agree(Fact { sale, change: added }, (&line.item, unit_count(&units(&line.units))), told);
             }
         }
-        let admitted = written.verdict.as_deref() == Some("admitted");
+        let places = || written.places.as_ref().map_or_else(|| Units::from_iter([0..=u64::MAX]), units);
+        let admitted = (written.verdict.as_deref() == Some("admitted")).then(|| Box::new(places()));
         Outcome::Saved(Saved {
             told,
             group,

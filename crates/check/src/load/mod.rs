@@ -3,6 +3,7 @@
 //! Rules that need only one line of the record, such as the agreement of a sale's four parts, are applied
 //! here, so that the line need not be kept.
 
+mod admissions;
 mod books;
 mod counters;
 mod edits;

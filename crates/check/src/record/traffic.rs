@@ -171,6 +171,8 @@ pub struct Written {
     pub lines: Vec<LineOrId>,
     pub ended: Option<OneOrMany>,
     pub verdict: Option<String>,
+    /// Whom a scan was of. Builds that admit a whole sale at once do not say.
+    pub places: Option<Ranges>,
     pub scan: Option<String>,
     pub note: Option<String>,
 }
@@ -281,6 +283,7 @@ pub struct Payment {
 pub struct Gate {
     pub broken: Option<String>,
     pub sale: String,
+    pub listed: Option<bool>,
     pub lines: Vec<BookLine>,
     pub scans: Vec<Scan>,
 }
@@ -299,6 +302,8 @@ pub struct BookLine {
     pub price: i64,
     pub admits: Option<bool>,
     pub ended: bool,
+    pub places: Ranges,
+    pub ended_places: Ranges,
 }
 
 #[derive(Debug, Deserialize)]
@@ -306,6 +311,11 @@ pub struct Scan {
     pub scan: String,
     pub verdict: String,
     pub flagged: bool,
+    pub places: Option<Ranges>,
+    #[serde(default)]
+    pub on_trust: bool,
+    #[serde(default)]
+    pub unbacked: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -215,9 +215,8 @@ impl<'a> Viewer<'a> {
                     (Rule::MonotonicViews, !refused, "did not know a ticket that it had shown")
                 }
                 (Deed::Scan { .. }, Change::Scanned(_)) => {
-                    let admits = |act: &Act| act.saved().is_some_and(|saved| saved.admitted);
-                    let again = admits(act) && history.authors(fact).any(admits);
-                    (Rule::SecondScansFlagged, !again, "admitted a ticket that it had shown as admitted")
+                    let again = history.authors(fact).any(|earlier| act.admitted_the_same_as(earlier));
+                    (Rule::SecondScansFlagged, !again, "admitted someone whom it had shown as admitted")
                 }
                 _ => continue,
             };

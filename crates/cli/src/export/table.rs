@@ -37,14 +37,18 @@ impl Table {
                 "seats",
                 "price",
                 "admits",
+                "days",
+                "places",
                 "ended",
+                "ended_places",
                 "customer",
                 "notes",
                 "broken",
             ],
-            Self::Ledger => {
-                &["sale", "amount", "till", "site", "clock_ms", "group", "added", "ended", "broken"]
-            }
+            Self::Ledger => &[
+                "sale", "amount", "till", "site", "day", "cashier", "tender", "clock_ms", "group", "added",
+                "ended", "broken",
+            ],
         }
     }
 

@@ -37,7 +37,21 @@ const READ_TIME: Duration = Duration::from_secs(10);
 const WAIT_MS_MAX: u32 = 20_000;
 
 type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
+type SalePath = Result<Path<(Scope, Name, Name, Name)>, PathRejection>;
 type Answer = Result<Json<Value>, Problem>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderQuery {
+    admitted: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TakingsQuery {
+    site: Option<Scope>,
+    day: Name,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,11 +68,13 @@ struct RowsQuery {
     after: Option<String>,
 }
 
-fn routes() -> [Route; 7] {
+fn routes() -> [Route; 9] {
     [
         route(Method::POST, "/v1/sales", sell),
         route(Method::POST, "/v1/refunds", refund),
         route(Method::GET, "/v1/orders/{site}/{day}/{stall}/{id}", order),
+        route(Method::GET, "/v1/orders/{site}/{day}/{stall}/{id}/codes", codes),
+        route(Method::GET, "/v1/takings", takings),
         route(Method::GET, "/v1/stock", stock),
         route(Method::GET, "/v1/rows", rows),
         route(Method::GET, "/v1/changes", changes::stream),
@@ -101,6 +117,10 @@ async fn sell(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<R
     if sell.pending == Some(true) {
         return Err(Problem::bad_request("the gateway leaves no sale pending: retry the request instead"));
     }
+    // A sale's answer is written in its own group, before anything may be signed.
+    if sell.codes == Some(true) {
+        return Err(Problem::bad_request("get a sale's codes afterwards, from /v1/orders/SALE/codes"));
+    }
     if sell.wait_ms > Some(WAIT_MS_MAX) {
         return Err(Problem::bad_request(format!("wait_ms is at most {WAIT_MS_MAX}")));
     }
@@ -132,10 +152,24 @@ async fn refund(State(gateway): State<Arc<Gateway>>, request: Request) -> Result
 
 async fn order(
     State(gateway): State<Arc<Gateway>>,
-    path: Result<Path<(Scope, Name, Name, Name)>, PathRejection>,
+    path: SalePath,
+    query: Result<Query<OrderQuery>, QueryRejection>,
 ) -> Answer {
-    let Path((site, day, stall, id)) = path?;
-    Ok(Json(within(READ_TIME, gateway.commands.order(&SaleName { site, day, stall, id })).await?))
+    let (sale, Query(OrderQuery { admitted })) = (sale_name(path)?, query?);
+    Ok(Json(within(READ_TIME, gateway.commands.order(&sale, admitted == Some(true))).await?))
+}
+
+async fn codes(State(gateway): State<Arc<Gateway>>, path: SalePath) -> Answer {
+    Ok(Json(within(READ_TIME, gateway.commands.codes(&sale_name(path)?)).await?))
+}
+
+async fn takings(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<TakingsQuery>, QueryRejection>,
+) -> Answer {
+    let Query(TakingsQuery { site, day }) = query?;
+    let site = Some(gateway.commands.scope(site));
+    Ok(Json(within(READ_TIME, gateway.commands.takings(day, site)).await?))
 }
 
 async fn stock(
@@ -160,6 +194,11 @@ async fn rows(
 
 async fn status(State(gateway): State<Arc<Gateway>>) -> Answer {
     Ok(Json(gateway.commands.status()?))
+}
+
+fn sale_name(path: SalePath) -> Result<SaleName, Problem> {
+    let Path((site, day, stall, id)) = path?;
+    Ok(SaleName { site, day, stall, id })
 }
 
 /// Reads a request that must have an idempotency key.

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "the harness fails a test by panicking, as the tests do")]
 
+mod admission;
 mod bad_input;
 mod commands;
 mod console;
@@ -14,6 +15,7 @@ mod gateway_changes;
 mod harness;
 mod hostile;
 mod identity;
+mod on_site;
 mod placement;
 mod races;
 mod releasing;
@@ -26,5 +28,6 @@ mod salvage;
 mod selling;
 mod shipped_roles;
 mod strangers;
+mod takings;
 mod tampering;
 mod up;

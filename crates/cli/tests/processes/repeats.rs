@@ -1,6 +1,6 @@
 //! The same request made twice, and the same name chosen twice. Nothing is paid twice, and no sale takes another's place.
 
-use seamline_tickets::{Error, Till};
+use seamline_tickets::{Error, Refund, Till};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -73,12 +73,12 @@ async fn a_refund_that_a_broken_connection_held_up_is_not_paid_again() {
 
     let first = in_time("the order", open()).await;
     cluster.let_reach(&device, &[]);
-    till.refund(&first, &[]).await.unwrap();
+    till.refund(&first, &Refund::default()).await.unwrap();
     // Server 4 does not host `north`, so it forwards the read while the refund is still on its way there.
     cluster.let_reach(&device, &[4]);
     let second = in_time("the order again", open()).await;
     for order in [second, first] {
-        assert_eq!(till.refund(&order, &[]).await, Err(Error::Refunded(name.clone())));
+        assert_eq!(till.refund(&order, &Refund::default()).await, Err(Error::Refunded(name.clone())));
     }
 }
 

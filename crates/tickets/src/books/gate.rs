@@ -1,8 +1,11 @@
 //! The gate list: what to admit, and who has been.
 //!
-//! Gates that are out of contact can both admit one ticket, and nothing can prevent that. So a scan is never
-//! refused or overwritten. Every reader sorts the scans the same way, and flags all but the first admission.
+//! Gates that are out of contact can both admit one person, and nothing can prevent that. So a scan is never refused or
+//! overwritten. Every reader replays the scans in the same order, and flags an admission of someone who was inside.
+//!
+//! A scan of a signed code needs nothing else of its sale, so an entry may have only scans until the sale arrives.
 
+use seamline_core::{DeviceId, Units};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -10,11 +13,13 @@ use super::pages::Page;
 use super::{Broken, Line, Slot};
 use crate::{Name, SaleName};
 
-/// A sale, as a gate sees it.
+/// A sale, as the gates of one day see it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Ticket {
     /// Its name.
     pub sale: SaleName,
+    /// Whether its basket is on this list. If not, the sale has yet to arrive, or only an upgrade is for this day.
+    pub listed: bool,
     /// Its lines, ended ones included.
     pub lines: Vec<Line<Admission>>,
     /// Its scans, the earliest first.
@@ -30,7 +35,7 @@ pub struct Admission {
     pub count: u64,
     /// For seats, their labels.
     pub seats: Vec<String>,
-    /// Whether it lets its holder in. A T-shirt is on the list, but does not.
+    /// Whether it lets its holders in on this list's day. A T-shirt is on the list, but does not.
     pub admits: bool,
 }
 
@@ -43,31 +48,53 @@ pub struct Scan {
     pub stamped_id: Name,
     /// What its gate said at the time.
     pub verdict: Verdict,
-    /// Whether staff should look into it: it is not the first admission, or no line admits any more.
+    /// Whom it said that of.
+    pub places: Units,
+    /// Set if its gate did not have the line, and went by a till's signature.
+    pub trust: Option<Trust>,
+    /// Whether it went by a signature, and the list still has no such line.
+    pub unbacked: bool,
+    /// Whether it was a try to come in by someone who was inside already.
+    pub repeats: bool,
+    /// Whether staff should look into it: it repeats, or the ticket is void, if only since.
     pub flagged: bool,
 }
 
-/// What a gate says of a ticket on its list.
+/// What a signed code said, which its gate could not check against the list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    /// The till that signed it.
+    pub signer: DeviceId,
+    /// The line.
+    pub line: Name,
+    /// The item.
+    pub item: String,
+}
+
+/// What a gate says of a genuine ticket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     /// Come in.
     Admitted,
-    /// It has been admitted before.
+    /// Its holder is inside already.
     Duplicate,
-    /// No valid line admits: it was refunded, or is a receipt for something else.
+    /// No valid line admits: it was refunded or upgraded, or is a receipt for something else.
     Void,
+    /// Its holder has gone out, and may come in again.
+    Left,
+    /// It is valid, but this gate admits only to other items.
+    WrongItem,
 }
 
-/// The fields are in the order by which scans are sorted.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ScanRow {
-    /// How many scans its gate could see. A scan that saw another also saw all that the other did, so it
-    /// sorts later however wrong the clocks are.
-    pub scans_seen: usize,
-    /// The gate's clock, since 1970.
+    /// The gate's clock since 1970, or just after the last scan that it could see if that is later. So a scan sorts
+    /// after all that it saw, however wrong the clocks are.
     pub clock_ms: u64,
+    pub places: Units,
     pub verdict: Verdict,
+    pub trust: Option<Trust>,
 }
 
 impl Ticket {
@@ -77,34 +104,89 @@ impl Ticket {
     }
 
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
-        let lines = page.lines(page.head()?)?;
-        let mut rows: Vec<(ScanRow, Name)> =
-            page.readable(Slot::Scan).into_iter().map(|(id, row)| (row, id)).collect();
-        rows.sort();
-        let is_valid = admits(&lines);
-        let admission =
-            rows.iter().position(|(row, _)| row.verdict == Verdict::Admitted).filter(|_| is_valid);
-        let scan = |(index, (row, id)): (usize, (ScanRow, Name))| Scan {
-            id: id.unstamped(),
-            stamped_id: id,
-            verdict: row.verdict,
-            flagged: admission != Some(index),
-        };
-        Ok(Self { sale: page.sale, lines, scans: rows.into_iter().enumerate().map(scan).collect() })
+        let basket: Vec<Admission> = page.get(&Slot::Sale)?.unwrap_or_default();
+        let lines = page.lines(basket.into_iter().map(|admission| (admission.count, admission)))?;
+        let (listed, scans) = (page.has(&Slot::Sale), replay(&page, &lines));
+        let needs_a_line = page.has_endings() || scans.iter().any(|scan| scan.trust.is_none());
+        if !listed && lines.is_empty() && needs_a_line {
+            return Err(page.headless());
+        }
+        Ok(Self { sale: page.sale, listed, lines, scans })
     }
 
-    /// What a gate that saw this would say to one more scan.
-    pub fn verdict(&self) -> Verdict {
-        if !admits(&self.lines) {
-            Verdict::Void
-        } else if self.scans.iter().any(|scan| scan.verdict == Verdict::Admitted) {
-            Verdict::Duplicate
-        } else {
-            Verdict::Admitted
+    /// The places that may come in.
+    pub fn valid(&self) -> Units {
+        valid(self.lines.iter())
+    }
+
+    /// The places that have come in, whether or not they have gone out since.
+    pub fn admitted(&self) -> Units {
+        let admissions = self.scans.iter().filter(|scan| scan.verdict == Verdict::Admitted);
+        admissions.flat_map(|scan| scan.places.ranges()).collect()
+    }
+
+    /// The places that have come in, and not gone out since.
+    pub fn inside(&self) -> Units {
+        self.scans.iter().fold(Units::default(), |inside, scan| scan.verdict.moves(&scan.places, inside))
+    }
+}
+
+impl Scan {
+    /// One ticket's scans, from their rows alone. Without the lines, all that went by a signature are `unbacked`.
+    pub fn read_all(entries: &[Entry]) -> Vec<Self> {
+        Page::collect(entries).values().flat_map(|page| replay(page, &[])).collect()
+    }
+}
+
+impl ScanRow {
+    /// The latest clock among some rows of one ticket.
+    pub fn latest_ms(entries: &[Entry]) -> u64 {
+        let pages = Page::collect(entries);
+        let rows = pages.values().flat_map(|page| page.readable::<Self>(Slot::Scan).into_values());
+        rows.map(|row| row.clock_ms).max().unwrap_or(0)
+    }
+}
+
+impl Verdict {
+    /// Who is inside after this is said of some places.
+    fn moves(self, places: &Units, inside: Units) -> Units {
+        match self {
+            Self::Admitted => &inside | places,
+            Self::Left => &inside - places,
+            Self::Duplicate | Self::Void | Self::WrongItem => inside,
         }
     }
 }
 
-fn admits(lines: &[Line<Admission>]) -> bool {
-    lines.iter().any(|line| line.detail.admits && !line.ended)
+impl Line<Admission> {
+    /// Whether it was sold as a code says, whether or not it has ended since.
+    pub(crate) fn backs(&self, item: &str, places: &Units) -> bool {
+        self.detail.admits && self.detail.item == item && places.is_subset(&self.places)
+    }
+}
+
+pub(crate) fn valid<'a>(lines: impl Iterator<Item = &'a Line<Admission>>) -> Units {
+    lines.filter(|line| line.detail.admits).fold(Units::default(), |all, line| &all | &line.valid_places())
+}
+
+fn replay(page: &Page, lines: &[Line<Admission>]) -> Vec<Scan> {
+    let mut rows: Vec<(Name, ScanRow)> = page.readable(Slot::Scan).into_iter().collect();
+    // The sort is stable, so ids break ties.
+    rows.sort_by_key(|(_, row)| row.clock_ms);
+    let (valid, mut inside) = (valid(lines.iter()), Units::default());
+    let scan = |(id, ScanRow { places, verdict, trust, .. }): (Name, ScanRow)| {
+        let unbacked = trust.as_ref().is_some_and(|Trust { line: id, item, .. }| {
+            !lines.iter().any(|line| line.id == *id && line.backs(item, &places))
+        });
+        let (repeats, is_void) = match verdict {
+            Verdict::Admitted => (!(&inside & &places).is_empty(), !unbacked && !places.is_subset(&valid)),
+            Verdict::Duplicate => (true, false),
+            Verdict::Void => (false, true),
+            Verdict::Left | Verdict::WrongItem => (false, false),
+        };
+        inside = verdict.moves(&places, std::mem::take(&mut inside));
+        let flagged = repeats || is_void;
+        Scan { id: id.unstamped(), stamped_id: id, verdict, places, trust, unbacked, repeats, flagged }
+    };
+    rows.into_iter().map(scan).collect()
 }

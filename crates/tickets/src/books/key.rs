@@ -13,15 +13,19 @@
 //! ```text
 //! add/<line>~<stamp>   end/<line>/<stamp>   pay/<stamp>   note/<id>~<stamp>   scan/<id>~<stamp>
 //! ```
+//!
+//! A payment for an order of another day or site also has a copy, at `ledger/<day>/~/<stamp>` in the paying till's site.
+//! So one prefix has all of a day's takings.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
-use seamline_core::{Scope, Shape};
+use seamline_core::{Bytes, DeviceId, Edit, Op, Scope, Shape, WriterId};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::name::STAMP_SIGN;
-use crate::{Name, SaleName};
+use crate::{Name, Purchase, SaleName};
 
 /// Who may come in at one site on one day.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +120,14 @@ impl GateList {
     /// The list that a sale is on unless it says otherwise.
     pub fn of(sale: &SaleName) -> Self {
         Self { site: sale.site, day: sale.day.clone() }
+    }
+
+    /// This list, and the site's lists for any other days on which these lines admit.
+    pub(crate) fn and_days_of<'a>(&self, lines: impl IntoIterator<Item = &'a Purchase>) -> Vec<Self> {
+        let days = lines.into_iter().flat_map(|line| &line.days).filter(|day| **day != self.day);
+        let others =
+            BTreeSet::from_iter(days).into_iter().map(|day| Self { site: self.site, day: day.clone() });
+        [self.clone()].into_iter().chain(others).collect()
     }
 
     /// All of its rows.
@@ -213,6 +225,21 @@ impl<'a> Book<'a> {
         let Shape { scope, prefix } = self.shape(sale);
         (scope, format!("{prefix}{slot}"))
     }
+
+    /// The edit that would enter a sale like this one, had that device made it.
+    pub fn entry_by(self, sale: &SaleName, device: DeviceId) -> Edit {
+        let (scope, key) = self.place(&sale.stamped(&Name::stamp(device, WriterId([0; 10]))), &Slot::Sale);
+        Edit { scope, key, op: Op::Write { replaces: Vec::new(), value: Bytes::new() } }
+    }
+}
+
+/// A key among a day's sales in a book, for a payment that is not one of them. No stall has that name.
+pub(super) fn outside_payment(book: &str, day: &Name, stamp: &Name) -> String {
+    format!("{book}/{day}/{STAMP_SIGN}/{stamp}")
+}
+
+pub(super) fn is_outside_payment(key: &str) -> bool {
+    key.split('/').nth(2).is_some_and(|stall| stall.chars().eq([STAMP_SIGN]))
 }
 
 /// Whose row this is, and which, in whatever book. None if ticketing did not write it.

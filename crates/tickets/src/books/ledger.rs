@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 
+use seamline_core::codec::Malformed;
 use seamline_core::{Dot, Scope};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
-use super::pages::Page;
-use super::{Broken, Slot};
-use crate::{Money, Name, SaleName};
+use super::key::{self, is_outside_payment};
+use super::pages::{Page, original};
+use super::{Broken, Ending, Slot, row};
+use crate::{Drawer, Money, Name, SaleName};
 
 /// A sale's entries in the ledger.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,23 +35,47 @@ pub struct Payment {
     pub till: String,
     /// The till's home.
     pub site: Scope,
+    /// The trading day whose takings it is in.
+    pub day: Name,
+    /// The cashier and the tender.
+    pub drawer: Drawer,
     /// The till's clock, since 1970.
     pub clock_ms: u64,
     /// The full charge for the line that an upgrade added.
     pub added: BTreeMap<Name, Money>,
-    /// The credit, a negative amount, for each line that it ended.
-    pub ended: BTreeMap<Name, Money>,
+    /// The credit, a negative amount, for each line that it ended, and how much of the line that was for.
+    pub ended: BTreeMap<Name, (Money, Ending)>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct PaymentRow {
+/// What a plain sale leaves empty comes last, where it takes no room.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PaymentRow {
     pub amount: Money,
     pub till: String,
+    pub clock_ms: u64,
+    pub drawer: Drawer,
+    pub ended: BTreeMap<Name, (Money, Ending)>,
+    pub added: BTreeMap<Name, Money>,
     /// None for the usual case: the sale's own site.
     pub site: Option<Scope>,
-    pub clock_ms: u64,
-    pub added: BTreeMap<Name, Money>,
-    pub ended: BTreeMap<Name, Money>,
+    /// None for the usual case: the sale's own day.
+    pub day: Option<Name>,
+}
+
+impl PaymentRow {
+    /// Whether it belongs to the takings of another site or day than its sale's.
+    pub fn is_outside(&self) -> bool {
+        self.site.is_some() || self.day.is_some()
+    }
+}
+
+/// The payment in a row of one site's and day's ledger, if it was made at that site on that day.
+pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<PaymentRow, Malformed>> {
+    let version = match key::parse(entry.scope, &entry.key) {
+        Some((sale, slot @ (Slot::Sale | Slot::Payment(_)))) => original(entry, &sale, &slot)?,
+        _ => entry.row.versions.first().filter(|_| is_outside_payment(&entry.key))?,
+    };
+    Some(row::decode(&version.value)).filter(|payment| !payment.as_ref().is_ok_and(PaymentRow::is_outside))
 }
 
 impl Account {
@@ -59,15 +85,18 @@ impl Account {
     }
 
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
-        let payment = |slot: Slot, PaymentRow { amount, till, site, clock_ms, added, ended }| Payment {
-            group: page.group(&slot),
-            amount,
-            till,
-            site: site.unwrap_or(page.sale.site),
-            clock_ms,
-            added,
-            ended,
-        };
+        let payment =
+            |slot: Slot, PaymentRow { amount, till, clock_ms, drawer, ended, added, site, day }| Payment {
+                group: page.group(&slot),
+                amount,
+                till,
+                site: site.unwrap_or(page.sale.site),
+                day: day.unwrap_or_else(|| page.sale.day.clone()),
+                drawer,
+                clock_ms,
+                added,
+                ended,
+            };
         let rows = page.all(Slot::Payment)?.into_iter();
         let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
         later.sort_by_key(|payment| (payment.clock_ms, payment.group));
@@ -89,14 +118,24 @@ impl Account {
         self.later.iter().flat_map(|payment| payment.added.clone()).collect()
     }
 
-    /// The credit that is due for each line that ended, however many tills gave it.
+    /// The credit that is due for what has ended of each line, however many tills gave it.
     pub fn ended(&self) -> BTreeMap<Name, Money> {
-        self.later.iter().flat_map(|payment| payment.ended.clone()).collect()
+        let mut due = BTreeMap::<Name, (Money, Ending)>::new();
+        for (line, (credit, ending)) in self.later.iter().flat_map(|payment| &payment.ended) {
+            let (all_credit, all) = due.entry(line.clone()).or_insert_with(|| (*credit, ending.clone()));
+            *all = all.and(ending);
+            match (ending.part(), all.part()) {
+                (None, _) => *all_credit = *credit,
+                (Some(part), Some(parts)) => *all_credit = credit.each_of(part.len()).times(parts.len()),
+                (Some(_), None) => {}
+            }
+        }
+        due.into_iter().map(|(line, (credit, _))| (line, credit)).collect()
     }
 
-    /// What the customer was credited beyond that, because a line was ended twice.
+    /// What the customer was credited beyond that, because a place was ended twice.
     pub fn overpaid(&self) -> Money {
-        let credited: Money = self.later.iter().flat_map(|payment| payment.ended.values().copied()).sum();
-        self.ended().into_values().sum::<Money>() - credited
+        let credits = self.later.iter().flat_map(|payment| payment.ended.values());
+        self.ended().into_values().sum::<Money>() - credits.map(|(credit, _)| *credit).sum()
     }
 }

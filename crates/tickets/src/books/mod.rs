@@ -4,25 +4,28 @@
 //! stamp of the device that did it, and a reader just collects the rows that exist. So no two groups write one key,
 //! and no merge has a loser.
 //!
-//! A reader ignores keys that it doesn't know, and whatever follows the fields that it does know. So a later release can
-//! add kinds of rows, and add fields at the *end* of a row.
+//! A reader ignores keys that it doesn't know, so a later release can add kinds of rows. `row` says how it can add fields.
 
 mod gate;
 mod key;
 mod ledger;
+mod line;
 mod news;
 mod order;
 mod pages;
 mod parts;
+pub(crate) mod row;
 pub(crate) mod write;
 
-pub(crate) use gate::ScanRow;
-pub use gate::{Admission, Scan, Ticket, Verdict};
+pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
+pub(crate) use gate::{ScanRow, valid};
 pub(crate) use key::{Book, Slot, parse};
 pub use key::{Books, GateList, Landmark, Sample};
 pub use ledger::{Account, Payment};
+pub(crate) use ledger::{PaymentRow, payment_of_day};
+pub use line::{Ending, Line};
 pub use news::News;
 pub(crate) use order::{CUSTOMER_BYTES_MAX, Intent, OrderRow, Terms};
-pub use order::{Customer, Order, Purchase, State};
-pub use pages::{Broken, Line};
+pub use order::{Customer, Order, Purchase, State, Unlimited};
+pub use pages::Broken;
 pub use parts::{Parts, Taken};

@@ -1,6 +1,7 @@
 //! The order book: who bought what. It alone has what a refund needs, so a till watches nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
 use seamline_core::rights::{Refusal, Spend};
 use seamline_core::{Scope, Units};
@@ -8,8 +9,9 @@ use seamline_device::{Entry, PendingRow, PendingState};
 use serde::{Deserialize, Serialize};
 
 use super::pages::Page;
+use super::row::Nested;
 use super::{Broken, GateList, Line, Slot};
-use crate::{Money, Name, SaleName};
+use crate::{Drawer, Money, Name, SaleName};
 
 /// Whatever the app records of the buyer, by field.
 pub type Customer = BTreeMap<String, String>;
@@ -52,19 +54,34 @@ pub struct Purchase {
     pub price: Money,
     /// The units, all of one item. There are several spends if they came from several grants.
     pub spends: Vec<Spend>,
+    /// Whether it lets its holders in at the gates.
+    pub admits: bool,
     /// For an upgrade, the line that it ended.
     pub replaces: Option<Name>,
-    /// Whether it lets its holder in at the gates.
-    pub admits: bool,
+    /// The days on which it admits. Empty for the usual case: the day of the sale's gate list.
+    pub days: Vec<Name>,
+    /// In place of the spends, for an item that has no stock limit.
+    pub unlimited: Option<Unlimited>,
+}
+
+/// So many of an item that has no stock limit.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unlimited {
+    /// The scope under which roles know the item.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// How many.
+    pub count: u64,
 }
 
 /// A confirmed sale's own row.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct OrderRow {
-    pub basket: Vec<Purchase>,
+    pub basket: Vec<Nested<Purchase>>,
+    pub customer: Customer,
     /// None for the usual case: the sale's own site and day.
     pub gate: Option<GateList>,
-    pub customer: Customer,
 }
 
 /// All of a sale but its units. A pending sale keeps this until it has them.
@@ -73,14 +90,17 @@ pub(crate) struct Intent {
     pub sale: SaleName,
     pub gate: GateList,
     pub customer: Customer,
-    pub lines: Vec<Terms>,
+    pub lines: Vec<Nested<Terms>>,
+    pub drawer: Drawer,
 }
 
 /// All of an offer but its units.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Terms {
     pub price: Money,
     pub admits: Option<bool>,
+    pub days: Vec<Name>,
+    pub unlimited: Option<Unlimited>,
 }
 
 impl Order {
@@ -102,6 +122,7 @@ impl Order {
             }
             Some(PendingRow { state: PendingState::Confirmed, .. }) | None => {
                 let OrderRow { basket, gate, customer } = page.head()?;
+                let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
                 (State::Confirmed, gate, customer, page.lines(basket)?)
             }
         };
@@ -110,7 +131,12 @@ impl Order {
         Ok(Self { sale: page.sale, state, gate, customer, lines, notes })
     }
 
-    /// The lines that have not ended.
+    /// The gate lists that it is on: its own, and one for each other day on which a line admits.
+    pub fn gate_lists(&self) -> Vec<GateList> {
+        self.gate.and_days_of(self.lines.iter().map(|line| &line.detail))
+    }
+
+    /// The lines that have not ended, or only in part.
     pub fn valid_lines(&self) -> impl Iterator<Item = &Line<Purchase>> {
         self.lines.iter().filter(|line| !line.ended)
     }
@@ -130,16 +156,60 @@ fn notes(page: &Page) -> BTreeMap<Name, String> {
 }
 
 impl Terms {
-    pub fn purchase(self, spends: Vec<Spend>, replaces: Option<Name>) -> Purchase {
-        let admits = self.admits.unwrap_or_else(|| spends.iter().any(|spend| !spend.seats.is_empty()));
-        Purchase { price: self.price, spends, replaces, admits }
+    /// `spends` has an entry for each line that has a stock limit, and this takes the next if it is one.
+    pub fn purchase(
+        &self,
+        spends: &mut impl Iterator<Item = Vec<Spend>>,
+        replaces: Option<Name>,
+    ) -> Purchase {
+        let Self { price, admits, days, unlimited } = self.clone();
+        let spends = if unlimited.is_some() { Vec::new() } else { spends.next().unwrap_or_default() };
+        let admits =
+            admits.unwrap_or_else(|| !days.is_empty() || spends.iter().any(|spend| !spend.seats.is_empty()));
+        Purchase { price, spends, admits, replaces, days, unlimited }
+    }
+}
+
+impl Line<Purchase> {
+    /// Some of its places as a line of their own, with just their units and seats.
+    pub fn part(&self, places: &Units) -> Self {
+        let (places, mut detail) = (places & &self.places, self.detail.clone());
+        if places != self.places {
+            // The nth place has the nth unit.
+            let (all, mut units) = (detail.units(), Units::default());
+            for run in places.ranges() {
+                let before = (&self.places & &Units::from(0..run.start)).len();
+                units = &units | &(&all.lowest(before + (run.end - run.start)) - &all.lowest(before));
+            }
+            for spend in &mut detail.spends {
+                let labelled = spend.units.iter().zip(spend.seats.drain(..));
+                let seats =
+                    labelled.filter(|(unit, _)| units.contains(*unit)).map(|(_, seat)| seat).collect();
+                spend.seats = seats;
+                spend.units = &spend.units & &units;
+            }
+            detail.spends.retain(|spend| !spend.units.is_empty());
+            detail.unlimited.iter_mut().for_each(|unlimited| unlimited.count = places.len());
+        }
+        Self::new(self.id.clone(), places, detail)
     }
 }
 
 impl Purchase {
-    /// The item, and the scope whose seam owns it.
+    /// The item, and the scope that owns it.
     pub fn item(&self) -> Option<(Scope, &str)> {
-        self.spends.first().map(|spend| (spend.grant.scope, spend.grant.item.as_str()))
+        let unlimited = self.unlimited.as_ref().map(|it| (it.scope, it.item.as_str()));
+        unlimited.or_else(|| self.spends.first().map(|spend| (spend.grant.scope, spend.grant.item.as_str())))
+    }
+
+    /// How many were bought.
+    pub fn count(&self) -> u64 {
+        self.unlimited.as_ref().map_or_else(|| self.units().len(), |unlimited| unlimited.count)
+    }
+
+    /// The days on which it admits, in a sale with this gate list.
+    pub fn days_at<'a>(&'a self, gate: &'a GateList) -> &'a [Name] {
+        if self.days.is_empty() { slice::from_ref(&gate.day) } else { &self.days }
     }
 
     /// The numbers of its units.
@@ -156,6 +226,6 @@ impl Purchase {
 
     /// What the line cost.
     pub fn cost(&self) -> Money {
-        self.price.times(self.units().len())
+        self.price.times(self.count())
     }
 }

@@ -1,24 +1,14 @@
 //! One sale's rows in one book, decoded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use seamline_core::{Dot, Version, codec};
+use seamline_core::{Dot, Version};
 use seamline_device::Entry;
 use serde::de::DeserializeOwned;
 
-use super::{Slot, key};
+use super::line::AddedRow;
+use super::{Ending, Line, Slot, key, row};
 use crate::{Name, SaleName};
-
-/// One line of a sale, with what one book says of it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Line<Detail> {
-    /// "1", "2" and so on for the basket. An upgrade's line has a stamp.
-    pub id: Name,
-    /// Whether it has been refunded or upgraded away.
-    pub ended: bool,
-    /// What the book says.
-    pub detail: Detail,
-}
 
 /// Rows that ticketing cannot have written, half a sale, or notes that were written without seeing the sale.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -53,13 +43,19 @@ impl Page {
 
     /// The sale's own row.
     pub fn head<T: DeserializeOwned>(&self) -> Result<T, Broken> {
-        let has_only_notes = self.slots.keys().all(|slot| matches!(slot, Slot::Note(_)));
-        let reason = if has_only_notes {
-            "only notes on it have arrived"
+        self.get(&Slot::Sale)?.ok_or_else(|| self.headless())
+    }
+
+    pub fn headless(&self) -> Broken {
+        if self.slots.keys().all(|slot| matches!(slot, Slot::Note(_))) {
+            self.broken("only notes on it have arrived")
         } else {
-            "it has later rows but not its own"
-        };
-        self.get(&Slot::Sale)?.ok_or_else(|| self.broken(reason))
+            self.broken("it has later rows but not its own")
+        }
+    }
+
+    pub fn has_endings(&self) -> bool {
+        self.slots.keys().any(|slot| slot.ended_line().is_some())
     }
 
     pub fn get<T: DeserializeOwned>(&self, slot: &Slot) -> Result<Option<T>, Broken> {
@@ -96,17 +92,31 @@ impl Page {
         })
     }
 
-    /// The basket's lines, then those that upgrades added.
-    pub fn lines<T: DeserializeOwned>(&self, basket: Vec<T>) -> Result<Vec<Line<T>>, Broken> {
-        let basket = basket.into_iter().enumerate().map(|(index, detail)| (Name::of_line(index), detail));
-        let ended: BTreeSet<_> = self.slots.keys().filter_map(Slot::ended_line).collect();
-        let line = |(id, detail): (Name, T)| Line { ended: ended.contains(&id), id, detail };
-        Ok(basket.chain(self.all(Slot::Added)?).map(line).collect())
+    /// The basket's lines, from the count of units and the detail of each, and then those that upgrades added.
+    pub fn lines<T: DeserializeOwned>(
+        &self,
+        basket: impl Iterator<Item = (u64, T)>,
+    ) -> Result<Vec<Line<T>>, Broken> {
+        let mut endings = BTreeMap::<_, Ending>::new();
+        for (slot, version) in &self.slots {
+            if let Some(line) = slot.ended_line() {
+                let ending = Ending::read(&version.value);
+                endings.entry(line).and_modify(|all| *all = all.and(&ending)).or_insert(ending);
+            }
+        }
+        let mut lines = Line::basket(basket);
+        let added = self.all::<AddedRow<T>>(Slot::Added)?.into_iter();
+        lines.extend(added.map(|(id, row)| Line::new(id, row.places, row.detail)));
+        for line in &mut lines {
+            if let Some(ending) = endings.get(&line.id) {
+                line.end(ending);
+            }
+        }
+        Ok(lines)
     }
 
-    /// Leaves out any fields that a later release has added.
     pub fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> Result<T, Broken> {
-        codec::decode_front(value).map(|(row, _)| row).map_err(|error| self.broken(&error.to_string()))
+        row::decode(value).map_err(|error| self.broken(&error.to_string()))
     }
 
     fn broken(&self, reason: &str) -> Broken {
@@ -116,7 +126,7 @@ impl Page {
 
 /// The version of a row that counts. If its device has written a sale's own row again in another run, that is the one
 /// by the run that stamped the sale.
-fn original<'a>(entry: &'a Entry, sale: &SaleName, slot: &Slot) -> Option<&'a Version> {
+pub(super) fn original<'a>(entry: &'a Entry, sale: &SaleName, slot: &Slot) -> Option<&'a Version> {
     let versions = &entry.row.versions;
     let is_contested = versions.len() > 1 && *slot == Slot::Sale;
     let by_seller =
@@ -126,7 +136,7 @@ fn original<'a>(entry: &'a Entry, sale: &SaleName, slot: &Slot) -> Option<&'a Ve
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::{Op, Row, WriterId};
+    use seamline_core::{Op, Row, WriterId, codec};
 
     use super::*;
     use crate::books::OrderRow;

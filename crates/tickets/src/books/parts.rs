@@ -17,10 +17,18 @@ pub struct Taken {
     pub scope: Scope,
     /// The item.
     pub item: String,
-    /// The numbers of the units.
+    /// The numbers of the units. None if the item has no stock limit.
     pub units: Units,
     /// For seats, their labels.
     pub seats: Vec<String>,
+}
+
+/// A sale's own row in the stock book.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct StockRow {
+    pub basket: Vec<Taken>,
+    /// The count of each line that has no stock limit, and so took no units, by its index.
+    pub unlimited: BTreeMap<usize, u64>,
 }
 
 /// What each book says of one sale. Each is read from its own rows alone, so half a sale would show.
@@ -49,11 +57,18 @@ impl Parts {
         let [mut orders, mut stock, mut ledger, mut gate] = books;
         let parts = |sale| Self {
             order: orders.remove(&sale).map(Order::read),
-            stock: stock.remove(&sale).map(|page| page.lines(page.head()?)),
+            stock: stock.remove(&sale).map(stock_lines),
             ledger: ledger.remove(&sale).map(Account::read),
             gate: gate.remove(&sale).map(Ticket::read),
             sale,
         };
         sales.into_iter().map(parts).collect()
     }
+}
+
+fn stock_lines(page: Page) -> Result<Vec<Line<Taken>>, Broken> {
+    let StockRow { basket, unlimited } = page.head()?;
+    let counted =
+        |(index, taken): (usize, Taken)| (unlimited.get(&index).copied().unwrap_or(taken.units.len()), taken);
+    page.lines(basket.into_iter().enumerate().map(counted))
 }

@@ -2,16 +2,18 @@
 //!
 //! Each write is to a key that ends in a fresh stamp, so none needs to read first, and none replaces anything.
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use seamline_core::codec;
+use seamline_core::{DeviceId, Units};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
-use super::ledger::PaymentRow;
-use super::{Admission, Book, GateList, Line, OrderRow, Purchase, ScanRow, Slot, Taken, Verdict};
-use crate::{Customer, Money, Name, Receipt, SaleName};
+use super::key::outside_payment;
+use super::line::{AddedRow, Ending};
+use super::parts::StockRow;
+use super::row::{self, Nested};
+use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, ScanRow, Slot, Taken};
+use crate::{Customer, Drawer, Money, Name, Receipt, SaleName};
 
 /// One sale's place in the books, open for writing.
 pub struct Writer<'a, 'view> {
@@ -19,90 +21,163 @@ pub struct Writer<'a, 'view> {
     pub author: &'a Identity,
     pub sale: &'a SaleName,
     pub gate: &'a GateList,
+    pub drawer: &'a Drawer,
+}
+
+/// A refund or an upgrade.
+pub struct Exchange<'a> {
+    pub order: &'a Order,
+    /// Lines of that order, each with the places to end.
+    pub ended: Vec<(&'a Line<Purchase>, Units)>,
+    pub sold: Option<Line<Purchase>>,
+    /// The trading day of the payment, if not the sale's.
+    pub day: Option<&'a Name>,
 }
 
 impl Writer<'_, '_> {
     /// Writes a confirmed sale.
     pub fn sale(&mut self, basket: Vec<Purchase>, customer: Customer) -> Result<Receipt, Error> {
-        let line = |(index, detail)| Line { id: Name::of_line(index), ended: false, detail };
-        let receipt = self.receipt(basket.iter().cloned().enumerate().map(line).collect(), Vec::new());
-        self.put(Book::Stock, &Slot::Sale, &Vec::from_iter(basket.iter().filter_map(taken)))?;
-        self.put(Book::Gate(self.gate), &Slot::Sale, &Vec::from_iter(basket.iter().filter_map(admission)))?;
+        let lines = Line::basket(basket.iter().map(|purchase| (purchase.count(), purchase.clone())));
+        let receipt = self.receipt(lines, Vec::new());
+        let unlimited = basket.iter().enumerate().filter(|(_, purchase)| purchase.unlimited.is_some());
+        let stock = StockRow {
+            basket: basket.iter().filter_map(taken).collect(),
+            unlimited: unlimited.map(|(index, purchase)| (index, purchase.count())).collect(),
+        };
+        self.put(Book::Stock, &Slot::Sale, &stock)?;
+        for list in self.gate.and_days_of(&basket) {
+            let admissions = basket.iter().filter_map(|purchase| admission(purchase, self.gate, &list));
+            self.put(Book::Gate(&list), &Slot::Sale, &Vec::from_iter(admissions))?;
+        }
         self.put(Book::Ledger, &Slot::Sale, &self.payment(receipt.total()))?;
         let gate = (*self.gate != GateList::of(self.sale)).then(|| self.gate.clone());
-        self.put(Book::Orders, &Slot::Sale, &OrderRow { basket, gate, customer })?;
+        let basket = basket.into_iter().map(Nested).collect();
+        self.put(Book::Orders, &Slot::Sale, &OrderRow { basket, customer, gate })?;
         Ok(receipt)
     }
 
-    /// Writes a refund or an upgrade: ends some lines, adds others, and records the payment of the difference.
-    pub fn exchange(
-        &mut self,
-        ended: Vec<Line<Purchase>>,
-        sold: Vec<Line<Purchase>>,
-    ) -> Result<Receipt, Error> {
-        let stamp = self.stamp();
-        ended.iter().try_for_each(|line| self.end_line(line, &stamp))?;
-        sold.iter().try_for_each(|line| self.add_line(line))?;
-        let receipt = self.receipt(sold, ended);
-        let payment = PaymentRow {
-            added: receipt.sold.iter().map(|line| (line.id.clone(), line.detail.cost())).collect(),
-            ended: receipt.ended.iter().map(|line| (line.id.clone(), -line.detail.cost())).collect(),
-            ..self.payment(receipt.total())
-        };
-        self.put(Book::Ledger, &Slot::Payment(stamp), &payment)?;
-        Ok(receipt)
-    }
-
-    pub fn note(&mut self, id: &Name, text: &str) -> Result<(), Error> {
-        self.put(Book::Orders, &Slot::Note(id.stamped(&self.stamp())), &text)
-    }
-
-    pub fn scan(&mut self, id: &Name, scans_seen: usize, verdict: Verdict) -> Result<(), Error> {
-        let scan = ScanRow { scans_seen, clock_ms: clock_ms(), verdict };
-        self.put(Book::Gate(self.gate), &Slot::Scan(id.stamped(&self.stamp())), &scan)
-    }
-
-    pub fn stamp(&self) -> Name {
-        Name::stamp(self.author.device, self.transaction.dot().writer)
-    }
-
-    fn add_line(&mut self, line: &Line<Purchase>) -> Result<(), Error> {
-        let slot = Slot::Added(line.id.clone());
-        if let Some((taken, admission)) = taken(&line.detail).zip(admission(&line.detail)) {
-            self.put(Book::Stock, &slot, &taken)?;
-            self.put(Book::Gate(self.gate), &slot, &admission)?;
+    /// Ends some places, perhaps adds a line, and records the payment of the difference.
+    pub fn exchange(&mut self, Exchange { order, ended, sold, day }: Exchange<'_>) -> Result<Receipt, Error> {
+        let stamp = stamp(self.author.device, self.transaction);
+        let lists = self.gate.and_days_of(order.lines.iter().chain(&sold).map(|line| &line.detail));
+        let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
+        let receipt = self.receipt(Vec::from_iter(sold), parts);
+        let mut payment = self.payment(receipt.total());
+        for ((line, places), part) in ended.iter().zip(&receipt.ended) {
+            let ending = Ending::of(line, places);
+            self.end(part, &ending, &stamp, &lists)?;
+            payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending));
         }
-        self.put(Book::Orders, &slot, &line.detail)
+        for line in &receipt.sold {
+            self.add_line(line, &lists)?;
+            payment.added.insert(line.id.clone(), line.detail.cost());
+        }
+        payment.day = day.filter(|day| **day != self.sale.day).cloned();
+        self.put(Book::Ledger, &Slot::Payment(stamp.clone()), &payment)?;
+
+        let (home, day) = (self.author.home, day.unwrap_or(&self.sale.day));
+        if payment.is_outside() {
+            let (amount, drawer) = (payment.amount, payment.drawer);
+            let copy = PaymentRow {
+                amount,
+                till: payment.till,
+                clock_ms: payment.clock_ms,
+                drawer,
+                ..PaymentRow::default()
+            };
+            self.transaction.put(home, &outside_payment("ledger", day, &stamp), row::encode(&copy))?;
+        }
+        self.drawer.remember(self.transaction, &outside_payment("order", day, &stamp), receipt.total());
+        Ok(receipt)
     }
 
-    /// Voids a line, and puts its units back on sale. However many tills do so, the units are freed once.
-    fn end_line(&mut self, line: &Line<Purchase>, stamp: &Name) -> Result<(), Error> {
-        let slot = Slot::Ended { line: line.id.clone(), stamp: stamp.clone() };
-        line.detail.spends.iter().for_each(|spend| self.transaction.refund(spend));
-        self.put(Book::Orders, &slot, &())?;
-        self.put(Book::Stock, &slot, &())?;
-        self.put(Book::Gate(self.gate), &slot, &())
+    fn add_line(
+        &mut self,
+        Line { id, places, detail, .. }: &Line<Purchase>,
+        lists: &[GateList],
+    ) -> Result<(), Error> {
+        let slot = Slot::Added(id.clone());
+        if let Some(detail) = taken(detail) {
+            self.put(Book::Stock, &slot, &AddedRow { places: places.clone(), detail })?;
+        }
+        for list in lists {
+            if let Some(detail) = admission(detail, self.gate, list) {
+                self.put(Book::Gate(list), &slot, &AddedRow { places: places.clone(), detail })?;
+            }
+        }
+        self.put(Book::Orders, &slot, &AddedRow { places: places.clone(), detail })
+    }
+
+    /// Voids part of a line, and puts its units back on sale. However many tills do so, the units are freed once.
+    fn end(
+        &mut self,
+        part: &Line<Purchase>,
+        ending: &Ending,
+        stamp: &Name,
+        lists: &[GateList],
+    ) -> Result<(), Error> {
+        let slot = Slot::Ended { line: part.id.clone(), stamp: stamp.clone() };
+        part.detail.spends.iter().for_each(|spend| self.transaction.refund(spend));
+        let mut books = [Book::Orders, Book::Stock].into_iter().chain(lists.iter().map(Book::Gate));
+        books.try_for_each(|book| self.put(book, &slot, ending))
     }
 
     fn receipt(&self, sold: Vec<Line<Purchase>>, ended: Vec<Line<Purchase>>) -> Receipt {
-        Receipt { sale: self.sale.clone(), group: self.transaction.dot(), sold, ended }
+        Receipt {
+            sale: self.sale.clone(),
+            gate: self.gate.clone(),
+            group: self.transaction.dot(),
+            sold,
+            ended,
+        }
     }
 
     fn payment(&self, amount: Money) -> PaymentRow {
         PaymentRow {
             amount,
             till: self.author.name.clone(),
-            site: Some(self.author.home).filter(|home| *home != self.sale.site),
             clock_ms: clock_ms(),
-            added: BTreeMap::new(),
-            ended: BTreeMap::new(),
+            drawer: self.drawer.clone(),
+            site: Some(self.author.home).filter(|home| *home != self.sale.site),
+            ..PaymentRow::default()
         }
     }
 
     fn put(&mut self, book: Book<'_>, slot: &Slot, value: &impl Serialize) -> Result<(), Error> {
         let (scope, key) = book.place(self.sale, slot);
-        self.transaction.put(scope, &key, codec::encode(value))
+        self.transaction.put(scope, &key, row::encode(value))
     }
+}
+
+pub fn write_note(
+    transaction: &mut Transaction<'_>,
+    author: DeviceId,
+    sale: &SaleName,
+    id: &Name,
+    text: &str,
+) -> Result<(), Error> {
+    let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
+    transaction.put(scope, &key, row::encode(&text))
+}
+
+pub fn write_scan(
+    transaction: &mut Transaction<'_>,
+    author: DeviceId,
+    list: &GateList,
+    sale: &SaleName,
+    id: &Name,
+    scan: &ScanRow,
+) -> Result<(), Error> {
+    let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(id.stamped(&stamp(author, transaction))));
+    transaction.put(scope, &key, row::encode(scan))
+}
+
+pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {
+    Name::stamp(author, transaction.dot().writer)
+}
+
+pub fn clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 fn taken(purchase: &Purchase) -> Option<Taken> {
@@ -110,11 +185,13 @@ fn taken(purchase: &Purchase) -> Option<Taken> {
     Some(Taken { scope, item: item.to_owned(), units: purchase.units(), seats: purchase.seats() })
 }
 
-fn admission(purchase: &Purchase) -> Option<Admission> {
-    let Taken { item, units, seats, .. } = taken(purchase)?;
-    Some(Admission { item, count: units.len(), seats, admits: purchase.admits })
-}
-
-fn clock_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
+/// A line's entry in one of the lists of a sale whose own list is `gate`.
+fn admission(purchase: &Purchase, gate: &GateList, list: &GateList) -> Option<Admission> {
+    let admits = purchase.admits && purchase.days_at(gate).contains(&list.day);
+    Some(Admission {
+        item: purchase.item()?.1.to_owned(),
+        count: purchase.count(),
+        seats: purchase.seats(),
+        admits,
+    })
 }

@@ -1,19 +1,20 @@
 """Ticketing: a `Till` sells, refunds and upgrades, and a `Gate` scans.
 
-A sale is named `<site>/<day>/<stall>/<id>`. The till adds a stamp to the id, so that no two sales have one name: put
-the receipt's `sale` in the barcode. Money is in pence, cents or the like.
+A sale is named `<site>/<day>/<stall>/<id>`. The till adds a stamp to the id, so that no two sales have one name. Print
+each of the receipt's `codes` as a QR code: a gate admits by it even if it has never heard of the sale. Money is in pence, cents or the like.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, cast
 
 from ._device import Device, listed
 from ._native import seamline as native
 from ._native.seamline import Admission as Admission, GateList as GateList, Line as Line, Offer as Offer
 from ._native.seamline import Order as Order, OrderState as OrderState, Receipt as Receipt
 from ._native.seamline import Refusal, Refused as Refused, Scan as Scan, Shape, Ticket as Ticket
+from ._native.seamline import BadCode as BadCode, Code as Code, Scanned as Scanned, Sum as Sum, Takings as Takings
 from ._native.seamline import Verdict as Verdict, random_name as random_name
 from ._queries import Closeable
 from ._transaction import Settlement, settling
@@ -40,6 +41,14 @@ class Declined:
 
     sale: str
     reason: Refusal
+
+
+@dataclass(frozen=True)
+class Bad:
+    """A code that is no ticket for this gate. Nothing was written."""
+
+    reason: BadCode
+    message: str
 
 
 Answer: TypeAlias = Confirmed | Refused | Pending
@@ -73,12 +82,15 @@ class Till:
         gate: GateList | None = None,
         may_pend: bool = False,
         wait: float | None = None,
+        cashier: str = "",
+        tender: str = "",
     ) -> Answer:
         """Sells all the offers or none, under a new name. It admits at its own site and day, unless `gate` says.
 
         With `may_pend`, a sale for which no seam can be asked is saved as pending instead of refused.
         """
-        call = self._raw.sell(sale, list(offers), dict(customer or {}), gate, duration(wait), may_pend)
+        drawer = native.Drawer(cashier=cashier, tender=tender)
+        call = self._raw.sell(sale, list(offers), dict(customer or {}), gate, duration(wait), may_pend, drawer)
         return _answer(wait_for(call))
 
     def settle(self, other: Settlement[object] | None = None) -> Confirmed | Declined | None:
@@ -96,13 +108,46 @@ class Till:
         """An order of any site: from the device if it watches it, or else from a server."""
         return wait_for(self._raw.order(sale))
 
-    def refund(self, sale: str, lines: Sequence[str] = ()) -> Receipt:
-        """Refunds the lines with these ids, or with none named all that are valid."""
-        return wait_for(self._raw.refund(sale, listed(lines)))
+    def reprint(self, sale: str) -> list[Code]:
+        """Signs a code for each person whom an order still admits. Earlier codes stay good, for the same people."""
+        return wait_for(self._raw.reprint(sale))
 
-    def upgrade(self, sale: str, to: Offer, *, line: str | None = None, wait: float | None = None) -> Answer:
+    def admissions(self, sale: str) -> dict[str, Ticket]:
+        """An order's entry in each day's gate list, which says who has come in. The role must read those lists."""
+        return wait_for(self._raw.admissions(sale))
+
+    def takings(self, day: str, *, site: str | None = None) -> Takings:
+        """This till's own payments of a trading day, with no network. Or with `site`, all of that site's tills'."""
+        return wait_for(self._raw.takings(day, site))
+
+    def refund(
+        self,
+        sale: str,
+        lines: Sequence[str] = (),
+        *,
+        places: Sequence[int] | None = None,
+        cashier: str = "",
+        tender: str = "",
+        day: str | None = None,
+    ) -> Receipt:
+        """Refunds all that is valid, or only these lines or places. `day` is today's trading day, if not the sale's."""
+        chosen, drawer = None if places is None else list(places), native.Drawer(cashier=cashier, tender=tender)
+        return wait_for(self._raw.refund(sale, listed(lines), chosen, drawer, day))
+
+    def upgrade(
+        self,
+        sale: str,
+        to: Offer,
+        *,
+        line: str | None = None,
+        wait: float | None = None,
+        cashier: str = "",
+        tender: str = "",
+        day: str | None = None,
+    ) -> Answer:
         """Ends a line, by default the first valid one, and sells another. If that is refused, the old one stays."""
-        return _answer(wait_for(self._raw.upgrade(sale, to, line, duration(wait))))
+        drawer = native.Drawer(cashier=cashier, tender=tender)
+        return _answer(wait_for(self._raw.upgrade(sale, to, line, duration(wait), drawer, day)))
 
     def note(self, sale: str, text: str, *, id: str | None = None) -> None:
         """Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order."""
@@ -117,16 +162,19 @@ class Till:
         return OrdersByCustomer(self._raw.orders_by_customer(field, day, stall))
 
     def forget_day(self, day: str) -> None:
-        """Drops all that this device keeps of a day's orders."""
+        """Drops all that this device keeps of a day's orders and takings."""
         wait_for(self._raw.forget_day(day))
 
 
 class Gate:
     """A device at its home's gates on one day."""
 
-    def __init__(self, device: Device, day: str, timeout: float | None = None) -> None:
-        """Watches the day's list, and waits until the device holds it. Only the first time needs a server."""
-        self._raw = native.RawGate(device._raw, day)
+    def __init__(self, device: Device, day: str, timeout: float | None = None, *, items: Sequence[str] = ()) -> None:
+        """Watches the day's list, and waits until the device holds it. Only the first time needs a server.
+
+        With `items`, it admits only to those.
+        """
+        self._raw = native.RawGate(device._raw, day, listed(items))
         self.shape = _hold(device, self._raw.shape(), timeout)
         """The list's rows, to follow live or to unwatch."""
 
@@ -134,9 +182,16 @@ class Gate:
         """A sale's entry. `None` if it is for another site or day, is not confirmed, or has not reached this gate."""
         return self._raw.ticket(sale)
 
-    def scan(self, sale: str, *, id: str | None = None) -> Verdict | None:
-        """Judges a ticket and saves the scan. `None` if it is not on the list. The same id gets the same verdict."""
-        return wait_for(self._raw.scan(sale, id or random_name()))
+    def scan(self, code: str, *, exit: bool = False, id: str | None = None) -> Scanned | Bad:
+        """Judges one person's code, with no network, and saves the scan. The same id gets the same verdict."""
+        raw: Any = wait_for(self._raw.scan(code, exit, id or random_name()))
+        return Bad(raw.reason, raw.message) if raw.is_bad() else cast(Scanned, raw.scanned)
+
+    def scan_sale(
+        self, sale: str, *, count: int | None = None, exit: bool = False, id: str | None = None
+    ) -> Scanned | None:
+        """For a sale that staff have looked up: lets all or `count` of its party through. `None` if it is not listed."""
+        return wait_for(self._raw.scan_sale(sale, count, exit, id or random_name()))
 
 
 def _hold(device: Device, shape: Shape, timeout: float | None) -> Shape:

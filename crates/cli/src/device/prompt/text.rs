@@ -57,6 +57,7 @@ fn answer(answer: &Value) -> Vec<String> {
         }
         Some("duplicate") => vec!["stop: this ticket has already been used".into()],
         Some("void") => vec!["stop: this was refunded, or is not a ticket".into()],
+        Some("wrong_item") => vec!["stop: this ticket is for another entrance".into()],
         Some("unknown") => vec!["stop: this ticket is not on the list".into()],
         Some(other) => vec![other.into()],
         None if has("total") => headed("refunded: {total} to pay back"),

@@ -1,5 +1,6 @@
-// A sale is named `<site>/<day>/<stall>/<id>`. The till adds a stamp to the id, so that no two sales have one name: put
-// the receipt's `sale` in the barcode. Money is in pence, cents or the like.
+// A sale is named `<site>/<day>/<stall>/<id>`. The till adds a stamp to the id, so that no two sales have one name. Print
+// each of the receipt's `codes` as a QR code: a gate admits by it even if it has never heard of the sale.
+// Money is in pence, cents or the like.
 package seamline
 
 import kotlin.time.Duration
@@ -25,7 +26,8 @@ class Till(private val device: Device) {
         gate: GateList? = null,
         mayPend: Boolean = false,
         wait: Duration? = null,
-    ): Answer = offload { raw.sell(sale, offers, customer, gate, wait?.toJavaDuration(), mayPend) }
+        drawer: Drawer = Drawer(),
+    ): Answer = offload { raw.sell(sale, offers, customer, gate, wait?.toJavaDuration(), mayPend, drawer) }
 
     /** Waits for a pending sale's answer, and records it. A till that uses `mayPend` calls this in a loop. */
     suspend fun settle(): Settled = checkNotNull(offload { raw.settle(null) })
@@ -37,12 +39,33 @@ class Till(private val device: Device) {
     /** An order of any site: from the device if it watches it, or else from a server. */
     suspend fun order(sale: SaleName): Order = offload { raw.order(sale) }
 
-    /** Refunds the lines with these ids, or with none named all that are valid. */
-    suspend fun refund(sale: SaleName, lines: List<Name> = emptyList()): Receipt = offload { raw.refund(sale, lines) }
+    /** Signs a code for each person whom an order still admits. Earlier codes stay good, for the same people. */
+    suspend fun reprint(sale: SaleName): List<Code> = offload { raw.reprint(sale) }
+
+    /** An order's entry in each day's gate list, which says who has come in. The role must read those lists. */
+    suspend fun admissions(sale: SaleName): Map<Name, Ticket> = offload { raw.admissions(sale) }
+
+    /** This till's own payments of a trading day, with no network. Or with [site], all of that site's tills'. */
+    suspend fun takings(day: Name, site: Scope? = null): Takings = offload { raw.takings(day, site) }
+
+    /** Refunds all that is valid, or only these lines or places. [day] is today's trading day, if not the sale's. */
+    suspend fun refund(
+        sale: SaleName,
+        lines: List<Name> = emptyList(),
+        places: List<Long>? = null,
+        drawer: Drawer = Drawer(),
+        day: Name? = null,
+    ): Receipt = offload { raw.refund(sale, lines, places, drawer, day) }
 
     /** Ends a line, by default the first valid one, and sells another. If that is refused, the old one stays. */
-    suspend fun upgrade(sale: SaleName, to: Offer, line: Name? = null, wait: Duration? = null): Answer =
-        offload { raw.upgrade(sale, to, line, wait?.toJavaDuration()) }
+    suspend fun upgrade(
+        sale: SaleName,
+        to: Offer,
+        line: Name? = null,
+        wait: Duration? = null,
+        drawer: Drawer = Drawer(),
+        day: Name? = null,
+    ): Answer = offload { raw.upgrade(sale, to, line, wait?.toJavaDuration(), drawer, day) }
 
     /** Adds a note to an order of any site. Given its whole name, it needs neither a network nor the order. */
     suspend fun note(sale: SaleName, text: String, id: Name = randomName()) = offload { raw.note(sale, id, text) }
@@ -54,7 +77,7 @@ class Till(private val device: Device) {
     suspend fun ordersByCustomer(field: String, day: Name, stall: Name? = null): OrdersByCustomer =
         offload { OrdersByCustomer(raw.ordersByCustomer(field, day, stall)) }
 
-    /** Drops all that this device keeps of a day's orders. */
+    /** Drops all that this device keeps of a day's orders and takings. */
     suspend fun forgetDay(day: Name) = offload { raw.forgetDay(day) }
 }
 
@@ -69,16 +92,23 @@ class OrdersByCustomer internal constructor(private val raw: RawOrdersByCustomer
 /** A device at its home's gates on one day. [shape] is its list's rows, to follow live or to unwatch. */
 class Gate private constructor(private val raw: RawGate, val shape: Shape) {
     companion object {
-        /** Watches the day's list, and waits until the device holds it. Only the first time needs a server. */
-        suspend fun open(device: Device, day: Name): Gate =
-            RawGate(device.raw, day).let { Gate(it, device.keep(it.shape())) }
+        /**
+         * Watches the day's list, and waits until the device holds it. Only the first time needs a server.
+         * With [items], it admits only to those.
+         */
+        suspend fun open(device: Device, day: Name, items: List<String> = emptyList()): Gate =
+            RawGate(device.raw, day, items).let { Gate(it, device.keep(it.shape())) }
     }
 
     /** A sale's entry. Null if it is for another site or day, is not confirmed, or has not reached this gate. */
     suspend fun ticket(sale: SaleName): Ticket? = offload { raw.ticket(sale) }
 
-    /** Judges a ticket and saves the scan. Null if it is not on the list. The same [id] gets the same verdict. */
-    suspend fun scan(sale: SaleName, id: Name = randomName()): Verdict? = offload { raw.scan(sale, id) }
+    /** Judges one person's code, with no network, and saves the scan. The same [id] gets the same verdict. */
+    suspend fun scan(code: String, exit: Boolean = false, id: Name = randomName()): Reading = offload { raw.scan(code, exit, id) }
+
+    /** For a sale that staff have looked up: lets all or [count] of its party through. Null if it is not on the list. */
+    suspend fun scanSale(sale: SaleName, count: Long? = null, exit: Boolean = false, id: Name = randomName()): Scanned? =
+        offload { raw.scanSale(sale, count, exit, id) }
 }
 
 private suspend fun Device.keep(shape: Shape): Shape {

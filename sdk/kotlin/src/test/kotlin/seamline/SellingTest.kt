@@ -40,8 +40,26 @@ class SellingTest : ClusterTest() {
 
         device.sync()
         operator.sync()
-        assertEquals(listOf(Verdict.ADMITTED, Verdict.DUPLICATE, null), listOf(sale, sale, "${sale}0").map { gate.scan(it) })
+        assertEquals(listOf(Verdict.ADMITTED, Verdict.DUPLICATE, null), listOf(sale, sale, "${sale}0").map { gate.scanSale(it)?.verdict })
         assertEquals(-6000, till.refund(sale).total)
+    }
+
+    @Test
+    fun `passes sold offline admit by their codes and are in the takings`() = withDevices { device, _ ->
+        val (gate, sale, drawer) = Triple(Gate.open(device, name), "north/$name/box/1", Drawer("Ada", "cash"))
+        val passes = Offer(Need("north", "pass", count = 4), 50, days = listOf(name, "later"), unlimited = true)
+        val receipt = Device.open(enrolled { Till(it).watchOrders(name) }, proxy = NO_NETWORK).use { dark ->
+            val till = Till(dark)
+            val receipt = assertIs<Answer.Confirmed>(till.sell(sale, listOf(passes), drawer = drawer)).receipt
+            assertEquals(-50, till.refund(sale, places = listOf(4), drawer = drawer).total)
+            assertEquals(listOf(1L, 2L, 3L), till.reprint(sale).map { it.place })
+            assertEquals(listOf(Triple("Ada", 200L, 50L)), till.takings(name).sums.map { Triple(it.cashier, it.taken, it.paidOut) })
+            receipt
+        }
+        val scans = listOf(false, false, true, false).map { gate.scan(receipt.codes[0].text, exit = it) }
+        val verdicts = listOf(Verdict.ADMITTED, Verdict.DUPLICATE, Verdict.LEFT, Verdict.ADMITTED)
+        assertEquals(verdicts, scans.map { assertIs<Reading.Genuine>(it).scanned.verdict })
+        assertEquals(BadCode.UNREADABLE, assertIs<Reading.Bad>(gate.scan(receipt.sale)).reason)
     }
 
     @Test

@@ -1,0 +1,132 @@
+//! Takings are the cash: what each till was told to take and to pay out, on its own day and at its own site.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const ALL: &[u16] = &[1, 2, 3];
+
+fn own(day: &str) -> Value {
+    json!({ "op": "takings", "day": day })
+}
+
+fn of_site(site: &str, day: &str) -> Value {
+    json!({ "op": "takings", "day": day, "site": site })
+}
+
+fn sum(till: &str, cashier: &str, tender: &str, taken: i64, paid_out: i64) -> Value {
+    json!({ "till": till, "cashier": cashier, "tender": tender, "taken": taken, "paid_out": paid_out })
+}
+
+#[tokio::test]
+async fn a_till_cashes_up_offline_and_its_site_agrees_once_it_has_synced() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "bar", north(), "till").await;
+    till.go_offline(&cluster).await;
+    let sell = |id: &str, count: u64, cashier: &str, tender: &str| {
+        let beer = json!({ "item": "beer", "count": count, "price": 6, "unlimited": true });
+        json!({ "op": "sell", "sale": format!("north/{id}"), "lines": [beer], "cashier": cashier, "tender": tender })
+    };
+    let sales = [
+        ("fri/bar/1", 2, "Ada", "cash"),
+        ("fri/tent/1", 1, "Ada", "cash"),
+        ("fri/bar/2", 5, "Ben", "card"),
+        ("sat/bar/1", 1, "Ada", "cash"),
+    ];
+    for (id, count, cashier, tender) in sales {
+        assert_has(
+            &till.ask(sell(id, count, cashier, tender)).await,
+            json!({ "outcome": "confirmed", "total": 6 * count }),
+        );
+    }
+    assert_eq!(till.error(sell("fri/bar/1", 2, "Ada", "cash")).await, "conflict");
+    let mut foreign = sell("fri/bar/3", 1, "Ada", "cash");
+    foreign["lines"][0]["scope"] = "south".into();
+    assert_eq!(till.error(foreign).await, "rejected");
+    let pending = json!({ "op": "sell", "sale": sale("p"), "lines": [line("1A", 100)], "pending": true, "cashier": "Ben", "tender": "card" });
+    assert_has(&till.ask(pending).await, json!({ "outcome": "pending" }));
+
+    let mut till = till.restart(&cluster, || ()).await;
+    let sums = |card| json!([sum("bar", "Ada", "cash", 18, 0), sum("bar", "Ben", "card", card, 0)]);
+    assert_has(&till.ask(own("fri")).await, json!({ "total": 48, "takings": sums(30) }));
+    assert_has(&till.ask(own("sat")).await, json!({ "total": 6 }));
+
+    till.go_online(&cluster, ALL).await;
+    let settled = till.until(own("fri"), json!({ "total": 148, "takings": sums(130) })).await;
+    office.until(of_site("north", "fri"), settled).await;
+    assert_eq!(till.error(of_site("north", "fri")).await, "rejected");
+}
+
+#[tokio::test]
+async fn they_are_the_cash_after_every_race_and_across_days_and_sites() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let pair = json!({ "item": "pass", "count": 2, "price": 50, "admits": true, "unlimited": true });
+    let refund = |id: &str, places: Value| json!({ "op": "refund", "sale": sale(id), "places": places });
+    let upgrade = |id: &str| {
+        let to = json!({ "item": "vip", "count": 2, "price": 60, "admits": true, "unlimited": true });
+        json!({ "op": "upgrade", "sale": sale(id), "to": to })
+    };
+    // Each is what Ada and Ben do to one sale, and what the customer is then overpaid.
+    let races = [
+        ("a", refund("a", Value::Null), refund("a", Value::Null), 100),
+        ("b", refund("b", Value::Null), upgrade("b"), 100),
+        ("c", upgrade("c"), upgrade("c"), 100),
+        ("d", refund("d", json!([1])), refund("d", json!([2])), 0),
+        ("e", refund("e", json!([1])), refund("e", json!([1])), 50),
+        ("f", refund("f", json!([2])), upgrade("f"), 50),
+    ];
+    for id in ["a", "b", "c", "d", "e", "f", "later", "away"] {
+        office.sell(id, std::slice::from_ref(&pair)).await;
+    }
+    office.sync().await;
+    let mut tills = Vec::new();
+    for name in ["ada", "ben"] {
+        let mut till = Staff::join_as(&cluster, name, north(), "supervisor").await;
+        till.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main" })).await;
+        till.until(json!({ "op": "order", "sale": sale("away") }), json!({})).await;
+        till.go_offline(&cluster).await;
+        tills.push((till, 0));
+    }
+    for (_, first, second, _) in &races {
+        for ((till, cash), request) in tills.iter_mut().zip([first, second]) {
+            let total = till.ask(request.clone()).await["total"].as_i64().unwrap();
+            *cash += if request["op"] == "refund" { -total } else { total };
+        }
+    }
+    tills[0].0.ask(json!({ "op": "refund", "sale": sale("later"), "day": "sat", "tender": "cash" })).await;
+    let mut away = Staff::join_as(&cluster, "away", south(), "supervisor").await;
+    away.until(refund("away", json!([1])), json!({ "total": 50 })).await;
+
+    let mut sums = Vec::new();
+    for (till, cash) in &mut tills {
+        let mut takings = till.ask(own("fri")).await;
+        assert_eq!(takings["total"], *cash);
+        sums.push(takings["takings"][0].take());
+        till.go_online(&cluster, ALL).await;
+    }
+    sums.push(sum("office", "", "", 800, 0));
+    office
+        .until(of_site("north", "fri"), json!({ "total": 800 + tills[0].1 + tills[1].1, "takings": sums }))
+        .await;
+    let saturday = json!({ "total": -100, "takings": [sum("ada", "", "cash", 0, 100)] });
+    assert_has(&tills[0].0.ask(own("sat")).await, saturday.clone());
+    tills[1].0.until(of_site("north", "sat"), saturday).await;
+    let south = json!({ "total": -50, "takings": [sum("away", "", "", 0, 50)] });
+    assert_has(&away.ask(own("fri")).await, south.clone());
+    away.until(of_site("south", "fri"), south).await;
+
+    let mut alarms = String::new();
+    eventually("the alarms", async || {
+        alarms = output_of(&mut cluster.command("status", "alarms --cluster .")).await;
+        alarms.contains("Alarms: 5")
+    })
+    .await;
+    for (id, _, _, overpaid) in races {
+        let audit =
+            json!({ "op": "audit", "day": "fri", "stall": "main", "id_prefix": id, "detached": true });
+        assert_eq!(office.ask(audit).await["sales"][0]["ledger"]["overpaid"], overpaid, "{id}");
+        assert_eq!(alarms.contains(&format!("{}~", sale(id))), overpaid > 0, "{id} in {alarms}");
+    }
+}

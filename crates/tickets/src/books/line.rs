@@ -1,0 +1,114 @@
+//! A sale's lines, and the places in them.
+//!
+//! Each unit of a sale has a *place*: a number, counted from 1 through the basket. A party of four has four places, and
+//! each can be admitted or refunded by itself. An upgrade's new line takes over the old line's places, so whoever has
+//! come in on the old ticket has come in on the new one too.
+
+use seamline_core::Units;
+use serde::{Deserialize, Serialize};
+
+use super::row;
+use crate::Name;
+
+/// An upgrade to more units than it replaces puts the rest in a random one of so many blocks, each of so many places.
+/// Two tills that are out of contact then give no two people one place.
+const EXTRA_BLOCKS: u64 = 1_000_000_000;
+const EXTRA_BLOCK_PLACES: u64 = 1_000_000;
+
+/// One line of a sale, with what one book says of it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Line<Detail> {
+    /// "1", "2" and so on for the basket. An upgrade's line has a stamp.
+    pub id: Name,
+    /// One for each unit, in the order of the units.
+    pub places: Units,
+    /// Those that have been refunded or upgraded away.
+    pub ended_places: Units,
+    /// Whether all of them have.
+    pub ended: bool,
+    /// What the book says.
+    pub detail: Detail,
+}
+
+/// Which of a line's places one refund or upgrade ended.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// Empty for the usual case: all of them.
+    part: Units,
+}
+
+/// The row of a line that an upgrade added.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct AddedRow<Detail> {
+    pub places: Units,
+    pub detail: Detail,
+}
+
+impl<Detail> Line<Detail> {
+    pub(crate) fn new(id: Name, places: Units, detail: Detail) -> Self {
+        Self { id, places, ended_places: Units::default(), ended: false, detail }
+    }
+
+    /// A basket's lines, from the count of units and the detail of each.
+    pub(crate) fn basket(details: impl IntoIterator<Item = (u64, Detail)>) -> Vec<Self> {
+        let mut next = 1_u64;
+        let line = |(index, (count, detail))| {
+            let first = next;
+            next = next.saturating_add(count);
+            Self::new(Name::of_line(index), Units::from(first..next), detail)
+        };
+        details.into_iter().enumerate().map(line).collect()
+    }
+
+    /// The places that have not ended.
+    pub fn valid_places(&self) -> Units {
+        &self.places - &self.ended_places
+    }
+
+    pub(super) fn end(&mut self, ending: &Ending) {
+        let ended = if ending.is_whole() { self.places.clone() } else { &self.places & &ending.part };
+        self.ended_places = &self.ended_places | &ended;
+        self.ended = self.ended_places == self.places;
+    }
+
+    /// The places for `count` units that replace this line.
+    pub(crate) fn places_of_upgrade(&self, count: u64) -> Units {
+        let kept = self.valid_places().lowest(count);
+        let first = rand::random_range(1..=EXTRA_BLOCKS) * EXTRA_BLOCK_PLACES + 1;
+        &kept | &Units::from(first..first.saturating_add(count - kept.len()))
+    }
+}
+
+impl Ending {
+    /// What an `end/` row says. One that makes no sense ends the whole line, so that no till pays for it again.
+    pub fn read(value: &[u8]) -> Self {
+        row::decode(value).unwrap_or_default()
+    }
+
+    pub(super) fn of<Detail>(line: &Line<Detail>, places: &Units) -> Self {
+        Self { part: if *places == line.places { Units::default() } else { places.clone() } }
+    }
+
+    /// Whether both ended one place, which was then credited twice.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.is_whole() || other.is_whole() || !(&self.part & &other.part).is_empty()
+    }
+
+    /// What this and another ended between them.
+    pub fn and(&self, other: &Self) -> Self {
+        if self.is_whole() || other.is_whole() {
+            Self::default()
+        } else {
+            Self { part: &self.part | &other.part }
+        }
+    }
+
+    /// The places, unless it ended the whole line.
+    pub fn part(&self) -> Option<&Units> {
+        (!self.is_whole()).then_some(&self.part)
+    }
+
+    fn is_whole(&self) -> bool {
+        self.part.is_empty()
+    }
+}

@@ -1,0 +1,184 @@
+//! Signed codes: what is printed on a ticket, so that a gate can admit its holder without having heard of the sale.
+//!
+//! A code is for one person. It says all that a gate needs, and is signed by the till under the cluster's authority. It
+//! is in capitals and digits, which a QR code packs most tightly, and is about 430 characters long.
+//!
+//! A signature says who made a code, not that the sale is real: a dishonest till can sign what it never sold. So the gate
+//! checks the till's role, prefers its list wherever that has the line, and records whose word it took where it does not.
+
+use data_encoding::BASE32_NOPAD;
+use seamline_core::{Permit, Scope, Topology};
+use seamline_device::{Device, Signatory, Unproven};
+use serde::{Deserialize, Serialize};
+
+use crate::books::{Book, row};
+use crate::{Error, GateList, Line, Name, Purchase, SaleName};
+
+const PREFIX: &str = "SL1:";
+const PURPOSE: &str = "ticket";
+/// As many as the largest QR code holds.
+const CODE_BYTES_MAX: usize = 4296;
+/// Signing this many takes about a second on a handheld.
+pub(crate) const CODES_MAX: u64 = 5000;
+
+/// One person's ticket.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Code {
+    /// What to print, as a QR code.
+    pub text: String,
+    /// What it says.
+    pub pass: Pass,
+}
+
+/// What a code admits to. The signature covers all of it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// The sale.
+    pub sale: SaleName,
+    /// Its line.
+    pub line: Name,
+    /// The holder's place in the sale.
+    pub place: u64,
+    /// The scope that owns the item.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// For a seat, its label.
+    pub seat: Option<String>,
+    /// The site that it admits to.
+    pub site: Scope,
+    /// The days on which it does.
+    pub days: Vec<Name>,
+}
+
+/// Why a gate does not take a code for a ticket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum BadCode {
+    #[error("this is not a ticket's code")]
+    Unreadable,
+    #[error("the code is not as its till signed it")]
+    Altered,
+    #[error("the code was not signed by a till of this cluster")]
+    Foreign,
+    #[error("the ticket is for another site")]
+    WrongSite,
+    #[error("the ticket is for another day")]
+    WrongDay,
+    #[error("the device that signed the code may not sell this")]
+    Forbidden,
+    #[error("the till that signed the code is revoked: look the order up, and print it again if it is there")]
+    Revoked,
+    #[error("the sale is on the list, and has no such ticket")]
+    NotSold,
+}
+
+/// A code whose signature is good.
+pub(crate) struct Verified {
+    pub pass: Pass,
+    pub signer: Signatory,
+    /// Whether the gate may take the signer's word for a line that is not on its list.
+    pub trust: Result<(), BadCode>,
+}
+
+/// A code for each valid place of the lines that admit. The caller knows that they are confirmed and saved.
+pub(crate) fn sign(
+    device: &Device,
+    sale: &SaleName,
+    gate: &GateList,
+    lines: &[Line<Purchase>],
+) -> Result<Vec<Code>, Error> {
+    let lines = lines.iter().filter(|line| line.detail.admits);
+    let lines: Vec<_> = lines.map(|line| line.part(&line.valid_places())).collect();
+    if lines.iter().map(|line| line.places.len()).fold(0, u64::saturating_add) > CODES_MAX {
+        return Err(Error::TooManyCodes);
+    }
+    let mut codes = Vec::new();
+    for Line { id, places, detail, .. } in &lines {
+        let Some((scope, item)) = detail.item() else { continue };
+        let mut seats = detail.seats().into_iter();
+        for place in places.iter() {
+            let pass = Pass {
+                sale: sale.clone(),
+                line: id.clone(),
+                place,
+                scope,
+                item: item.to_owned(),
+                seat: seats.next(),
+                site: gate.site,
+                days: detail.days_at(gate).to_vec(),
+            };
+            let text = format!("{PREFIX}{}", BASE32_NOPAD.encode(&device.sign(PURPOSE, &row::encode(&pass))));
+            codes.push(Code { text, pass });
+        }
+    }
+    Ok(codes)
+}
+
+/// Checks all that can be told of a code without the list.
+pub(crate) fn verify(
+    device: &Device,
+    topology: &Topology,
+    list: &GateList,
+    text: &str,
+) -> Result<Verified, BadCode> {
+    // Scanners end what they read with a new line.
+    let encoded = text.trim().strip_prefix(PREFIX).filter(|encoded| encoded.len() <= CODE_BYTES_MAX);
+    let signed = encoded.and_then(|encoded| BASE32_NOPAD.decode(encoded.as_bytes()).ok());
+    let signed = signed.ok_or(BadCode::Unreadable)?;
+    let (signer, statement) = device.verify(PURPOSE, &signed)?;
+    let pass = row::decode::<Pass>(statement).ok().filter(|pass| pass.sale.id.is_stamped());
+    let pass = pass.filter(|pass| pass.place < u64::MAX).ok_or(BadCode::Unreadable)?;
+    if pass.site != list.site {
+        return Err(BadCode::WrongSite);
+    }
+    if !pass.days.contains(&list.day) {
+        return Err(BadCode::WrongDay);
+    }
+    let trust = judge_signer(topology, list, &pass, signer)?;
+    Ok(Verified { pass, signer, trust })
+}
+
+/// Fails if none of the signer's codes count. Otherwise returns [`Verified::trust`].
+fn judge_signer(
+    topology: &Topology,
+    list: &GateList,
+    pass: &Pass,
+    signer: Signatory,
+) -> Result<Result<(), BadCode>, BadCode> {
+    let (identity, tag) = (signer.identity(), signer.device.tag());
+    // As at a server, any edition of the role that the till can have known will do. This gate may not know the latest.
+    let editions = topology.roles.editions(signer.role);
+    let editions = &editions[signer.edition.min(editions.len().saturating_sub(1))..];
+    let permits =
+        editions.iter().map(|permissions| Permit { identity: &identity, root: topology.root, permissions });
+    // A till may print another's sale again, so the question is whether it could put one of its own on this list.
+    let own_entry = Book::Gate(list).entry_by(&pass.sale, signer.device);
+    let sellers: Vec<_> =
+        permits.filter(|permit| permit.check_group(std::slice::from_ref(&own_entry)).is_ok()).collect();
+    if sellers.is_empty() {
+        return Err(BadCode::Forbidden);
+    }
+    if topology.revoked.contains(&signer.device) {
+        // What it sold itself stays valid once it is on the list, since a confirmed sale is never revoked.
+        let seller = if pass.line.is_of_basket() { &pass.sale.id } else { &pass.line };
+        return if seller.as_str().ends_with(&tag) {
+            Ok(Err(BadCode::Revoked))
+        } else {
+            Err(BadCode::Revoked)
+        };
+    }
+    let may_sell = sellers.iter().any(|permit| permit.may_sell(pass.scope, &pass.item));
+    Ok(if may_sell { Ok(()) } else { Err(BadCode::Forbidden) })
+}
+
+impl From<Unproven> for BadCode {
+    fn from(unproven: Unproven) -> Self {
+        match unproven {
+            Unproven::Unreadable => Self::Unreadable,
+            Unproven::Altered => Self::Altered,
+            Unproven::Foreign => Self::Foreign,
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Cashing up: what each till should hold, by cashier and tender, for one trading day.
+//!
+//! Takings add up payments, and a payment is what one till was told to take or to pay out. So they are the cash, also
+//! when two tills that were out of contact have each refunded one ticket.
+//!
+//! A till need not watch the ledger to know its own. It leaves a memo of each payment, saved with that group or not at all.
+
+use std::collections::BTreeMap;
+
+use seamline_core::Scope;
+use seamline_device::{Device, Entry, Read, Transaction, View};
+use serde::{Deserialize, Serialize};
+
+use crate::books::row::{self, Nested};
+use crate::books::{PaymentRow, payment_of_day};
+use crate::{Error, Money, Name, Sample};
+
+pub(crate) const DRAWER_BYTES_MAX: usize = 64;
+
+/// Who handles a payment, and how it is paid. Either may be left empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Drawer {
+    /// Such as a name or a staff number.
+    pub cashier: String,
+    /// Such as `cash` or `card`.
+    pub tender: String,
+}
+
+/// The payments of one trading day.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Takings {
+    /// By the till's name, and the drawer.
+    pub sums: BTreeMap<(String, Drawer), Sum>,
+    /// How many rows of the ledger make no sense, and are left out. No honest till writes one.
+    pub unreadable: u64,
+}
+
+/// Some payments, added up.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Sum {
+    /// How many sales, refunds and upgrades.
+    pub payments: u64,
+    /// From customers.
+    pub taken: Money,
+    /// To customers, as a positive amount.
+    pub paid_out: Money,
+}
+
+impl Takings {
+    /// All of a site's tills' payments that have reached a server. It needs one, unless the device watches that day's ledger.
+    pub async fn of_site(device: &Device, site: Scope, day: Name) -> Result<Self, Error> {
+        let (ledger, mut takings) = (Sample::day(site, day).ledger(), Self::default());
+        let held = |view: &View<'_>| {
+            view.holds(site, &ledger.prefix).then(|| view.scan(site, &ledger.prefix)).transpose()
+        };
+        if let Some(entries) = device.read(held)? {
+            takings.add_ledger(&entries);
+            return Ok(takings);
+        }
+        let read = Read { scope: site, keys: Vec::new(), prefixes: vec![ledger.prefix], after: None };
+        let add = |entries: Vec<Entry>| {
+            takings.add_ledger(&entries);
+            Ok(())
+        };
+        device.fetch_pages(read, add).await?;
+        Ok(takings)
+    }
+
+    pub(crate) fn of_till(device: &Device, day: Name) -> Result<Self, Error> {
+        let (prefix, mut takings) = (Sample::day(device.home(), day).orders().prefix, Self::default());
+        let memos = device.read(|view| view.memos(&prefix, usize::MAX))?;
+        // A sale that is pending or was declined has a memo with no value.
+        for (_, value) in memos.iter().filter(|(_, value)| !value.is_empty()) {
+            match row::decode::<Nested<(Money, Drawer)>>(value) {
+                Ok(Nested((amount, drawer))) => takings.add(device.identity().name.clone(), drawer, amount),
+                Err(_) => takings.unreadable += 1,
+            }
+        }
+        Ok(takings)
+    }
+
+    /// What the tills hold in all.
+    pub fn total(&self) -> Money {
+        self.sums.values().map(Sum::total).sum()
+    }
+
+    fn add_ledger(&mut self, entries: &[Entry]) {
+        for payment in entries.iter().filter_map(payment_of_day) {
+            match payment {
+                Ok(PaymentRow { amount, till, drawer, .. }) => self.add(till, drawer, amount),
+                Err(_) => self.unreadable += 1,
+            }
+        }
+    }
+
+    fn add(&mut self, till: String, drawer: Drawer, amount: Money) {
+        let sum = self.sums.entry((till, drawer)).or_default();
+        sum.payments += 1;
+        if amount.0 < 0 {
+            sum.paid_out = sum.paid_out - amount;
+        } else {
+            sum.taken = sum.taken + amount;
+        }
+    }
+}
+
+impl Sum {
+    /// What is left in the drawer.
+    pub fn total(&self) -> Money {
+        self.taken - self.paid_out
+    }
+}
+
+impl Drawer {
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let fits = self.cashier.len().max(self.tender.len()) <= DRAWER_BYTES_MAX;
+        if fits { Ok(()) } else { Err(Error::DrawerTooLarge) }
+    }
+
+    /// Leaves the memo of a payment. Its name must be under the orders of its trading day.
+    pub(crate) fn remember(&self, transaction: &mut Transaction<'_>, name: &str, amount: Money) {
+        transaction.memo_with(name, &Nested((amount, self)));
+    }
+}
