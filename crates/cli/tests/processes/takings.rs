@@ -77,7 +77,7 @@ async fn they_are_the_cash_after_every_race_and_across_days_and_sites() {
         ("e", refund("e", json!([1])), refund("e", json!([1])), 50),
         ("f", refund("f", json!([2])), upgrade("f"), 50),
     ];
-    for id in ["a", "b", "c", "d", "e", "f", "later", "away"] {
+    for id in ["a", "b", "c", "d", "e", "f", "later", "remote"] {
         office.sell(id, std::slice::from_ref(&pair)).await;
     }
     office.sync().await;
@@ -85,7 +85,7 @@ async fn they_are_the_cash_after_every_race_and_across_days_and_sites() {
     for name in ["ada", "ben"] {
         let mut till = Staff::join_as(&cluster, name, north(), "supervisor").await;
         till.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main" })).await;
-        till.until(json!({ "op": "order", "sale": sale("away") }), json!({})).await;
+        till.until(json!({ "op": "order", "sale": sale("remote") }), json!({})).await;
         till.go_offline(&cluster).await;
         tills.push((till, 0));
     }
@@ -97,7 +97,7 @@ async fn they_are_the_cash_after_every_race_and_across_days_and_sites() {
     }
     tills[0].0.ask(json!({ "op": "refund", "sale": sale("later"), "day": "sat", "tender": "cash" })).await;
     let mut away = Staff::join_as(&cluster, "away", south(), "supervisor").await;
-    away.until(refund("away", json!([1])), json!({ "total": 50 })).await;
+    away.until(refund("remote", json!([1])), json!({ "total": 50 })).await;
 
     let mut sums = Vec::new();
     for (till, cash) in &mut tills {
