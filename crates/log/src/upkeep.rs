@@ -1,4 +1,4 @@
-//! The log as history, for [`crate::keeping`] and backups: replaying, checking and forgetting it.
+//! The log as history, for retention and backups: replaying, checking and forgetting it.
 
 use seamline_core::{Group, Scope, codec};
 use seamline_store::disk::{Result, Volume};
@@ -54,7 +54,7 @@ impl Lanes {
         self.log.records().unchecked()
     }
 
-    /// See [`crate::records::Records::check`].
+    /// See [`seamline_store::Records::check`].
     pub fn check(&self, unchecked: &mut Unchecked, bytes_max: usize) -> Result<bool> {
         self.log.records().check(unchecked, bytes_max)
     }

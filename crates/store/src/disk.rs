@@ -1,7 +1,7 @@
 //! All that a server asks of its disk.
 //!
 //! Reads and writes are plain calls, since they only touch the page cache. Making them durable is slow, so
-//! the server asks for it with [`crate::Action::Sync`] and carries on.
+//! the server asks for it with `Action::Sync` and carries on.
 
 use std::fmt;
 use std::ops::ControlFlow;

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::retention::Context;
 
-/// A step of a backup, for [`crate::Server::back_up`]. Opaque outside this crate.
+/// A step of a backup, for `Server::back_up`. Opaque outside this crate.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BackupRequest(Ask);
 

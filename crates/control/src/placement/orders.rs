@@ -1,7 +1,7 @@
 //! What an operator can ask for, and why it may be refused.
 //!
 //! An order says how things should be, so giving it twice is harmless. Whoever gives one repeats it until it is
-//! [`Progress::Agreed`], and then watches the [`Overview`] until it [is done](Order::is_done).
+//! `Progress::Agreed`, and then watches the [`Overview`] until it [is done](Order::is_done).
 
 use std::time::Duration;
 

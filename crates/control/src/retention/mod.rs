@@ -10,7 +10,7 @@
 //! Only then does it answer for the scope or lead its seam. All along it keeps the log, acknowledges batches and
 //! serves its other scopes, so scopes that were copied at different cuts end up at the same one.
 //!
-//! It forgets by making its state durable now and then, and deleting the log below both that and the [`floor`].
+//! It forgets by making its state durable now and then, and deleting the log below both that and the [`Floor`].
 
 mod copy;
 mod doubt;

@@ -105,7 +105,7 @@ impl<Client> Desk<Client> {
         filter.belief.read(&claim.item, cut).is_some_and(|item| item.deal.lets_lend(claimant.home))
     }
 
-    /// Takes a claim that has passed [`super::decide::check_claim`].
+    /// Takes a claim that has passed [`seamline_escrow::check_claim`].
     pub fn claim(
         &mut self,
         now: Moment,

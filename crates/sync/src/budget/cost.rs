@@ -92,7 +92,7 @@ impl Cost {
         Self { bytes, ..Self::of_reading(bytes) }
     }
 
-    /// Of reading so much of the state, by its [meter](crate::state::Meter).
+    /// Of reading so much of the state, by its [meter](seamline_store::State::meter).
     pub fn of_reading(bytes: usize) -> Self {
         Self::of_time(bytes * BYTE_NS)
     }

@@ -1,6 +1,6 @@
 //! The marks of a device whose outbox has groups from before a restore of the cluster.
 //!
-//! A device takes a mark to cover all that its outbox holds before it, and deletes that. But [late](crate::state) groups
+//! A device takes a mark to cover all that its outbox holds before it, and deletes that. But [late](seamline_store::State) groups
 //! merge in any order, and another copy of the device may have brought later ones while this copy has the only earlier
 //! ones. So the device says what it holds, and is given a mark only as far as every one of those groups has been merged.
 
