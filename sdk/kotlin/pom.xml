@@ -119,4 +119,85 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- For `scripts/test-sdks robolectric`. The two androidx.test archives are from Google's Maven repository. -->
+    <profile>
+      <id>robolectric</id>
+      <properties>
+        <android>${project.build.directory}/android</android>
+        <android.version>14-robolectric-10818077-i7</android.version>
+        <test>AndroidTest</test>
+      </properties>
+      <dependencies>
+        <dependency>
+          <groupId>org.robolectric</groupId>
+          <artifactId>robolectric</artifactId>
+          <version>4.18.1</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.robolectric</groupId>
+          <artifactId>android-all-instrumented</artifactId>
+          <version>${android.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <!-- A folder of its own, so that a later run that lacks Robolectric does not find its test. -->
+        <directory>${project.basedir}/target/robolectric</directory>
+        <plugins>
+          <!-- Maven cannot put an Android archive on a class path, so its classes are taken out. -->
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <phase>generate-test-resources</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <unzip src="${androidx.test:monitor:aar}" dest="${android}/monitor" />
+                    <unzip src="${androidx.test.espresso:espresso-idling-resource:aar}" dest="${android}/espresso-idling-resource" />
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.jetbrains.kotlin</groupId>
+            <artifactId>kotlin-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-compile</id>
+                <configuration>
+                  <sourceDirs combine.children="append">
+                    <sourceDir>src/robolectric/kotlin</sourceDir>
+                  </sourceDirs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <additionalClasspathElements>
+                <element>${android}/monitor/classes.jar</element>
+                <element>${android}/espresso-idling-resource/classes.jar</element>
+              </additionalClasspathElements>
+              <!-- Maven has fetched Android's classes, so Robolectric need not. -->
+              <systemPropertyVariables>
+                <robolectric.offline>true</robolectric.offline>
+                <!-- The device has its own TLS. -->
+                <robolectric.conscryptMode>OFF</robolectric.conscryptMode>
+                <robolectric.dependency.dir>${settings.localRepository}/org/robolectric/android-all-instrumented/${android.version}</robolectric.dependency.dir>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
