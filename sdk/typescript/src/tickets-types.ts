@@ -1,11 +1,30 @@
 /** What tills and gates are asked and answer. Money is a whole number of pence, cents or the like. */
 
+import type { ErrorCode } from "./errors.js";
 import type { Declined, Need, Refusal, Timeout, Units, Wait } from "./types.js";
 
-/** One line of a basket. `price` is for one unit. By default seats admit, and counted items don't. */
-export type Offer = Need & { price: number; admits?: boolean };
+/** One line of a basket. */
+export type Offer = Need & {
+  /** For one unit. */
+  price: number;
+  /** By default seats admit, and counted items don't. */
+  admits?: boolean;
+  /** The days on which it admits, for a pass. */
+  days?: readonly string[];
+  /** Whether the item has no stock limit, and so needs no rights. */
+  unlimited?: boolean;
+};
 
-export interface SellOptions extends Wait {
+/** Whose takings a payment counts in. */
+export interface Drawer {
+  cashier?: string;
+  /** Such as `cash` or `card`. */
+  tender?: string;
+}
+
+export interface SellOptions extends Wait, Drawer {
+  /** Whether to sign a code for each person admitted. */
+  codes?: boolean;
   customer?: Record<string, string>;
   /** Where and when it admits, if not at the sale's own site and on its own day. */
   gate_site?: string;
@@ -14,7 +33,18 @@ export interface SellOptions extends Wait {
   pending?: boolean;
 }
 
-export interface UpgradeOptions extends Wait, Timeout {
+/** By default a refund is of all that is valid. */
+export interface RefundOptions extends Timeout, Drawer {
+  lines?: readonly string[];
+  places?: readonly number[];
+  /** The day whose takings it counts in. */
+  day?: string;
+}
+
+export interface UpgradeOptions extends Wait, Timeout, Drawer {
+  codes?: boolean;
+  /** The day whose takings it counts in. */
+  day?: string;
   /** The line to end: by default the first that is valid. */
   line?: string;
   new_line?: string;
@@ -30,8 +60,34 @@ export interface Line {
   seats: string[];
   price: number;
   admits: boolean;
+  /** Each unit of a sale has a place, numbered from 1 through the basket. */
+  places: Units;
+  days?: string[];
+  unlimited?: true;
   /** The line that it is an upgrade of. */
   replaces?: string;
+}
+
+/** How much of a line has been refunded or upgraded. */
+export interface Ending {
+  /** Whether all of it has. */
+  ended: boolean;
+  ended_places: Units;
+}
+
+/** What a code admits one person to. */
+export interface Pass {
+  line: string;
+  place: number;
+  item: string;
+  seat: string | null;
+  days: string[];
+}
+
+/** One person's ticket, signed by its till. */
+export interface Code extends Pass {
+  /** What to print, as a QR code. */
+  code: string;
 }
 
 /** Sold and saved. This is never revoked. */
@@ -45,6 +101,9 @@ export interface Receipt {
   lines: Line[];
   /** The line that an upgrade ended. */
   ended?: Line[];
+  /** If they were asked for. If they could not be signed the sale still stands, and `codes_error` says why. */
+  codes?: Code[];
+  codes_error?: { code: ErrorCode; message: string };
 }
 
 /** Saved, for the device to settle when it can. It is not valid at a gate. */
@@ -72,18 +131,38 @@ export interface Order {
   gate_site: string;
   gate_day: string;
   customer: Record<string, string>;
-  lines: (Line & { ended: boolean })[];
+  lines: (Line & Ending)[];
   notes: Record<string, string>;
+  /** If it was asked for: for each day, the places that a gate has let in. */
+  admitted?: Record<string, Units>;
 }
 
-export type Verdict = "admitted" | "duplicate" | "void";
+export interface Takings {
+  total: number;
+  /** A sum for each till, cashier and tender. */
+  takings: { till: string; cashier: string; tender: string; payments: number; taken: number; paid_out: number; total: number }[];
+}
+
+export type Verdict = "admitted" | "duplicate" | "void" | "left" | "wrong_item";
+
+export interface ScanOptions {
+  /** The scan's id. The same id gets the same verdict. */
+  scan?: string;
+  /** Whether they are going out, perhaps to come back. */
+  exit?: boolean;
+  /** Admit only to these items, as at a car park. */
+  items?: readonly string[];
+}
 
 /** A sale's entry in a gate's list. */
 export interface Ticket {
   sale: string;
-  lines: { line: string; item: string; count: number; seats: string[]; admits: boolean; ended: boolean }[];
+  /** False if only scans of its codes have arrived, and not the sale. */
+  listed: boolean;
+  lines: (Pick<Line, "line" | "item" | "count" | "seats" | "admits" | "places"> & Ending)[];
   /** `verdict` is what its gate said at the time. A flagged scan let the ticket in a second time. */
-  scans: { scan: string; verdict: Verdict; flagged: boolean }[];
+  scans: { scan: string; verdict: Verdict; places: Units; flagged: boolean; on_trust: boolean; unbacked: boolean }[];
+  inside: Units;
 }
 
 /** A sale whose rows cannot be read. */
@@ -92,7 +171,26 @@ export interface Broken {
   broken: string;
 }
 
-export type Scanned = { verdict: Verdict; scan: string; group: string | null } | { verdict: "unknown" };
+/** A scan that is saved. */
+export interface Scanned {
+  verdict: Verdict;
+  sale: string;
+  /** Whom the verdict is about, and how many they are. */
+  places: Units;
+  count: number;
+  /** Whether the gate went by the till's signature, because the sale has not reached it. */
+  on_trust: boolean;
+  scan: string;
+  /** Null if an earlier scan had this id. */
+  group: string | null;
+}
+
+/** A code that is not a ticket for this gate. Nothing was saved. */
+export interface BadCode {
+  verdict: "refused";
+  reason: "unreadable" | "altered" | "foreign" | "wrong_site" | "wrong_day" | "forbidden" | "revoked" | "not_sold";
+  message: string;
+}
 
 /** What is new in one change of the view. Empty lists are left out, and a fact may be repeated. */
 export interface News {

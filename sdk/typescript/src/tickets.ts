@@ -41,12 +41,22 @@ export class Till {
   }
 
   /** An order of any site: from the device if it watches it, or else from a server. */
-  async order(sale: string, options?: Timeout): Promise<tickets.Order> {
+  async order(sale: string, options?: Timeout & { admitted?: boolean }): Promise<tickets.Order> {
     return (await this.#native.ask<{ order: tickets.Order }>({ op: "order", sale, ...options })).order;
   }
 
-  /** Refunds the lines with these ids, or by default all that are valid. */
-  refund(sale: string, options?: Timeout & { lines?: readonly string[] }): Promise<tickets.Refund> {
+  /** Signs a confirmed sale's codes again: to print it a second time, or once it has settled. */
+  async codes(sale: string, options?: Timeout): Promise<tickets.Code[]> {
+    return (await this.#native.ask<{ codes: tickets.Code[] }>({ op: "codes", sale, ...options })).codes;
+  }
+
+  /** This till's own takings on a day, with no network. With `site`, all that site's, from a server. */
+  takings(day: string, options?: Timeout & { site?: string }): Promise<tickets.Takings> {
+    return this.#native.ask({ op: "takings", day, ...options });
+  }
+
+  /** Refunds some lines or places of an order, or all of it. */
+  refund(sale: string, options?: tickets.RefundOptions): Promise<tickets.Refund> {
     return this.#native.ask({ op: "refund", sale, ...options });
   }
 
@@ -100,8 +110,13 @@ export class Gate {
     return new Gate(device, day);
   }
 
-  /** Judges a ticket and saves the scan, with no network. The same `scan` id gets the same verdict. */
-  scan(sale: string, options?: { scan?: string }): Promise<tickets.Scanned> {
+  /** Judges one person's signed code and saves the scan. It needs no network, nor to have heard of the sale. */
+  scan(code: string, options?: tickets.ScanOptions): Promise<(tickets.Scanned & tickets.Pass) | tickets.BadCode> {
+    return this.#native.ask({ op: "scan", code, day: this.day, ...options });
+  }
+
+  /** Lets in `count` of a party that staff have looked up, or all of it. A name proves nothing, so never take one from a barcode. */
+  scanSale(sale: string, options?: tickets.ScanOptions & { count?: number }): Promise<tickets.Scanned | { verdict: "unknown" }> {
     return this.#native.ask({ op: "scan", sale, day: this.day, ...options });
   }
 

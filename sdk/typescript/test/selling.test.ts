@@ -82,10 +82,37 @@ test("a ticket goes from till to gate", async () => {
 
   await first(news, ({ added }) => added);
   assert.deepEqual(gate.ticket(sale).lines.filter((line) => !line.ended).map((line) => line.seats), [["1B"]]);
-  const verdicts = [await gate.scan(sale), await gate.scan(sale), await gate.scan(`${name}0`)];
+  const verdicts = [await gate.scanSale(sale), await gate.scanSale(sale), await gate.scanSale(`${name}0`)];
   assert.deepEqual(verdicts.map((scan) => scan.verdict), ["admitted", "duplicate", "unknown"]);
   assert.equal((await till.refund(sale)).total, 6000);
   await assert.rejects(till.refund(sale), { code: "conflict" });
+});
+
+test("a gate with no network admits by a signed code, and the takings agree", async () => {
+  const [where, day] = [directory(), randomName()];
+  {
+    await using device = await enrol("gate", where);
+    await Gate.open(device, day);
+  }
+  await using offline = await Device.open(where, NO_NETWORK);
+  await using device = await enrol("supervisor");
+  const [till, gate] = [new Till(device), await Gate.open(offline, day)];
+  const drawer = { cashier: "Ada", tender: "cash" };
+  const receipt = await till.sell(`north/${day}/box/1`, [{ ...SHIRT, count: 2, admits: true }], { codes: true, ...drawer, ...WAIT });
+  assert(receipt.outcome === "confirmed");
+  const [one, two] = receipt.codes!.map(({ code }) => code) as [string, string];
+
+  const admitted = await gate.scan(one);
+  assert(admitted.verdict === "admitted" && admitted.on_trust && admitted.place === 1);
+  const scans = [await gate.scan(one), await gate.scan(two), await gate.scan(one, { exit: true }), await gate.scan(receipt.sale)];
+  assert.deepEqual(scans.map((scan) => scan.verdict), ["duplicate", "admitted", "left", "refused"]);
+
+  await till.refund(receipt.sale, { places: [2], ...drawer, ...PATIENT });
+  assert.deepEqual((await till.codes(receipt.sale, PATIENT)).map(({ place }) => place), [1]);
+  await device.sync(PATIENT);
+  const own = await till.takings(day);
+  assert.deepEqual(own.takings, [{ till: "node", ...drawer, payments: 2, taken: 3000, paid_out: 1500, total: 1500 }]);
+  assert.deepEqual(await till.takings(day, { site: "north", ...PATIENT }), own);
 });
 
 test("a customer finds a pending sale, before and after it settles", async () => {
