@@ -2,6 +2,7 @@
 //!
 //! The `story` prints only what it has checked, and fails if anything turns out otherwise.
 
+mod app;
 mod handheld;
 mod story;
 mod trade;
@@ -21,6 +22,7 @@ use tempfile::TempDir;
 use tokio::process::{ChildStdin, Command};
 use tokio::time::{sleep, timeout};
 
+use self::app::App;
 use self::handheld::Handheld;
 use self::wifi::Wifi;
 use crate::config::ClusterDirectory;
@@ -40,6 +42,9 @@ pub struct Arguments {
     /// Afterwards, keep the cluster running with live trade to watch in its console, until Ctrl-C
     #[arg(long)]
     keep: bool,
+    /// With --keep, also serve the festival app: the path of its built server/main.js, for Node
+    #[arg(long, value_name = "FILE", requires = "keep")]
+    app: Option<PathBuf>,
 }
 
 /// Everyone in the story. Only the tills are on the Wi-Fi that fails.
@@ -51,6 +56,7 @@ struct Cast {
     ada: Handheld,
     ben: Handheld,
     gate: Handheld,
+    app: Option<App>,
     pause: Duration,
 }
 
@@ -79,10 +85,10 @@ pub async fn run(arguments: &Arguments) -> Result<()> {
             // Ctrl-C reaches the devices too, and their ends are then no failure.
             biased;
             () = stop => println!("Stopped."),
-            Err(error) = keep_trading(&mut cast) => return Err(error),
+            Err(error) = keep_trading(&mut cast, arguments.app.as_deref()) => return Err(error),
         }
     } else {
-        println!("To watch it trade in the console, run: scripts/demo --keep");
+        println!("To watch it trade in the console, and work a till and a gate, run: scripts/demo --keep");
         println!("To play with it yourself, run: target/release/seamline up");
     }
     cast.strike().await
@@ -96,7 +102,7 @@ async fn play(directory: &Path, fast: bool) -> Result<Cast> {
     Ok(cast)
 }
 
-async fn keep_trading(cast: &mut Cast) -> Result<Infallible> {
+async fn keep_trading(cast: &mut Cast, app: Option<&Path>) -> Result<Infallible> {
     let directory = cast.troupe.directory.clone();
     let is_dead = |id: &&ServerId| !cast.servers.contains_key(id);
     let dead = *cast.troupe.topology.servers.keys().find(is_dead).context("the story kills a server")?;
@@ -104,13 +110,19 @@ async fn keep_trading(cast: &mut Cast) -> Result<Infallible> {
     let announcement = server.until_serving().await?;
     cast.servers.insert(dead, (server, lifeline));
     trade::open(cast).await?;
+    let app_line = match app {
+        Some(script) => {
+            format!("\n  {}\n", cast.app.insert(App::start(script, &directory).await?).announcement)
+        }
+        None => String::new(),
+    };
     println!(
         "
 The dead server is back, and six tills go on selling. The Wi-Fi fails now and then.
 
   {announcement}
   The password is {password}
-
+{app_line}
 In a terminal: target/release/seamline status --cluster {directory}
 Ctrl-C stops it all, and deletes that directory.",
         password = ClusterDirectory(&directory).secrets()?.password,
@@ -147,7 +159,7 @@ impl Cast {
             troupe.enrol("ben", "supervisor", Some(&wifi)),
             troupe.enrol("gate", "inspector", None),
         )?;
-        Ok(Self { troupe, servers, wifi, office, ada, ben, gate, pause })
+        Ok(Self { troupe, servers, wifi, office, ada, ben, gate, app: None, pause })
     }
 
     async fn scene(&self, title: &str) {
@@ -162,6 +174,9 @@ impl Cast {
 
     /// Waits for every process to end, so that none is still writing when the directory is removed.
     async fn strike(mut self) -> Result<()> {
+        if let Some(app) = &mut self.app {
+            app.process.kill().await?;
+        }
         while let Some((&id, _)) = self.servers.first_key_value() {
             self.kill_server(id).await?;
         }

@@ -1,0 +1,93 @@
+/** A gate's screen. A code comes from a scanner that types it, from a photograph, or from the queue of recent customers. */
+
+import { type TemplateResult, html, nothing } from "lit-html";
+import { labelOf } from "../programme.js";
+import type { GateScreen, Judged, Paper } from "../screens.js";
+import { ask, frame, redraw } from "./handheld.js";
+
+declare const jsQR: (pixels: Uint8ClampedArray, width: number, height: number) => { data: string } | null;
+
+/** A camera gives more pixels than a code needs, and they take long to search. */
+const PHOTO_SIDE_MAX = 1600;
+
+type Shown = { tone: "idle" | "go" | "stop"; headline: string; what: string; why: string };
+
+export class GatePage {
+  #shown: Shown = { tone: "idle", headline: "Ready", what: "Scan a ticket", why: "" };
+
+  draw(screen: GateScreen, papers: Paper[]): TemplateResult {
+    const { tone, headline, what, why } = this.#shown;
+    const scan = (code: string | Promise<string>) => this.#scan(screen, code);
+    const typed = (event: KeyboardEvent & { target: HTMLInputElement }) => event.key === "Enter" && scan(take(event.target));
+    const photographed = ({ target }: { target: HTMLInputElement }) => scan(readPhoto(target.files![0]!).finally(() => take(target)));
+    const customer = ({ code, item, seat }: Paper) =>
+      html`<li>
+        <span>${labelOf(item)} <b>${seat}</b></span>
+        <button class="quiet" @click=${() => scan(altered(code))}>Altered copy</button>
+        <button @click=${() => scan(code)}>Scan</button>
+      </li>`;
+    return frame(
+      screen,
+      `Entrance · ${screen.admitted} inside`,
+      html`<div class="body">
+        <div class="verdict ${tone}" role="status"><i></i><strong>${headline}</strong><b>${what}</b><span>${why}</span></div>
+        ${screen.flagged.map(({ what }) => html`<p class="flag" role="alert"><b>Second entry</b> ${what} got in twice</p>`)}
+        <div class="pair">
+          <input aria-label="Code" placeholder="Scanner input" autocomplete="off" @keydown=${typed} />
+          <label class="primary">Camera<input type="file" accept="image/*" capture="environment" @change=${photographed} /></label>
+        </div>
+        ${papers.length > 0 ? html`<h3>In the queue</h3><ul class="queue">${papers.map(customer)}</ul>` : nothing}
+      </div>`,
+    );
+  }
+
+  async #scan(screen: GateScreen, code: string | Promise<string>): Promise<void> {
+    this.#shown = { tone: "idle", headline: "Reading", what: "", why: "" };
+    redraw();
+    try {
+      this.#shown = show(await ask(screen.id, "scan", { code: await code }));
+    } catch (error) {
+      this.#shown = { tone: "idle", headline: "Try again", what: "", why: (error as Error).message };
+    }
+    redraw();
+  }
+}
+
+function show(scan: Judged): Shown {
+  if (scan.verdict === "refused") return { tone: "stop", headline: "Refused", what: scan.reason.replace("_", " "), why: scan.message };
+  const what = `${labelOf(scan.item)} ${scan.seat ?? ""}`;
+  switch (scan.verdict) {
+    case "admitted":
+      return { tone: "go", headline: "Welcome", what, why: scan.on_trust ? "Signed by its till. The sale has not reached this gate yet." : "On this gate's list." };
+    case "duplicate":
+      return { tone: "stop", headline: "Already in", what, why: "This ticket has been scanned before." };
+    case "void":
+      return { tone: "stop", headline: "Refunded", what, why: "This ticket is no longer valid." };
+    default:
+      return { tone: "stop", headline: "Not here", what, why: "" };
+  }
+}
+
+/** What a forger would try: the same code, with one character changed. */
+function altered(code: string): string {
+  const at = code.length - 20;
+  return code.slice(0, at) + (code[at] === "A" ? "B" : "A") + code.slice(at + 1);
+}
+
+function take(input: HTMLInputElement): string {
+  const { value } = input;
+  input.value = "";
+  return value;
+}
+
+async function readPhoto(file: File): Promise<string> {
+  const photo = await createImageBitmap(file);
+  const scale = Math.min(1, PHOTO_SIDE_MAX / Math.max(photo.width, photo.height));
+  const width = Math.round(photo.width * scale);
+  const height = Math.round(photo.height * scale);
+  const canvas = new OffscreenCanvas(width, height).getContext("2d")!;
+  canvas.drawImage(photo, 0, 0, width, height);
+  const found = jsQR(canvas.getImageData(0, 0, width, height).data, width, height);
+  if (!found) throw new Error("There is no QR code in that picture.");
+  return found.data;
+}

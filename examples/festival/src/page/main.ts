@@ -1,0 +1,31 @@
+/** Shows every handheld side by side, or with `?only=west-till` just one, filling a phone's screen. */
+
+import { html, render } from "lit-html";
+import { GATES, TILLS } from "../programme.js";
+import type { Screens } from "../screens.js";
+import { GatePage } from "./gate.js";
+import { TillPage } from "./till.js";
+
+const only = new URLSearchParams(location.search).get("only");
+const isShown = ({ id }: { id: string }) => only === null || only === id;
+const tills = new Map(TILLS.map(({ id }) => [id, new TillPage()]));
+const gates = new Map(GATES.map(({ id }) => [id, new GatePage()]));
+let screens: Screens = { tills: [], gates: [], papers: [] };
+
+function draw(): void {
+  const page = html`
+    ${screens.tills.filter(isShown).map((screen) => tills.get(screen.id)!.draw(screen))}
+    ${screens.gates.filter(isShown).map((screen) => gates.get(screen.id)!.draw(screen, screens.papers))}
+  `;
+  render(page, document.querySelector("main")!);
+}
+
+document.body.classList.toggle("only", only !== null);
+addEventListener("redraw", draw);
+const source = new EventSource("/screens");
+source.onerror = () => document.body.classList.add("stopped");
+source.onmessage = ({ data }) => {
+  document.body.classList.remove("stopped");
+  screens = JSON.parse(data);
+  draw();
+};

@@ -1,0 +1,150 @@
+/** A till's screen: the seat map and goods, the receipt with its tickets, and the takings. */
+
+import { type TemplateResult, html, nothing, svg } from "lit-html";
+import type { Code, Receipt, Refusal, Takings } from "seamline";
+import { encode } from "uqr";
+import { GOODS, ROWS, STAGE, labelOf } from "../programme.js";
+import type { Basket, TillScreen } from "../screens.js";
+import { ask, frame, money, redraw } from "./handheld.js";
+
+const REFUSALS: Partial<Record<Refusal, string>> = {
+  sold_out: "That has sold out.",
+  seat_taken: "That seat has just been sold.",
+  held_by_others: "Another till is holding that, and cannot be reached.",
+  offline: "This till does not hold that, and has no network.",
+  unavailable: "No answer in time. Please try again.",
+};
+
+export class TillPage {
+  #tab: "sell" | "takings" = "sell";
+  #basket = emptyBasket();
+  #isBusy = false;
+  #notice = "";
+  #receipt?: Receipt & { tender: string };
+
+  draw(screen: TillScreen): TemplateResult {
+    const tab = (name: "sell" | "takings", label: string) =>
+      html`<button role="tab" aria-selected=${this.#tab === name} @click=${this.#then(() => (this.#tab = name))}>${label}</button>`;
+    const body = this.#tab === "takings" ? takings(screen) : this.#receipt ? this.#printed(screen, this.#receipt) : this.#counter(screen);
+    return frame(screen, `Till · ${screen.cashier}`, html`${body}<nav role="tablist">${tab("sell", "Sell")}${tab("takings", "Takings")}</nav>`);
+  }
+
+  #counter(screen: TillScreen): TemplateResult {
+    const { seats, goods } = this.#basket;
+    const total = seats.length * STAGE.price + GOODS.reduce((sum, { item, price }) => sum + (goods[item] ?? 0) * price, 0);
+    const chosen = [...seats, ...Object.entries(goods).map(([item, count]) => `${count} × ${labelOf(item)}`)];
+    const pay = (tender: Basket["tender"], label: string) =>
+      html`<button class="primary" ?disabled=${total === 0 || this.#isBusy} @click=${() => this.#sell(screen, tender)}>${label}</button>`;
+    return html`<div class="body">
+      <div class="stage">${STAGE.label} · ${money(STAGE.price)}</div>
+      <div class="seats">${ROWS.map((row) => html`<span>${parseInt(row[0]!)}</span>${row.map((seat) => this.#seat(screen, seat))}`)}</div>
+      <p class="legend"><span class="held">Held here</span><span class="free">Free</span><span class="out">Not now</span><span class="sold">Sold</span></p>
+      <div class="goods">${GOODS.map((good) => this.#good(screen, good))}</div>
+      ${this.#notice ? html`<p class="notice" role="alert">${this.#notice}</p>` : nothing}
+      <div class="basket">
+        <span>${chosen.join(", ") || "Tap a seat or an item"}</span>
+        ${total > 0 ? html`<button class="quiet" @click=${this.#then(() => (this.#basket = emptyBasket()))}>Clear</button>` : nothing}
+        <b>${money(total)}</b>
+      </div>
+      <div class="pair">${pay("cash", "Cash")}${pay("card", "Card")}</div>
+    </div>`;
+  }
+
+  #seat(screen: TillScreen, seat: string): TemplateResult {
+    const { seats } = this.#basket;
+    const state = screen.seats[seat]!;
+    const isChosen = seats.includes(seat);
+    const isGrey = (state === "sold" || state === "out") && !isChosen;
+    const toggle = this.#then(() => (this.#basket.seats = isChosen ? seats.filter((other) => other !== seat) : [...seats, seat]));
+    return html`<button class=${state} aria-label=${seat} aria-pressed=${isChosen} ?disabled=${isGrey} @click=${toggle}>${seat.at(-1)}</button>`;
+  }
+
+  #good(screen: TillScreen, { item, label, price }: (typeof GOODS)[number]): TemplateResult {
+    const { held, availability } = screen.goods[item]!;
+    const chosen = this.#basket.goods[item] ?? 0;
+    const isGrey = availability === "out" || (!screen.isOnline && chosen >= held);
+    return html`<button ?disabled=${isGrey} @click=${this.#then(() => (this.#basket.goods[item] = chosen + 1))}>
+      <b>${label}</b>${money(price)}<small>${availability === "out" ? "none now" : `${held} held here`}</small>
+    </button>`;
+  }
+
+  #printed(screen: TillScreen, receipt: Receipt & { tender: string }): TemplateResult {
+    const refund = () =>
+      this.#whileBusy(async () => {
+        const { total } = await ask(screen.id, "refund", { sale: receipt.sale, tender: receipt.tender });
+        this.#receipt = undefined;
+        this.#notice = `Refunded. Give back ${money(total)}.`;
+      });
+    return html`<div class="body">
+      <p class="confirmed">Confirmed · ${money(receipt.total)} ${receipt.tender}</p>
+      <div class="tickets">
+        ${receipt.codes?.map((code) => ticket(receipt.sale, code))}
+        ${receipt.lines.map((line) => (line.admits ? nothing : html`<p class="handover">Hand over ${line.count} × ${labelOf(line.item)}</p>`))}
+      </div>
+      ${this.#notice ? html`<p class="notice" role="alert">${this.#notice}</p>` : nothing}
+      <div class="pair">
+        <button ?disabled=${this.#isBusy} @click=${refund}>Refund</button>
+        <button @click=${() => print()}>Print</button>
+        <button class="primary" @click=${this.#then(() => (this.#receipt = undefined))}>Next</button>
+      </div>
+    </div>`;
+  }
+
+  #sell(screen: TillScreen, tender: Basket["tender"]): Promise<void> {
+    return this.#whileBusy(async () => {
+      const answer = await ask(screen.id, "sell", { ...this.#basket, tender });
+      this.#basket = emptyBasket();
+      if (answer.outcome === "confirmed") this.#receipt = { ...answer, tender };
+      else this.#notice = `No sale. ${REFUSALS[answer.reason] ?? answer.reason}`;
+    });
+  }
+
+  async #whileBusy(work: () => Promise<void>): Promise<void> {
+    this.#then(() => (this.#isBusy = true))();
+    await work().catch((error) => (this.#notice = error.message));
+    this.#isBusy = false;
+    redraw();
+  }
+
+  /** A tap's handler: it makes a change, and shows it. */
+  #then(change: () => unknown): () => void {
+    return () => {
+      this.#notice = "";
+      change();
+      redraw();
+    };
+  }
+}
+
+function emptyBasket(): Omit<Basket, "tender"> {
+  return { id: crypto.getRandomValues(new Uint32Array(1))[0]!.toString(36), seats: [], goods: {} };
+}
+
+function ticket(sale: string, { code, item, seat, days }: Code): TemplateResult {
+  const { data, size } = encode(code, { ecc: "M", border: 4 });
+  const path = data.flatMap((row, y) => row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : ""))).join("");
+  return html`<article class="ticket">
+    <div><small>Brightwater · ${days.join(", ")}</small><b>${labelOf(item)}</b></div>
+    <strong>${seat ?? "Admit 1"}</strong>
+    <svg role="img" aria-label="QR code" viewBox="0 0 ${size} ${size}" shape-rendering="crispEdges">${svg`<path d=${path} />`}</svg>
+    <code>${sale}</code>
+  </article>`;
+}
+
+function takings({ id, own, site }: TillScreen): TemplateResult {
+  const table = (title: string, source: string, { total, takings }: Takings) =>
+    html`<table aria-label=${title}>
+      <caption><span>${title}<small>${source}</small></span><b>${money(total)}</b></caption>
+      ${takings.map((row) => html`<tr><td>${row.cashier}</td><td>${row.tender}</td><td>${row.payments} ×</td><td>${money(row.total)}</td></tr>`)}
+    </table>`;
+  const atServers = site?.takings.reduce((sum, row) => sum + (row.till === id ? row.total : 0), 0);
+  return html`<div class="body">
+    ${table("This till", "from its own disk", own)}
+    ${site ? table("Whole site", "from the servers", site) : html`<p class="hint">The whole site's takings need a network.</p>`}
+    ${atServers === undefined
+      ? nothing
+      : atServers === own.total
+        ? html`<p class="confirmed">The servers' figure for this till matches</p>`
+        : html`<p class="notice">The servers have ${money(atServers)} for this till so far.</p>`}
+  </div>`;
+}

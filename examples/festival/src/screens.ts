@@ -1,0 +1,63 @@
+/** All that passes between the handhelds and their screens. */
+
+import type { BadCode, Pass, Receipt, Refused, Scanned, Takings } from "seamline";
+
+export interface HandheldScreen {
+  id: string;
+  title: string;
+  /** Where the switch is. The device is not told, and finds out as it would in a field. */
+  isWifiOn: boolean;
+  /** What the device has found. */
+  isOnline: boolean;
+  /** How many of its groups no server has yet. */
+  unsent: number;
+}
+
+/** `held` can be sold with no network, `free` only with one, and `out` not at all for now. */
+export type Availability = "held" | "free" | "out";
+
+export interface TillScreen extends HandheldScreen {
+  cashier: string;
+  seats: Record<string, Availability | "sold">;
+  goods: Record<string, { held: number; availability: Availability }>;
+  own: Takings;
+  /** Null while the till is offline. */
+  site: Takings | null;
+}
+
+export interface GateScreen extends HandheldScreen {
+  admitted: number;
+  /** Tickets that got in twice. */
+  flagged: { sale: string; what: string }[];
+}
+
+/** A printed ticket. It is in a customer's hand, so it gets to a gate with no network. */
+export interface Paper {
+  code: string;
+  item: string;
+  seat: string | null;
+}
+
+export interface Screens {
+  tills: TillScreen[];
+  gates: GateScreen[];
+  papers: Paper[];
+}
+
+export interface Basket {
+  /** Drawn by the screen, so that a tap that is sent twice sells once. */
+  id: string;
+  seats: string[];
+  goods: Record<string, number>;
+  tender: "cash" | "card";
+}
+
+export type Judged = (Scanned & Pass) | BadCode;
+
+/** What a screen can ask of its handheld. */
+export interface Actions {
+  wifi(request: { isOn: boolean }): void;
+  sell(basket: Basket): Receipt | Refused;
+  refund(request: { sale: string; tender: string }): { total: number };
+  scan(request: { code: string }): Judged;
+}

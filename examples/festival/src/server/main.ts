@@ -1,0 +1,54 @@
+/** Opens the festival on a cluster that runs on this machine: stock, two tills, two gates, and their screens. */
+
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { parseArgs } from "node:util";
+import { Device } from "seamline";
+import { GATES, GOODS, ROWS, STAGE, TILLS } from "../programme.js";
+import { Entrance } from "./gate.js";
+import { Handheld } from "./handheld.js";
+import { BoxOffice } from "./till.js";
+import { serve } from "./web.js";
+import { Wifi } from "./wifi.js";
+
+const { values: options } = parseArgs({
+  options: {
+    seamline: { type: "string", default: "target/release/seamline" },
+    cluster: { type: "string", default: ".seamline" },
+    site: { type: "string", default: "north" },
+    host: { type: "string", default: "127.0.0.1" },
+    port: { type: "string", default: "0" },
+    /** Stop when standard input closes. */
+    supervised: { type: "boolean", default: false },
+  },
+});
+if (options.supervised) process.stdin.on("close", () => process.exit()).resume();
+
+/** A real office would make the tokens, and hand one to each device. */
+function openDevice(name: string, role: string, proxy?: string): Promise<Device> {
+  const command = ["token", "--cluster", options.cluster, "--home", options.site, "--name", name, "--role", role];
+  const token = execFileSync(options.seamline, command, { encoding: "utf8" });
+  return Device.open(join(options.cluster, "festival", name), { token, proxy });
+}
+
+async function openHandheld(post: Handheld["post"], role: string): Promise<Handheld> {
+  const wifi = await Wifi.start();
+  return new Handheld(post, await openDevice(post.id, role, wifi.url), wifi);
+}
+
+async function putOnSale(): Promise<void> {
+  await using office = await openDevice("festival-office", "operator");
+  const goods = GOODS.map(({ item, stock }) => ({ item, count: stock }));
+  await office.stock.create(options.site, [{ item: STAGE.item, seats: ROWS }, ...goods]);
+}
+
+await putOnSale();
+const [tills, gates] = await Promise.all([
+  Promise.all(TILLS.map(async (post) => BoxOffice.open(await openHandheld(post, "supervisor"), post))),
+  Promise.all(GATES.map(async (post) => Entrance.open(await openHandheld(post, "gate")))),
+]);
+const server = serve(tills, gates).listen(Number(options.port), options.host);
+await once(server, "listening");
+console.log(`Two tills and two gates at http://${options.host}:${(server.address() as AddressInfo).port}/`);

@@ -1,0 +1,120 @@
+/** A box office: what it can offer now, and its sales. It knows only what its own device knows. */
+
+import { type Offer, type Receipt, type Refusal, type Refused, SeamlineError, type Takings, Till } from "seamline";
+import { DAY, GOODS, ROWS, STAGE, type TILLS } from "../programme.js";
+import type { Availability, Basket, TillScreen } from "../screens.js";
+import type { Handheld } from "./handheld.js";
+
+/** These say that there is none to be had, so the button goes grey until there is a reason to offer it again. */
+const NONE_TO_BE_HAD: Refusal[] = ["sold_out", "seat_taken", "held_by_others"];
+/** No customer is waiting for these. */
+const HOLD_WAIT_MS = 60_000;
+const SITE_TAKINGS_INTERVAL_MS = 1000;
+
+export class BoxOffice {
+  readonly #till: Till;
+  /** The seats of each sale that this device has heard of, less those refunded. */
+  readonly #seatsBySale = new Map<string, string[]>();
+  /** The seats and goods that were refused. */
+  readonly #greyed = new Set<string>();
+  #siteTakings: Takings | null = null;
+
+  private constructor(
+    readonly handheld: Handheld,
+    readonly post: (typeof TILLS)[number],
+  ) {
+    this.#till = new Till(handheld.device);
+  }
+
+  static async open(handheld: Handheld, post: (typeof TILLS)[number]): Promise<BoxOffice> {
+    const office = new BoxOffice(handheld, post);
+    await office.#till.watchOrders(DAY);
+    void office.#followOrders();
+    void office.#followDevice();
+    void office.#followSiteTakings();
+    await office.#stockUp();
+    return office;
+  }
+
+  async sell({ id, seats, goods, tender }: Basket): Promise<Receipt | Refused> {
+    // A line for each seat, so that a refusal says which one it is about.
+    const offers: Offer[] = seats.map((seat) => ({ item: STAGE.item, seats: [seat], price: STAGE.price }));
+    for (const { item, price, admits } of GOODS) {
+      if (goods[item]) offers.push({ item, count: goods[item], price, admits });
+    }
+    const sale = `${this.handheld.device.home}/${DAY}/${this.post.id}/${id}`;
+    const answer = await this.#till.sell(sale, offers, { cashier: this.post.cashier, tender, codes: true });
+    if (answer.outcome === "refused" && NONE_TO_BE_HAD.includes(answer.reason)) {
+      const { item, seats, count = 1 } = offers[answer.index]!;
+      // If several were refused, one may still be had.
+      if (count === 1) this.#greyed.add(seats?.[0] ?? item);
+    }
+    return answer;
+  }
+
+  refund({ sale, tender }: { sale: string; tender: string }): Promise<{ total: number }> {
+    return this.#till.refund(sale, { cashier: this.post.cashier, tender, day: DAY });
+  }
+
+  async screen(): Promise<TillScreen> {
+    const screen = this.handheld.screen();
+    const holdings = this.handheld.device.holdings();
+    const heldSeats = new Set(holdings.flatMap((holding) => holding.seats));
+    const soldSeats = new Set([...this.#seatsBySale.values()].flat());
+    const availability = (name: string, isHeld: boolean): Availability =>
+      isHeld ? "held" : screen.isOnline && !this.#greyed.has(name) ? "free" : "out";
+
+    const seats: TillScreen["seats"] = {};
+    for (const seat of ROWS.flat()) seats[seat] = soldSeats.has(seat) ? "sold" : availability(seat, heldSeats.has(seat));
+    const goods: TillScreen["goods"] = {};
+    for (const { item } of GOODS) {
+      const units = holdings.find((holding) => holding.item === item)?.units ?? [];
+      const held = units.reduce((sum, [, count]) => sum + count, 0);
+      goods[item] = { held, availability: availability(item, held > 0) };
+    }
+    const own = await this.#till.takings(DAY);
+    return { ...screen, cashier: this.post.cashier, seats, goods, own, site: screen.isOnline ? this.#siteTakings : null };
+  }
+
+  /** Gets the rights that it would need if the Wi-Fi failed. Seats that are sold are refused, and that is fine. */
+  async #stockUp(): Promise<void> {
+    const { device } = this.handheld;
+    await device.prepare(GOODS.map(({ item, per_hour }) => ({ item, per_hour })), 1);
+    await Promise.all(this.post.block.flat().map((seat) => device.hold({ item: STAGE.item, seats: [seat] }, { wait_ms: HOLD_WAIT_MS })));
+  }
+
+  async #followOrders(): Promise<void> {
+    for await (const { sold = [], ended = [] } of await this.#till.followOrders(DAY)) {
+      for (const sale of new Set([...sold, ...ended.map(([sale]) => sale)])) {
+        const { lines } = await this.#till.order(sale);
+        this.#seatsBySale.set(sale, lines.flatMap((line) => (line.ended ? [] : line.seats)));
+        for (const line of lines) if (line.ended) this.#offerAgain(line.item, line.seats);
+      }
+    }
+  }
+
+  async #followDevice(): Promise<void> {
+    for await (const event of this.handheld.device.events()) {
+      if (event.event === "connection" && event.server !== null) {
+        // What was refused on an earlier connection may have come back since.
+        this.#greyed.clear();
+        void this.#stockUp();
+      }
+    }
+  }
+
+  /** Lights greyed buttons again. Whatever says that refused units may be back should call this. */
+  #offerAgain(item: string, seats: string[] = ROWS.flat()): void {
+    for (const name of item === STAGE.item ? seats : [item]) this.#greyed.delete(name);
+  }
+
+  async #followSiteTakings(): Promise<void> {
+    try {
+      this.#siteTakings = await this.#till.takings(DAY, { site: this.handheld.device.home });
+    } catch (error) {
+      if (!(error instanceof SeamlineError && error.code === "unavailable")) throw error;
+      this.#siteTakings = null;
+    }
+    setTimeout(() => this.#followSiteTakings(), SITE_TAKINGS_INTERVAL_MS);
+  }
+}

@@ -1,0 +1,84 @@
+/** Serves the screens: their files, a stream of what they show, and their actions. It has no logins. */
+
+import { readFile } from "node:fs/promises";
+import { type IncomingMessage, type Server, type ServerResponse, createServer } from "node:http";
+import { extname } from "node:path";
+import { json } from "node:stream/consumers";
+import type { Paper, Screens } from "../screens.js";
+import type { Entrance } from "./gate.js";
+import type { BoxOffice } from "./till.js";
+
+const REFRESH_INTERVAL_MS = 200;
+const PAPERS_MAX = 3;
+const BODY_BYTES_MAX = 16_384;
+const PACKAGE = new URL("../../../", import.meta.url);
+const FILES: Record<string, string> = {
+  "/": "public/index.html",
+  "/style.css": "public/style.css",
+  "/outfit.woff2": "node_modules/@fontsource-variable/outfit/files/outfit-latin-wght-normal.woff2",
+  "/lit-html.js": "node_modules/lit-html/lit-html.js",
+  "/uqr.js": "node_modules/uqr/dist/index.mjs",
+  "/jsqr.js": "node_modules/jsqr/dist/jsQR.js",
+  "/programme.js": "dist/src/programme.js",
+};
+const TYPES: Record<string, string> = { ".html": "text/html", ".css": "text/css", ".woff2": "font/woff2" };
+
+export function serve(tills: BoxOffice[], gates: Entrance[]): Server {
+  const watchers = new Set<ServerResponse>();
+  let papers: Paper[] = [];
+  let shown = "";
+
+  async function refresh(): Promise<void> {
+    const screens: Screens = {
+      tills: await Promise.all(tills.map((till) => till.screen())),
+      gates: await Promise.all(gates.map((gate) => gate.screen())),
+      papers,
+    };
+    const event = `data: ${JSON.stringify(screens)}\n\n`;
+    if (event !== shown) for (const watcher of watchers) watcher.write(event);
+    shown = event;
+  }
+  setInterval(() => watchers.size > 0 && refresh(), REFRESH_INTERVAL_MS);
+
+  async function act(id: string, action: string, request: any): Promise<unknown> {
+    const till = tills.find((till) => till.handheld.post.id === id);
+    const gate = gates.find((gate) => gate.handheld.post.id === id);
+    const handheld = (till ?? gate)?.handheld;
+    if (handheld && action === "wifi") return handheld.wifi.switch(request.isOn === true);
+    if (gate && action === "scan") return gate.scan(request);
+    if (till && action === "refund") return till.refund(request);
+    if (till && action === "sell") {
+      const answer = await till.sell(request);
+      if (answer.outcome === "confirmed") {
+        papers = [...(answer.codes ?? []), ...papers].slice(0, PAPERS_MAX);
+      }
+      return answer;
+    }
+    throw new Error(`${id} cannot ${action}`);
+  }
+
+  async function answer(request: IncomingMessage, response: ServerResponse): Promise<unknown> {
+    const path = request.url!.split("?")[0]!;
+    if (request.method === "POST") {
+      // Another site's page cannot send this type without asking first, so it cannot work the tills.
+      const isJson = request.headers["content-type"] === "application/json";
+      if (!isJson || !(Number(request.headers["content-length"]) <= BODY_BYTES_MAX)) throw new Error("send a little JSON");
+      const [, id = "", action = ""] = path.split("/");
+      const result = await act(id, action, await json(request));
+      await refresh();
+      return response.end(JSON.stringify(result ?? null));
+    }
+    if (path === "/screens") {
+      await refresh();
+      response.writeHead(200, { "content-type": "text/event-stream" }).write(shown);
+      watchers.add(response);
+      return response.on("close", () => watchers.delete(response));
+    }
+    const file = /^\/page\/\w+\.js$/.test(path) ? `dist/src${path}` : FILES[path];
+    if (!file) return response.writeHead(404).end();
+    const content = await readFile(new URL(file, PACKAGE));
+    return response.writeHead(200, { "content-type": TYPES[extname(file)] ?? "text/javascript" }).end(content);
+  }
+
+  return createServer((request, response) => answer(request, response).catch((error) => response.writeHead(400).end(error.message)));
+}

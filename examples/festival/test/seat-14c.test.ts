@@ -1,0 +1,146 @@
+/** The app in a real browser, on the cluster of `seamline demo --keep`. Run it with `scripts/test-browser festival`. */
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { type Locator, type Page, chromium } from "playwright-core";
+
+/** Only a failing test waits this long. */
+const PATIENCE_MS = 120_000;
+
+const app = fileURLToPath(new URL("../src/server/main.js", import.meta.url));
+const demo = spawn(process.env.SEAMLINE!, ["demo", "--fast", "--keep", "--app", app], { stdio: ["ignore", "pipe", "inherit"] });
+const demoEnded = once(demo, "exit");
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM! });
+const scriptErrors: Error[] = [];
+let address: string | undefined;
+
+before(async () => {
+  for await (const line of createInterface(demo.stdout)) {
+    address = /two gates at (\S+)/.exec(line)?.[1];
+    if (address) break;
+  }
+  assert(address, "the demo never served the app");
+  demo.stdout.resume();
+});
+
+after(async () => {
+  await browser.close();
+  demo.kill();
+  await demoEnded;
+  assert.deepEqual(scriptErrors, []);
+});
+
+async function open(query: string, width: number, height: number): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width, height }, deviceScaleFactor: 1.5 });
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => scriptErrors.push(error));
+  await page.goto(address + query);
+  return page;
+}
+
+async function photograph(page: Page, name: string): Promise<void> {
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, animations: "disabled" });
+}
+
+const button = (handheld: Locator, name: string) => handheld.getByRole("button", { name });
+const sees = (handheld: Locator, text: string | RegExp) => handheld.filter({ hasText: text }).waitFor();
+
+/** The banner has what the device itself has found, not where the switch is. */
+async function switchWifi(handheld: Locator, isOn: boolean): Promise<void> {
+  await handheld.getByRole("switch").click();
+  await sees(handheld, isOn ? "Online · all sent" : "Offline");
+}
+
+/** Sells a seat that the till does not hold, and returns the answer. A slow machine may need several tries. */
+async function claim(till: Locator, seat: string): Promise<string> {
+  for (const deadline = Date.now() + PATIENCE_MS; ; ) {
+    await button(till, seat).click();
+    await button(till, "Card").click();
+    const answer = await till.getByText(/No sale|Confirmed/).innerText();
+    if (!answer.includes("No answer in time") || Date.now() > deadline) return answer;
+  }
+}
+
+/** The ticket reaches the gate only as a picture, as it would on paper. */
+async function show(gate: Locator, picture: Buffer): Promise<void> {
+  await gate.getByLabel("Camera").setInputFiles({ name: "ticket.png", mimeType: "image/png", buffer: picture });
+}
+
+test("seat 14C is sold and admitted with no network, and the books then agree", async () => {
+  const page = await open("", 1500, 840);
+  const handheld = (name: string) => page.getByRole("region", { name });
+  const [west, east, gateA, gateB] = [handheld("West box office"), handheld("East box office"), handheld("Gate A"), handheld("Gate B")];
+  const all = [west, east, gateA, gateB];
+  await button(west, "14C").and(page.locator(".held")).waitFor();
+  await button(east, "14G").and(page.locator(".held")).waitFor();
+  for (const one of all) await sees(one, "Online");
+  await photograph(page, "festival-online");
+
+  // With the network cut, only the till that holds 14C offers it.
+  for (const one of all) await switchWifi(one, false);
+  assert(await button(east, "14C").isDisabled());
+  assert(await button(west, "11A").isDisabled());
+  await button(east, "14G").click();
+  await button(east, "Poster").click();
+  await button(east, "Card").click();
+  await sees(east, "Confirmed · £53.00 card");
+  await button(east, "Next").click();
+  await button(west, "14C").click();
+  await button(west, "Cash").click();
+  await sees(west, "Confirmed · £45.00 cash");
+  await sees(west, /Offline · \d+ saved here/);
+  const ticket = await west.getByRole("img", { name: "QR code" }).screenshot();
+
+  // Neither gate has heard of the sale.
+  await button(gateB.getByRole("listitem").filter({ hasText: "14C" }), "Altered copy").click();
+  await sees(gateB.getByRole("status"), /Refused\s*altered/);
+  await show(gateA, ticket);
+  await sees(gateA.getByRole("status"), /Welcome\s*Main Stage 14C\s*Signed by its till/);
+  await photograph(page, "festival");
+  await show(gateA, ticket);
+  await sees(gateA.getByRole("status"), "Already in");
+  await show(gateB, ticket);
+  await sees(gateB.getByRole("status"), /Welcome\s*Main Stage 14C/);
+  assert.equal(await page.getByText("Second entry").count(), 0);
+
+  await west.getByRole("tab", { name: "Takings" }).click();
+  await sees(west.getByRole("table", { name: "This till" }), /£45\.00\s*Amara\s*cash/);
+  await sees(west, "need a network");
+
+  for (const one of all) await switchWifi(one, true);
+  for (const gate of [gateA, gateB]) await sees(gate.getByRole("alert"), "Second entry Main Stage 14C got in twice");
+  await button(east, "14C").and(page.locator(".sold:disabled")).waitFor();
+  await east.getByRole("tab", { name: "Takings" }).click();
+  await sees(east.getByRole("table", { name: "This till" }), /£53\.00\s*Bram\s*card/);
+  for (const till of [west, east]) {
+    await sees(till.getByRole("table", { name: "Whole site" }).locator("caption"), "£98.00");
+    await sees(till, "The servers' figure for this till matches");
+  }
+  await photograph(page, "festival-synced");
+});
+
+test("on a phone, a seat that cannot be had greys out, and a refunded one comes back", async () => {
+  const [eastPage, westPage, gatePage] = [await open("?only=east-till", 360, 740), await open("?only=west-till", 360, 740), await open("?only=gate-a", 360, 740)];
+  const [east, west, gate] = [eastPage.getByRole("region"), westPage.getByRole("region"), gatePage.getByRole("region")];
+  await button(west, "15A").and(westPage.locator(".held")).waitFor();
+  await switchWifi(west, false);
+  assert.match(await claim(east, "15A"), /No sale/);
+  await button(east, "15A").and(eastPage.locator(":disabled")).waitFor();
+  await photograph(eastPage, "festival-phone-till");
+  assert(await east.locator(".body").evaluate((body) => body.scrollWidth <= body.clientWidth), "the seat map overflows");
+  await switchWifi(west, true);
+
+  assert.match(await claim(east, "11K"), /Confirmed/);
+  const ticket = await east.getByRole("img", { name: "QR code" }).screenshot();
+  await photograph(eastPage, "festival-phone-ticket");
+  await show(gate, ticket);
+  await sees(gate.getByRole("status"), /Welcome\s*Main Stage 11K/);
+  await photograph(gatePage, "festival-phone-gate");
+  await button(east, "Refund").click();
+  await sees(east, "Give back £45.00");
+  await button(east, "11K").and(eastPage.locator(":enabled")).waitFor();
+});
