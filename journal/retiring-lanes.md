@@ -25,7 +25,7 @@ the floor left a far server behind at every raise, only because its report was s
 
 ## How it lost edits
 
-A review found two ways, by reading. The simulator could not have, since it lets only one server at a time lose data. Both are now [scripts](../crates/sim/src/revival.rs).
+A review found two ways, by reading. The simulator could not have, since it lets only one server at a time lose data. Both are now [scripts](../testing/sim/src/revival.rs).
 
 1. **Most servers come back on disks from two restarts ago,** while the last is paused. They agree on generations that are behind its horizon, and give receipts. When it wakes, those batches count as had.
    We had known of this, and written it down as a limit. But "most" was counted in the old disk's topology, so three founders of a cluster of thirty were enough.

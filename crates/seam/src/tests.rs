@@ -1,4 +1,4 @@
-//! Six desks and a leader, in simulated time. Raft and the lanes are only a delay here; `crates/sim` runs them too.
+//! Six desks and a leader, in simulated time. Raft and the lanes are only a delay here; `testing/sim` runs them too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
