@@ -85,5 +85,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Roles that create and cannot erase](create-only-roles.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)
+- [Rows that devices make large](large-rows.md)
+- [A budget for each device](device-budgets.md)
 - [Checking dependencies](dependencies.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
