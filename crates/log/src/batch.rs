@@ -1,6 +1,7 @@
 //! One entry of a lane.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use bytes::Bytes;
 use seamline_core::codec::{self, Malformed};
@@ -59,6 +60,19 @@ impl Batch {
     pub fn missing_cause(&self, held: &Frontier) -> Option<Position> {
         let previous = Position { number: self.position.number.saturating_sub(1), ..self.position };
         [previous].iter().chain(&self.after).copied().find(|&cause| !held.includes(cause))
+    }
+}
+
+/// Such as `1:7 [till:3] after 2:4`. It unpacks the groups to name them, so it is too slow for the hot path.
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let groups = Packer::default().unpack(&self.contents, |_| true).unwrap_or_default();
+        let dots: Vec<_> = groups.iter().map(|group| group.dot.to_string()).collect();
+        write!(f, "{} [{}]", self.position, dots.join(" "))?;
+        if !self.after.is_empty() {
+            f.write_str(" after")?;
+        }
+        self.after.iter().try_for_each(|cause| write!(f, " {cause}"))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A batch is appended only after all its causes. One that is early waits in memory, and what it lacks is pulled.
 
+use std::fmt;
 use std::sync::Arc;
 
 use seamline_cluster::Edition;
@@ -36,6 +37,34 @@ pub enum LaneMessage {
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its cluster map.
     Tell { asker: LaneId, lane: LaneId, held: Frontier, edition: Edition },
+}
+
+impl fmt::Display for LaneMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Batch { batch, .. } => write!(f, "batch {batch}"),
+            Self::Ack(position) => write!(f, "ack {position}"),
+            Self::Gossip(_) => f.write_str("gossip"),
+            Self::Pull(..) => f.write_str("pull"),
+            Self::Supply { batches, .. } => match &batches[..] {
+                [] => f.write_str("supply nothing"),
+                [only] => write!(f, "supply {only}"),
+                [first, .., last] => {
+                    write!(
+                        f,
+                        "supply {} batches, from {} to {}",
+                        batches.len(),
+                        first.position,
+                        last.position
+                    )
+                }
+            },
+            Self::Pruned(..) => f.write_str("pruned that part of the log"),
+            Self::Lost { .. } => f.write_str("lost that part of the log"),
+            Self::Ask(_) => f.write_str("ask-held"),
+            Self::Tell { .. } => f.write_str("tell-held"),
+        }
+    }
 }
 
 impl Lanes {

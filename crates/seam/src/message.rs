@@ -1,5 +1,6 @@
 //! What servers say to each other about a seam. Any of it may be lost, repeated or reordered.
 
+use std::fmt;
 use std::time::Duration;
 
 use seamline_cluster::Epoch;
@@ -87,6 +88,52 @@ impl Request {
             Self::Claim(_, claim) if Slice::parse_name(&claim.item).is_some() => SLICE_PATIENCE,
             Self::Claim(..) | Self::Cancel(..) => CLAIM_PATIENCE,
             Self::Stock(..) | Self::Enrol(_) | Self::Decree(_) => PATIENCE,
+        }
+    }
+}
+
+impl fmt::Display for SeamMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let scope = self.scope;
+        match &self.body {
+            Body::Voter(_, VoterMessage::Ask(_)) => write!(f, "ask-promises ({scope})"),
+            Body::Voter(_, VoterMessage::Tell(..)) => write!(f, "tell-promises ({scope})"),
+            Body::Voter(_, VoterMessage::Raft(message)) => write!(f, "{message} ({scope})"),
+            Body::Requests(requests) => {
+                let requests: Vec<_> = requests.iter().map(|(_, request)| request.to_string()).collect();
+                write!(f, "forward {} ({scope})", requests.join(", "))
+            }
+            Body::Answers(Answers { answers, .. }) if answers.is_empty() => write!(f, "leading ({scope})"),
+            Body::Answers(Answers { answers, .. }) => {
+                let answers: Vec<_> = answers.iter().map(|(_, answer)| answer.to_string()).collect();
+                write!(f, "answer {} ({scope})", answers.join(", "))
+            }
+        }
+    }
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Claim(claimant, claim) => {
+                write!(f, "the claim of {} for {}", claimant.holder, claim.item.replace('\t', ":"))
+            }
+            Self::Cancel(claimant, _) => write!(f, "the cancellation of {}", claimant.holder),
+            Self::Stock(..) => f.write_str("a change to stock"),
+            Self::Enrol(_) => f.write_str("an enrolment"),
+            Self::Decree(_) => f.write_str("a decree"),
+        }
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Granted => f.write_str("granted"),
+            Self::Refused(refusal) => write!(f, "refused: {refusal}"),
+            Self::Stock(Ok(())) | Self::Enrolled(true) => f.write_str("done"),
+            Self::Stock(Err(error)) => write!(f, "refused: {error}"),
+            Self::Enrolled(false) => f.write_str("refused: the token is used"),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What servers say to each other.
 
+use std::fmt;
+
 use seamline_control::{CopyMessage, PlacementMessage};
 use seamline_log::LaneMessage;
 use seamline_seam::SeamMessage;
@@ -24,6 +26,28 @@ impl PeerMessage {
     /// Whether it can wait a moment for others, since its sender needs no answer.
     pub fn is_unhurried(&self) -> bool {
         matches!(self.0, Topic::Lanes(LaneMessage::Batch { wants_ack: false, .. } | LaneMessage::Gossip(_)))
+    }
+}
+
+/// One line for people to read. Its first word is the kind of message, which the simulator's scripts select by.
+impl fmt::Display for PeerMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Topic::Lanes(message) => message.fmt(f),
+            Topic::Seam(message) => message.fmt(f),
+            Topic::Reads(ReadMessage::Ask { read, .. }) => write!(f, "read {}", read.scope),
+            Topic::Reads(ReadMessage::Answer { at, .. }) => write!(f, "page as of {at}"),
+            Topic::Copies(CopyMessage::Ask { scope, .. }) => write!(f, "copy {scope}"),
+            Topic::Copies(CopyMessage::Page { scope, page }) => {
+                write!(f, "snapshot of {scope} as of {}", page.at)
+            }
+            Topic::Copies(CopyMessage::Lost { scope, at }) => {
+                write!(f, "snapshot of {scope} as of {at} is gone")
+            }
+            Topic::Placement(PlacementMessage::Report(_)) => f.write_str("report"),
+            Topic::Placement(PlacementMessage::ClusterMap(_)) => f.write_str("cluster-map"),
+            Topic::Placement(PlacementMessage::Vouch(_)) => f.write_str("vouch"),
+        }
     }
 }
 

@@ -15,6 +15,7 @@
 //! | `workload` | an app, on the device library's public API |
 //! | `oracle` | what really happened, and whether the store agrees |
 //! | `fail_points` | known bugs, and the runs that must catch them |
+//! | `script` | runs the scripts in `traces/`, which leave nothing to chance and print their messages |
 //! | `metadata` | a calm run that measures what causality costs |
 //! | `scenes` | tests of troubles that the oracle does not judge, or that no seed is sure to reach |
 //! | `schisms` | tests of a root that is forced while its old voters run |
@@ -37,6 +38,7 @@ mod rot;
 mod scenes;
 #[cfg(test)]
 mod schisms;
+mod script;
 mod steps;
 mod story;
 mod stranding;
@@ -50,6 +52,7 @@ mod world;
 pub use coverage::Coverage;
 pub use fail_points::{Catch, Guard, Miss};
 pub use metadata::{Metadata, measure_metadata};
+pub use script::Script;
 pub use story::{Outcome, run};
 pub use theme::Theme;
 pub use violation::{Rule, Violation};

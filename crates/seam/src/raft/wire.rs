@@ -1,5 +1,7 @@
 //! Raft's messages in Seamline's own encoding, so that the library's protobuf never parses network input.
 
+use std::fmt;
+
 use raft::eraftpb::{self, MessageType};
 use seamline_core::{Bytes, codec};
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,27 @@ const KINDS: [(Kind, MessageType); 9] = [
     (Kind::Voted, MessageType::MsgRequestVoteResponse),
     (Kind::Snapshot, MessageType::MsgSnapshot),
 ];
+
+impl fmt::Display for RaftMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { term, index, commit, .. } = self;
+        let outcome = if self.reject_hint.is_some() { "no" } else { "yes" };
+        match self.kind {
+            Kind::Append if self.entries.is_empty() => write!(f, "commit through entry {commit}"),
+            Kind::Append => {
+                write!(f, "append through entry {}", index.saturating_add(self.entries.len() as u64))
+            }
+            Kind::Appended if self.reject_hint.is_some() => write!(f, "mismatch at entry {index}"),
+            Kind::Appended => write!(f, "appended through entry {index}"),
+            Kind::Heartbeat | Kind::HeartbeatHeard => f.write_str("heartbeat"),
+            Kind::PreVote => write!(f, "pre-campaign for term {term}"),
+            Kind::PreVoted => write!(f, "pre-vote {outcome}"),
+            Kind::Vote => write!(f, "campaign for term {term}"),
+            Kind::Voted => write!(f, "vote {outcome}"),
+            Kind::Snapshot => write!(f, "skip to entry {}", self.base.index),
+        }
+    }
+}
 
 impl RaftMessage {
     pub(super) fn from_library(message: eraftpb::Message, start: StartId, base: Base) -> Option<Self> {

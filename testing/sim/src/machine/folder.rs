@@ -54,6 +54,13 @@ impl Folder {
         is_harmed
     }
 
+    pub fn lose_unsynced(&mut self) {
+        for file in self.files.values_mut() {
+            file.bytes.truncate(file.synced);
+            file.syncing = file.synced;
+        }
+    }
+
     /// Flips one bit anywhere.
     pub fn flip_bit(&mut self, dice: &mut Dice) {
         let mut files: Vec<_> = self.files.values_mut().filter(|file| !file.bytes.is_empty()).collect();

@@ -53,6 +53,14 @@ impl Map {
     pub fn fall_back(&mut self, dice: &mut Dice) -> bool {
         let some = dice.within(0..=self.undo.len());
         let kept = dice.one_of([0, some, some, self.undo.len()]);
+        self.keep_unsynced(kept)
+    }
+
+    pub fn lose_unsynced(&mut self) {
+        self.keep_unsynced(0);
+    }
+
+    fn keep_unsynced(&mut self, kept: usize) -> bool {
         let lost = self.undo.split_off(kept);
         let writes = self.writes - lost.len() as u64;
         for (key, value) in lost.into_iter().flatten().rev() {

@@ -122,7 +122,7 @@ impl Volumes {
         self.lanes.borrow_mut().lose_power(dice) | self.seams.borrow_mut().lose_power(dice)
     }
 
-    fn open(&self) -> Disk {
+    pub fn open(&self) -> Disk {
         Disk {
             lanes: Box::new(OpenFolder(self.lanes.clone())),
             seams: Box::new(OpenFolder(self.seams.clone())),
@@ -130,7 +130,7 @@ impl Volumes {
         }
     }
 
-    fn begin_sync(&self, volume: Volume) {
+    pub fn begin_sync(&self, volume: Volume) {
         match volume {
             Volume::Lanes => self.lanes.borrow_mut().begin_sync(),
             Volume::Seams => self.seams.borrow_mut().begin_sync(),
@@ -138,7 +138,7 @@ impl Volumes {
         }
     }
 
-    fn end_sync(&self, volume: Volume) {
+    pub fn end_sync(&self, volume: Volume) {
         match volume {
             Volume::Lanes => self.lanes.borrow_mut().end_sync(),
             Volume::Seams => self.seams.borrow_mut().end_sync(),
