@@ -87,5 +87,6 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)
 - [Rows that devices make large](large-rows.md)
 - [A budget for each device](device-budgets.md)
+- [One format number, and golden files that guard it](formats.md)
 - [Checking dependencies](dependencies.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)

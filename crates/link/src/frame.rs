@@ -2,6 +2,8 @@
 //!
 //! A length is only a claim. It is checked against the limit, and even then memory is taken only as bytes
 //! arrive, so a caller cannot make a server reserve what it never sends.
+//!
+//! This layout is part of the format: after changing it, run `scripts/new-format`.
 
 use std::marker::PhantomData;
 use std::mem;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 
 use nix::sys::signal::{Signal, kill};
@@ -66,14 +66,31 @@ impl Cluster {
         for (name, hosts) in [("tour", first), ("north", first), ("south", last)] {
             config += &format!("[[scope]]\nname = \"{name}\"\nhosts = {hosts:?}\n");
         }
-        let network =
-            Network::start(addresses.iter().map(|(&server, &[address, _])| (address, server)).collect())
-                .await;
+        let network = Network::start(
+            addresses.iter().map(|(&server, &[address, _])| (address, (server, address))).collect(),
+        )
+        .await;
         let cluster =
             Self { running: BTreeMap::new(), addresses, network, directory: TempDir::new().unwrap() };
         fs::write(cluster.path("draft.toml"), config).unwrap();
         output_of(&mut cluster.command("init", ". --config draft.toml")).await;
         cluster
+    }
+
+    /// A stopped cluster from an archive of its directory. Its old addresses may be taken by now, so its servers must
+    /// be told to `--listen` at new ones, where only the proxy finds them.
+    pub async fn unpack(archive: &Path) -> Self {
+        let directory = TempDir::new().unwrap();
+        output_of(Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(directory.path())).await;
+        let config: toml::Table =
+            fs::read_to_string(directory.path().join("cluster.toml")).unwrap().parse().unwrap();
+        let (mut addresses, mut servers) = (BTreeMap::new(), BTreeMap::new());
+        for (server, entry) in (1..).zip(config["server"].as_array().unwrap()) {
+            let new = free_addresses();
+            servers.insert(entry["address"].as_str().unwrap().parse().unwrap(), (server, new[0]));
+            addresses.insert(server, new);
+        }
+        Self { running: BTreeMap::new(), addresses, network: Network::start(servers).await, directory }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

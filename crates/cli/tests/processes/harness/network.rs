@@ -13,13 +13,16 @@ use tokio::sync::watch;
 /// Who cannot reach which server.
 type Cuts = BTreeSet<(String, u16)>;
 
+type Servers = BTreeMap<SocketAddr, (u16, SocketAddr)>;
+
 pub struct Network {
     address: SocketAddr,
     cuts: watch::Sender<Cuts>,
 }
 
 impl Network {
-    pub async fn start(servers: BTreeMap<SocketAddr, u16>) -> Self {
+    /// `servers` says, for each address that may be dialled, which server that is and where it really listens.
+    pub async fn start(servers: Servers) -> Self {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let (address, (cuts, watcher)) = (listener.local_addr().unwrap(), watch::channel(Cuts::new()));
         tokio::spawn(async move {
@@ -40,14 +43,11 @@ impl Network {
     }
 }
 
-async fn relay(
-    mut caller: TcpStream,
-    servers: BTreeMap<SocketAddr, u16>,
-    mut cuts: watch::Receiver<Cuts>,
-) -> io::Result<()> {
+async fn relay(mut caller: TcpStream, servers: Servers, mut cuts: watch::Receiver<Cuts>) -> io::Result<()> {
     caller.set_nodelay(true)?;
     let (name, target) = read_request(&mut caller).await?;
-    let link = (name, servers[&target]);
+    let (server, target) = servers[&target];
+    let link = (name, server);
     cuts.wait_for(|cuts| !cuts.contains(&link)).await.map_err(io::Error::other)?;
     let mut server = TcpStream::connect(target).await?;
     server.set_nodelay(true)?;
