@@ -25,27 +25,28 @@
 //!
 //! | folder | what is in it |
 //! | --- | --- |
-//! | `rows` | the view: shapes on disk, own edits on top, transactions, live queries |
-//! | `rights` | what the device holds, claims and prefetches |
-//! | `uplink` | choosing a host, and when to leave it |
-//! | `replica` | the state machine that joins those three |
+//! | `outbox` | the device's own groups, from commit to cut, and the witness |
+//! | `view` | shapes on disk, own edits on top, transactions, live queries |
+//! | `uplink` | choosing a host, talking to it, and when to leave it |
+//! | `wallet` | what the device holds, claims and prefetches, and pending sales |
+//! | `replica` | the state machine that routes between those four, and the rare cases: restore and salvage |
 //! | `shell` | the journal, SQLite, the witness file, sockets, and the `async` API |
 
 mod error;
+mod io;
+mod outbox;
+mod output;
 mod replica;
-mod rights;
-mod rows;
 mod shell;
 mod storage;
 mod uplink;
+mod view;
+mod wallet;
 
 pub use error::Error;
-pub use replica::{
-    Committed, Event, GroupNumber, Indexer, Lookup, Output, Pending, PendingRow, PendingState, Replica,
-    Setup, Signal, Status, SyncFailure, WaitingFor, Witness,
-};
-pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
-pub use rows::{Changes, DetachedRows, Entry, Kind, QueryId, QueryStep, Transaction, View};
+pub use outbox::{GroupNumber, Witness};
+pub use output::{Event, Output, Signal, SyncFailure};
+pub use replica::{Committed, Indexer, Lookup, Replica, Setup, Status, WaitingFor};
 pub use seamline_core::protocol::{Bar, Read, ReadError};
 pub use seamline_core::rights::{Grant, Refusal, SeatMap, Spend, StockChange, StockError, Supply, Want};
 pub use seamline_core::{
@@ -59,3 +60,7 @@ pub use shell::{
 };
 pub use storage::{Record, Storage, StorageError, WriteBatch};
 pub use uplink::{ConnectionId, Reply};
+pub use view::{Changes, DetachedRows, Entry, Kind, QueryId, QueryStep, Transaction, View};
+pub use wallet::{
+    BasketId, Expect, Forecast, Holding, Need, Pending, PendingRow, PendingState, Refused, Spends,
+};

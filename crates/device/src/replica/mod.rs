@@ -1,70 +1,52 @@
 //! The whole device as a state machine with no I/O but its [`Storage`], and no clock or randomness of its own.
 //!
+//! Four parts own its state, each with private fields, and [`Replica`] routes between them. A part may read those
+//! above it in this table, and changes only itself.
+//!
+//! | part | owns |
+//! | --- | --- |
+//! | [`Outbox`] | the device's own groups, their syncs, and the witness |
+//! | [`ViewState`] | the shapes and their rows, the outbox laid over those, and live queries |
+//! | [`Uplink`] | the choice of a server, and the session with it |
+//! | [`Wallet`] | rights, claims, baskets and pending sales |
+//!
+//! This file routes time and the servers' messages, and `calls` routes the app's calls. The rare cases are apart:
+//! `restore` for a device or a cluster that came back from a backup, and `salvage` for damaged files.
+//!
 //! Every change follows one pattern: work out a batch without touching anything, write it, and only then
 //! update what is in memory. A write that fails, as on a full disk, therefore leaves nothing to undo.
-//!
-//! | file | its part of [`Replica`] |
-//! | --- | --- |
-//! | `commit` | from a transaction to a saved group |
-//! | `connection` | finding a server, uploading, and hearing back |
-//! | `cuts` | shapes, and what servers send of them |
-//! | `incarnation` | following a cluster that was restored from a backup |
-//! | `index` | local secondary indexes |
-//! | `life` | telling a restart from a restore |
-//! | `limited` | transactions that need rights, and getting and returning those |
-//! | `pending` | such transactions that could not be answered yet |
-//! | `permission` | keeping within its role, and being revoked or expired |
-//! | `salvage` | going on from what is left of damaged files |
-//! | `shift` | ending a shift with no right left on its way |
-//! | `status` | why it isn't synced |
 
-mod commit;
-mod connection;
-mod cuts;
-mod incarnation;
+mod calls;
 mod index;
-mod life;
-mod limited;
-mod outbox;
-mod output;
-mod pending;
-mod permission;
+mod restore;
 pub(crate) mod salvage;
-mod shift;
 mod status;
 
-use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::mem;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use seamline_core::protocol::{Bar, Bookmark};
-use seamline_core::rights::Right;
-use seamline_core::{HolderId, Identity, LifeId, Moment, RunId, Shape, Topology, WriterId};
+use seamline_core::protocol::{Cut, Hello, ToDevice};
+use seamline_core::{Bytes, Identity, LifeId, Moment, RunId, Topology};
 
-pub use commit::Committed;
-use commit::Durability;
+pub use calls::Committed;
 pub use index::{Indexer, Lookup};
-use life::Life;
-pub use life::Witness;
-pub use outbox::GroupNumber;
-use outbox::Outbox;
-pub use output::{Event, Output, Signal, SyncFailure};
-use pending::Pendings;
-pub use pending::{Pending, PendingRow, PendingState};
-use shift::Cancellation;
+use restore::Restores;
 pub use status::{Status, WaitingFor};
 
-use crate::rights::Till;
-use crate::rows::{DetachedReads, Overlay, Queries, Shapes};
-use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
-use crate::uplink::{Dialer, Patience, Requests, Session};
-use crate::{Error, QueryId, QueryStep, View};
+use crate::io::{DISK_RETRY_INTERVAL, Io};
+use crate::outbox::{HolderEpoch, Outbox};
+use crate::storage::{self, Storage, Table, WriteBatch};
+use crate::uplink::Uplink;
+use crate::view::ViewState;
+use crate::wallet::Wallet;
+use crate::{ConnectionId, Error, Output, Reply, Signal, SyncFailure, Witness};
 
-/// How long work that nobody asked for waits after the disk has failed it.
-const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause between steps of tidying, which leaves the disk to commits most of the time.
+const TIDY_INTERVAL: Duration = Duration::from_millis(4);
 
 /// What a replica must be told when it opens.
 #[derive(Debug, Clone)]
@@ -93,53 +75,18 @@ impl Setup {
 /// After any call that takes `&mut self`, and at [`Self::wake_at`], call [`Self::poll`] and do as it says.
 /// Making several calls before one poll lets them share a sync and a frame.
 pub struct Replica<S> {
-    storage: S,
+    outbox: Outbox,
+    view: ViewState,
+    uplink: Uplink,
+    wallet: Wallet,
+    restores: Restores,
+
     identity: Identity,
     topology: Topology,
-    life: Life,
-    holder: HolderId,
-    /// A run begins at every open, and on hearing that the cluster was restored.
-    run: RunId,
-    writer: WriterId,
-    /// How many groups this run has committed.
-    sequence: u64,
-    /// The runs that were in the outbox when it last heard of a restore.
-    late_runs: Vec<RunId>,
-    restored: bool,
-
-    shapes: Shapes,
-    shown: Option<Bookmark>,
-    outbox: Outbox,
-    overlay: Overlay,
-    /// Eight bytes for each key that this run has created under a role that may not change it.
-    created: BTreeSet<permission::KeyHash>,
-    queries: Queries,
-    detached_reads: DetachedReads,
-    durability: Durability,
-    received: GroupNumber,
-
-    dialer: Dialer,
-    session: Option<Session>,
-    /// What the last server to answer held against it.
-    bar: Option<Bar>,
-    patience: Patience,
-    requests: Requests,
-
-    till: Till,
-    pendings: Pendings,
-    cancellation: Option<Cancellation>,
-
+    io: Io<S>,
+    random: ChaCha8Rng,
     /// Handing back and tidying wait until then.
     chores_at: Moment,
-    tidy_step_rows: NonZeroUsize,
-    /// As of the last poll.
-    was_offline: bool,
-    /// The monotonic and the wall clock at one instant.
-    opened: (Moment, Duration),
-    last_error: Option<String>,
-    stopped: Option<String>,
-    random: ChaCha8Rng,
-    outputs: Vec<Output>,
 }
 
 impl<S: Storage> Replica<S> {
@@ -147,197 +94,244 @@ impl<S: Storage> Replica<S> {
     pub fn open(now: Moment, storage: S, setup: Setup) -> Result<Self, Error> {
         let Setup { identity, topology, witness, seed, unix_time, tidy_step_rows } = setup;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let stored_life: Option<Life> = storage::load(&storage, &Table::Life.key())?;
         let run = RunId(random.random());
-        let life = Life::resume(stored_life, witness, run, LifeId(random.random()));
+        let stored_epoch = HolderEpoch::load(&storage)?;
+        let epoch = HolderEpoch::resume(stored_epoch, witness, run, LifeId(random.random()));
         let stored_topology: Option<Topology> = storage::load(&storage, &Table::Topology.key())?;
         let topology = stored_topology.filter(|stored| stored.supersedes(&topology)).unwrap_or(topology);
-        let shown = storage::load(&storage, &Table::Bookmark.key())?;
-        let shapes = Shapes::load(&storage)?;
-        let (outbox, overlay) = Outbox::load(&storage, &shapes)?;
-        // A database with no past lacks its witness because its very first open crashed.
-        let has_past = shown.is_some() || !outbox.is_empty();
+        let mut view = ViewState::open(&storage, tidy_step_rows)?;
+        let outbox = Outbox::open(&storage, identity.device, run, epoch, (now, unix_time), |group| {
+            view.note_group(group)
+        })?;
 
         let mut replica = Self {
-            holder: HolderId::of_life(identity.device, life.id),
-            run,
-            writer: WriterId::of_run(identity.device, run),
-            sequence: 0,
-            late_runs: storage::load(&storage, &Table::LateRuns.key())?.unwrap_or_default(),
-            restored: has_past && stored_life.is_some_and(|stored| stored.id != life.id),
-            queries: Queries::default(),
-            detached_reads: DetachedReads::default(),
-            created: BTreeSet::new(),
-            durability: Durability::new(outbox.covered),
-            received: outbox.covered,
-            dialer: Dialer::new(now, random.random(), &identity, &topology),
-            session: None,
-            bar: None,
-            patience: Patience::default(),
-            requests: Requests::default(),
-            till: Till::new(life.first_claim()),
-            pendings: Pendings::load(&storage)?,
-            cancellation: None,
-            chores_at: now,
-            tidy_step_rows,
-            was_offline: false,
-            opened: (now, unix_time),
-            last_error: None,
-            stopped: None,
-            outputs: Vec::new(),
-            storage,
+            restores: Restores::load(&storage, stored_epoch, &outbox, &view)?,
+            wallet: Wallet::open(&storage, &identity, epoch)?,
+            uplink: Uplink::new(now, random.random(), &identity, &topology),
+            outbox,
+            view,
             identity,
             topology,
-            life,
-            shapes,
-            shown,
-            outbox,
-            overlay,
+            io: Io::new(storage),
             random,
+            chores_at: now,
         };
-        replica.begin_run()?;
-        replica.load_rights(now)?;
+        replica.begin_run(stored_epoch)?;
+        replica.wallet.reread_rights(now, &replica.view.read(replica.io.storage()))?;
         Ok(replica)
     }
 
     /// Does what is due, and returns what the driver must do, in order.
     pub fn poll(&mut self, now: Moment) -> Vec<Output> {
-        if self.stopped.is_none() {
-            self.keep_connected(now);
-            let is_offline = self.is_offline(now);
-            if is_offline && !self.was_offline {
-                self.signal(Signal::Restocked);
+        if !self.io.is_stopped() {
+            if self.uplink.keep_connected(now, &mut self.io, &self.outbox) {
+                self.wallet.connection_lost();
             }
-            self.was_offline = is_offline;
-            self.requests.expire(now, is_offline, &mut self.outputs);
-            self.till.expire(now, is_offline);
-            self.start_pendings(now);
-            self.announce_decisions(now);
-            self.do_chores(now);
-            self.speak(now);
-            self.pursue_cancellation(now);
-            self.ask_for_sync(now);
+            self.uplink.expire(now, &mut self.io);
+            self.wallet.poll(now, &mut self.io, &self.view, &self.uplink);
+            if self.chores_at <= now
+                && let Err(error) = self.do_chores(now)
+            {
+                self.io.note_error(error);
+                self.chores_at = now + DISK_RETRY_INTERVAL;
+            }
+            if let Err(error) = self.speak(now) {
+                self.stop(now, error.to_string());
+            }
+            for message in self.wallet.take_cancellations(now, &mut self.io, &self.view, &self.uplink) {
+                self.uplink.send(now, &mut self.io, message);
+            }
+            // Last, so that one sync covers all that was written above.
+            self.outbox.ask_for_sync(now, &mut self.io);
         }
-        let news = self.queries.take_news();
-        self.outputs.extend(news.into_iter().map(|query| Output::Signal(Signal::Changed(query))));
-        mem::take(&mut self.outputs)
+        self.view.announce_changes(&mut self.io);
+        mem::take(self.io.outputs())
     }
 
     /// When to poll next if nothing else happens. Valid after a poll.
     pub fn wake_at(&self) -> Option<Moment> {
-        if self.stopped.is_some() {
+        if self.io.is_stopped() {
             return None;
         }
-        let has_chores = !self.shapes.is_tidy() || !self.till.to_review.is_empty() && self.may_hand_back();
+        let has_chores = !self.view.is_tidy() || self.wallet.may_owe(&self.uplink);
         let times = [
-            self.connection_wake_at(),
-            self.requests.wake_at(self.is_welcome()),
-            self.till.wake_at(self.is_up_to_date()),
-            self.pendings.wake_at().filter(|_| self.is_up_to_date()),
-            self.cancellation.as_ref().filter(|_| self.is_welcome()).map(|cancellation| cancellation.send_at),
-            self.durability.wake_at(),
+            self.uplink.wake_at(&self.outbox),
+            self.wallet.wake_at(&self.uplink),
+            self.outbox.wake_at(),
             has_chores.then_some(self.chores_at),
         ];
         times.into_iter().flatten().min()
     }
 
-    /// The device's state, to read.
-    pub fn view(&self) -> View<'_> {
-        View::new(&self.storage, &self.shapes, &self.overlay)
+    /// Reports the end of an [`Output::Sync`].
+    pub fn synced(&mut self, now: Moment, result: Result<(), SyncFailure>) {
+        if let Err(reason) = self.outbox.synced(now, &mut self.io, result) {
+            self.stop(now, reason);
+        }
     }
 
-    /// Starts a live query of the rows under some prefixes. Its first step is due at once.
-    pub fn add_query(&mut self, shapes: Vec<Shape>) -> QueryId {
-        self.queries.add(shapes)
+    /// An [`Output::Connect`] has succeeded.
+    pub fn connected(&mut self, now: Moment, connection: ConnectionId) {
+        if !self.uplink.connected(now, &mut self.io, connection) {
+            return;
+        }
+        if let Err(error) = self.drop_forbidden_shapes() {
+            return self.leave(now, error);
+        }
+        let (runs, last_named) = self.outbox.runs_for_hello();
+        let hello = Hello {
+            shown: self.view.resume_token().cloned(),
+            shapes: self.view.shapes_for_hello(),
+            late_runs: self.restores.late_groups(&self.outbox, runs.len()),
+            runs,
+            life: self.outbox.epoch().id,
+            incarnation: self.topology.incarnation,
+            topology_version: self.topology.version,
+        };
+        self.uplink.greet(now, &mut self.io, hello, last_named);
     }
 
-    /// Does a bounded amount of a live query's work.
-    pub fn step_query(&mut self, query: QueryId) -> Result<QueryStep, Error> {
-        self.queries.step(query, &View::new(&self.storage, &self.shapes, &self.overlay))
+    /// A connection, or an attempt at one, has failed.
+    pub fn disconnected(&mut self, now: Moment, connection: ConnectionId, reason: &str) {
+        if self.uplink.disconnected(now, &mut self.io, connection, reason) {
+            self.wallet.connection_lost();
+        }
     }
 
-    /// Ends a live query.
-    pub fn remove_query(&mut self, query: QueryId) {
-        self.queries.remove(query);
-    }
-
-    /// Who the device is.
-    pub fn identity(&self) -> &Identity {
-        &self.identity
-    }
-
-    /// The cluster's layout, as last heard.
-    pub fn topology(&self) -> &Topology {
-        &self.topology
-    }
-
-    /// Whose rights it spends.
-    pub fn holder(&self) -> HolderId {
-        self.holder
-    }
-
-    /// The writer of this run's groups.
-    pub fn writer(&self) -> WriterId {
-        self.writer
-    }
-
-    /// Fails once the replica has stopped, after which it only reads.
-    pub fn check_running(&self) -> Result<(), Error> {
-        self.stopped.clone().map_or(Ok(()), |reason| Err(Error::Stopped(reason)))
+    /// Takes a server's message. On a slow link, report the progress of a large one as a `Heartbeat`.
+    pub fn receive(&mut self, now: Moment, connection: ConnectionId, message: ToDevice) {
+        // What comes next builds on this message, so if it can't be stored the session is over.
+        if self.uplink.heard(now, connection)
+            && let Err(error) = self.route(now, message)
+        {
+            self.leave(now, error);
+        }
     }
 
     /// Stops for good.
     pub fn stop(&mut self, now: Moment, reason: String) {
-        if self.stopped.is_none() {
+        if !self.io.is_stopped() {
             self.leave(now, &reason);
-            self.stopped = Some(reason);
-            self.signal(Signal::Stopped);
+            self.io.stop(reason);
         }
     }
 
-    /// Records the run, and watches this life's rights in place of any earlier life's.
-    fn begin_run(&mut self) -> Result<(), Error> {
-        let mut batch = WriteBatch::default();
-        let mut shapes = self.shapes.clone();
-        let rights = self.rights_shape();
-        if shapes.find(&rights).is_none() {
-            if let Some(earlier) = storage::load::<Life>(&self.storage, &Table::Life.key())? {
-                let prefix = Right::prefix(HolderId::of_life(self.identity.device, earlier.id));
-                let earlier_rights = shapes.find(&Shape::new(self.identity.home, prefix));
-                earlier_rights.into_iter().for_each(|id| shapes.remove(id, &mut batch));
-            }
-            shapes.add(rights, Duration::ZERO, &mut batch);
+    fn leave(&mut self, now: Moment, reason: impl Display) {
+        if self.uplink.leave(now, &mut self.io, reason) {
+            self.wallet.connection_lost();
         }
-        batch.put(Table::Life.key(), &self.life);
-        self.write(&batch)?;
-        self.shapes = shapes;
-        Ok(())
-    }
-
-    fn rights_shape(&self) -> Shape {
-        Shape::new(self.identity.home, Right::prefix(self.holder))
     }
 
     /// Hands back what is owed, and takes a step of tidying up.
-    fn do_chores(&mut self, now: Moment) {
-        if self.chores_at <= now
-            && let Err(error) = self.hand_back_owed(now).and_then(|()| self.tidy(now))
-        {
-            self.last_error = Some(error.to_string());
-            self.chores_at = now + DISK_RETRY_INTERVAL;
+    fn do_chores(&mut self, now: Moment) -> Result<(), Error> {
+        if self.wallet.may_owe(&self.uplink) {
+            self.append_all(now, self.wallet.owed())?;
+            self.wallet.note_owed_returned();
         }
-    }
-
-    fn write(&mut self, batch: &WriteBatch) -> Result<(), Error> {
-        self.check_running()?;
-        self.storage
-            .write(batch)
-            .inspect_err(|error: &StorageError| self.last_error = Some(error.to_string()))?;
-        self.durability.note_write(batch);
+        if !self.view.is_tidy() {
+            self.view.tidy(&mut self.io)?;
+            self.chores_at = now + TIDY_INTERVAL;
+        }
         Ok(())
     }
 
-    fn signal(&mut self, signal: Signal) {
-        self.outputs.push(Output::Signal(signal));
+    /// Sends all that there is to send. It fails only if the outbox cannot be read.
+    fn speak(&mut self, now: Moment) -> Result<(), Error> {
+        let io = &mut self.io;
+        if self.uplink.is_welcome() {
+            self.uplink.announce_shapes(now, io, &self.view);
+            self.uplink.upload(now, io, &self.outbox)?;
+            let claims = self.wallet.take_claims(now, io, &self.uplink);
+            self.uplink.send_claims(now, io, &claims);
+            self.uplink.send_requests(now, io);
+        } else if self.uplink.upload_while_barred(now, io, &self.outbox)? {
+            self.wallet.connection_lost();
+        }
+        self.uplink.send_heartbeat(now, io);
+        Ok(())
+    }
+
+    fn route(&mut self, now: Moment, message: ToDevice) -> Result<(), Error> {
+        let io = &mut self.io;
+        match message {
+            ToDevice::Heartbeat => {}
+            ToDevice::Waiting => self.uplink.note_waiting(now),
+            ToDevice::Welcome => self.uplink.note_welcome(now, io),
+            ToDevice::Barred(bar) => self.uplink.note_bar(now, io, bar),
+            ToDevice::Topology(topology) => self.take_topology(now, topology)?,
+            ToDevice::Certificate(certificate) => self.store_certificate(&certificate)?,
+            ToDevice::Receipt(dot) => {
+                if let Some(through) = self.uplink.note_receipt(now, dot) {
+                    self.outbox.note_received(io, through);
+                }
+            }
+            ToDevice::Stage(stage) => {
+                self.view.take_stage(io, &stage, !self.uplink.is_up_to_date())?;
+                self.uplink.note_stage_stored();
+            }
+            ToDevice::Cut(cut) => self.take_cut(now, &cut)?,
+            ToDevice::Refused(refusals) => self.wallet.take_refusals(now, refusals),
+            ToDevice::Read(id, page) => {
+                self.uplink.note_reply(io, id, page.map(Reply::Page).map_err(Error::from));
+            }
+            ToDevice::Stock(id, result) => {
+                self.uplink.note_reply(io, id, result.map(|()| Reply::Done).map_err(Error::from));
+            }
+            ToDevice::Goodbye(goodbye) => {
+                self.uplink.note_goodbye(&goodbye);
+                self.leave(now, goodbye);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_cut(&mut self, now: Moment, cut: &Cut) -> Result<(), Error> {
+        let is_first = !self.uplink.is_up_to_date();
+        let (covered, removal) = self.outbox.covered_by(self.io.storage(), &cut.marks)?;
+        let has_switched =
+            self.view.take_cut(&mut self.io, cut, &covered, removal, is_first, |shape, row| {
+                self.wallet.is_used_up(shape, row)
+            })?;
+        self.outbox.drop_covered(&mut self.io, &covered);
+        self.uplink.note_cut_stored();
+        if has_switched || is_first {
+            self.io.signal(Signal::Shapes);
+        }
+        // The cut is stored, so failing to read its rights back would leave the holdings wrong for good.
+        if let Err(error) = self.wallet.take_cut(now, &self.view.read(self.io.storage()), cut, has_switched) {
+            self.stop(now, error.to_string());
+        }
+        Ok(())
+    }
+
+    fn take_topology(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
+        // A layout with nowhere to connect to could never be replaced by a better one.
+        let is_usable = topology.check().is_ok() && topology.scopes.contains_key(&self.identity.home);
+        if topology.incarnation > self.topology.incarnation && is_usable {
+            self.follow_restore(now, topology)?;
+        } else if topology.supersedes(&self.topology) && is_usable {
+            let mut batch = WriteBatch::default();
+            batch.put(Table::Topology.key(), &topology);
+            self.io.save(&batch)?;
+            self.uplink.set_hosts(&self.identity, &topology);
+            self.topology = topology;
+            self.drop_forbidden_shapes()?;
+        }
+        Ok(())
+    }
+
+    /// Forgets the shapes that the role no longer allows, with their rows. This follows each new topology,
+    /// and precedes each greeting in case a crash or a full disk came in between.
+    fn drop_forbidden_shapes(&mut self) -> Result<(), Error> {
+        let mut shapes = self.shapes();
+        shapes.retain(|shape| self.permit().check_watch(shape.scope, &shape.prefix).is_err());
+        shapes.iter().try_for_each(|shape| self.unwatch(shape))
+    }
+
+    /// Keeps a renewed certificate for the next open. The old one stays good, so losing this costs nothing.
+    fn store_certificate(&mut self, certificate: &Bytes) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Certificate.key(), certificate);
+        self.io.save(&batch)
     }
 }

@@ -1,7 +1,7 @@
 //! Making a sound device of the records that are left of a damaged one.
 //!
 //! Any record may be missing, so nothing is kept that could be wrong for lack of another. The rows go, and are fetched
-//! afresh. The life goes, and with it every right, since a lost group may have sold any of them.
+//! afresh. The holder epoch goes, and with it every right, since a lost group may have sold any of them.
 //!
 //! Servers take a run's groups only in order, so each lost group gets a *stand-in*: a group with no edits. A stand-in
 //! is uploaded only after a server has said how much of the run it has, so a lost group that had arrived stays as it is.
@@ -9,11 +9,10 @@
 use seamline_core::rights::RIGHT_PREFIX;
 use seamline_core::{Dot, RunId, codec};
 
-use super::GroupNumber;
-use super::outbox::Queued;
-use crate::Error;
-use crate::rows::Shapes;
+use crate::outbox::Queued;
 use crate::storage::{Record, Table, WriteBatch};
+use crate::view::Shapes;
+use crate::{Error, GroupNumber};
 
 /// What was found in a damaged outbox.
 #[derive(Debug, Default)]
@@ -35,7 +34,7 @@ pub(crate) fn rebuild(records: Vec<Record>) -> Result<(WriteBatch, Tally), Error
             groups.push((Table::split(&key)?.0, codec::decode(&value)?));
         } else if is_in(Table::Shapes) {
             watch_afresh(&codec::decode(&value)?, &mut batch);
-        } else if !is_in(Table::Rows) && !is_in(Table::Life) {
+        } else if !is_in(Table::Rows) && !is_in(Table::HolderEpoch) {
             if is_in(Table::LateRuns) {
                 late_runs = codec::decode(&value)?;
             }

@@ -3,11 +3,11 @@
 use std::fmt;
 use std::time::Duration;
 
+use seamline_core::ServerId;
 use seamline_core::protocol::Bar;
-use seamline_core::{Moment, ServerId};
 
-use super::{GroupNumber, Replica, outbox::Queued};
-use crate::storage::{self, Storage};
+use crate::outbox::Outbox;
+use crate::uplink::Uplink;
 
 /// How a device's syncing stands.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -78,44 +78,22 @@ impl fmt::Display for WaitingFor {
     }
 }
 
-impl<S: Storage> Replica<S> {
-    /// How its syncing stands.
-    pub fn status(&self, now: Moment) -> Status {
-        let oldest =
-            storage::load::<Queued>(&self.storage, &Queued::key(GroupNumber(self.outbox.covered.0 + 1)));
-        let age =
-            |group: Queued| Duration::from_millis(self.unix_ms(now).saturating_sub(group.committed_unix_ms));
-        Status {
-            server: self.session.as_ref().filter(|session| session.is_served()).map(|session| session.server),
-            waiting_for: self.waiting_for(),
-            outbox_groups: self.outbox.last.0 - self.outbox.covered.0,
-            outbox_bytes: self.outbox.bytes,
-            outbox_age: oldest.ok().flatten().map(age),
-            unreceived_groups: self.outbox.last.0 - self.received.0,
-            pending: self.pendings.len(),
-            last_error: self.stopped.clone().or_else(|| self.last_error.clone()),
-            restored: self.restored,
-            barred: self.bar,
-        }
-    }
-
-    /// Whether it has a server, and all its shapes as of that server's last cut. See [`crate::Signal::Shapes`].
-    pub fn is_caught_up(&self) -> bool {
-        self.is_up_to_date() && self.shapes.iter().all(|(_, stack)| stack.is_held() && !stack.is_staging())
-    }
-
-    fn waiting_for(&self) -> Option<WaitingFor> {
-        let reasons = [
-            (self.stopped.is_some(), WaitingFor::Reopening),
-            (!self.durability.has_begun(), WaitingFor::Disk),
-            (self.bar.is_some(), WaitingFor::Reinstatement),
-            (self.session.is_none(), WaitingFor::Connection),
-            (!self.is_welcome(), WaitingFor::Welcome),
-            (self.received < self.durability.saved, WaitingFor::Receipt),
-            (self.durability.saved < self.outbox.last, WaitingFor::Disk),
-            (!self.is_caught_up(), WaitingFor::CatchUp),
-            (!self.outbox.is_empty(), WaitingFor::Cut),
-        ];
-        reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
-    }
+pub(super) fn waiting_for(
+    is_stopped: bool,
+    is_caught_up: bool,
+    outbox: &Outbox,
+    uplink: &Uplink,
+) -> Option<WaitingFor> {
+    let reasons = [
+        (is_stopped, WaitingFor::Reopening),
+        (!outbox.has_begun(), WaitingFor::Disk),
+        (uplink.bar().is_some(), WaitingFor::Reinstatement),
+        (!uplink.is_connected(), WaitingFor::Connection),
+        (!uplink.is_welcome(), WaitingFor::Welcome),
+        (outbox.received() < outbox.saved(), WaitingFor::Receipt),
+        (outbox.saved() < outbox.committed(), WaitingFor::Disk),
+        (!is_caught_up, WaitingFor::CatchUp),
+        (!outbox.is_empty(), WaitingFor::Cut),
+    ];
+    reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
 }

@@ -39,7 +39,7 @@ const ASK_INTERVAL: Duration = Duration::from_secs(20);
 pub struct ConnectionId(pub u64);
 
 #[derive(Debug)]
-pub(crate) struct Dialer {
+pub(super) struct Dialer {
     /// In this device's order of preference.
     hosts: Vec<Host>,
     /// The other servers, the next to ask first.
@@ -57,7 +57,7 @@ struct Host {
     server: ServerId,
     address: String,
     failures: u32,
-    /// How many of those wore out the device's patience. Each costs more than the last, so it outweighs any refusals.
+    /// How many of those were timeouts of a session. Each costs more than the last, so it outweighs any refusals.
     timeouts: u32,
     retry_at: Moment,
     /// Whether an attempt on it has failed since the device was last served.

@@ -1,13 +1,364 @@
 //! The way to a server: choosing a host, talking to it, and knowing when to leave it.
+//!
+//! There is no offline switch: an uplink without a server is always looking for one. It keeps nothing on disk,
+//! and each session starts from what the outbox and the view have then.
 
 mod dialer;
-mod patience;
 mod requests;
 mod session;
+mod timeout;
+
+use std::fmt::Display;
+use std::mem;
+
+use seamline_core::limits::{CLAIMS_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::protocol::{Bar, Goodbye, Hello, RequestId, ToServer, Upload};
+use seamline_core::rights::Claim;
+use seamline_core::{Dot, Identity, Moment, ServerId, Topology, codec};
 
 pub use dialer::ConnectionId;
-pub(crate) use dialer::Dialer;
-pub(crate) use patience::Patience;
+use dialer::Dialer;
 pub use requests::Reply;
-pub(crate) use requests::Requests;
-pub(crate) use session::Session;
+use requests::Requests;
+use session::Session;
+use timeout::Timeout;
+
+use crate::io::Io;
+use crate::outbox::{self, Outbox};
+use crate::storage::Storage;
+use crate::view::ViewState;
+use crate::{Error, Event, GroupNumber, Output, Signal};
+
+/// How many groups are read from the outbox at a time. A full window wastes at most one such read.
+const UPLOAD_READ_GROUPS: u64 = 32;
+/// Leaves room for a frame's own header.
+pub(crate) const MESSAGE_BYTES_MAX: usize = UPLOAD_FRAME_BYTES_MAX - 1024;
+
+pub(crate) struct Uplink {
+    dialer: Dialer,
+    session: Option<Session>,
+    /// What the last server to answer held against the device.
+    bar: Option<Bar>,
+    timeout: Timeout,
+    requests: Requests,
+    /// As of the last call of [`Self::expire`].
+    was_offline: bool,
+}
+
+impl Uplink {
+    pub fn new(now: Moment, seed: u64, identity: &Identity, topology: &Topology) -> Self {
+        Self {
+            dialer: Dialer::new(now, seed, identity, topology),
+            session: None,
+            bar: None,
+            timeout: Timeout::default(),
+            requests: Requests::default(),
+            was_offline: false,
+        }
+    }
+
+    pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
+        self.dialer.set_hosts(identity, topology);
+    }
+
+    /// The server that has welcomed the device to do more than upload.
+    pub fn server(&self) -> Option<ServerId> {
+        self.session.as_ref().filter(|session| session.is_served()).map(|session| session.server)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.session.is_some()
+    }
+
+    pub fn is_welcome(&self) -> bool {
+        self.server().is_some()
+    }
+
+    /// Whether the view has caught up with the current server.
+    pub fn is_up_to_date(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_cut)
+    }
+
+    /// Whether the device has no server, and is not just changing to another.
+    pub fn is_offline(&self, now: Moment) -> bool {
+        !self.is_welcome() && self.dialer.offline_at() <= now
+    }
+
+    pub fn bar(&self) -> Option<Bar> {
+        self.bar
+    }
+
+    pub fn check_not_barred(&self) -> Result<(), Error> {
+        self.bar.map_or(Ok(()), |bar| Err(Error::Barred(bar)))
+    }
+
+    /// Leaves a server that is too slow, and dials if there is none. Returns whether a session has ended.
+    pub fn keep_connected(&mut self, now: Moment, io: &mut Io<impl Storage>, outbox: &Outbox) -> bool {
+        let mut has_left = false;
+        if let Some(session) = &mut self.session {
+            let server = session.server;
+            if let Some(overdue) = session.overdue(now, self.timeout.get()) {
+                self.timeout.ran_out(now);
+                has_left = self.leave(now, io, overdue);
+                self.dialer.timed_out(server);
+            } else if session.last_named.is_some_and(|last| last <= outbox.covered()) {
+                has_left = self.leave(now, io, "the outbox has more runs than one connection can upload");
+            }
+        }
+        if self.session.is_none()
+            && outbox.has_begun()
+            && let Some(server) = self.dialer.dial(now, io.outputs())
+        {
+            io.note_error(format!("could not connect to server {server}: no answer"));
+        }
+        has_left
+    }
+
+    /// Notices that the device has gone offline, and fails the requests that should wait no longer.
+    pub fn expire(&mut self, now: Moment, io: &mut Io<impl Storage>) {
+        let is_offline = self.is_offline(now);
+        if is_offline && !self.was_offline {
+            // Whoever waits for stock must learn that none is coming.
+            io.signal(Signal::Restocked);
+        }
+        self.was_offline = is_offline;
+        self.requests.expire(now, is_offline, io.outputs());
+    }
+
+    pub fn wake_at(&self, outbox: &Outbox) -> Option<Moment> {
+        let offline_at = (!self.is_welcome() && !self.was_offline).then(|| self.dialer.offline_at());
+        let next = match &self.session {
+            Some(session) => Some(session.deadline(self.timeout.get()).0.min(session.heartbeat_at())),
+            None => self.dialer.dial_at().filter(|_| outbox.has_begun()),
+        };
+        [next, offline_at, self.requests.wake_at(self.is_welcome())].into_iter().flatten().min()
+    }
+
+    /// Begins a session, and returns true, unless the connection is no longer wanted. [`Self::greet`] must follow.
+    pub fn connected(&mut self, now: Moment, io: &mut Io<impl Storage>, connection: ConnectionId) -> bool {
+        let Some(server) = self.dialer.connected(connection, io.outputs()).filter(|_| !io.is_stopped())
+        else {
+            io.outputs().push(Output::Close(connection));
+            return false;
+        };
+        self.session = Some(Session::new(now, connection, server));
+        true
+    }
+
+    /// Says hello. If that could not name all the outbox's runs, the session uploads only up to `last_named`.
+    pub fn greet(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        hello: Hello,
+        last_named: Option<GroupNumber>,
+    ) {
+        let Some(session) = &mut self.session else { return };
+        session.last_named = last_named;
+        session.announced = hello.shapes.iter().map(|watched| (watched.id, watched.interval)).collect();
+        self.send(now, io, ToServer::Hello(hello));
+    }
+
+    /// A connection, or an attempt at one, has failed. Returns whether a session has ended.
+    pub fn disconnected(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        connection: ConnectionId,
+        reason: &str,
+    ) -> bool {
+        if self.session.as_ref().is_some_and(|session| session.connection == connection) {
+            return self.leave(now, io, reason);
+        }
+        if let Some(server) = self.dialer.attempt_failed(now, connection) {
+            io.note_error(format!("could not connect to server {server}: {reason}"));
+        }
+        false
+    }
+
+    /// Ends the session, and returns whether there was one.
+    pub fn leave(&mut self, now: Moment, io: &mut Io<impl Storage>, reason: impl Display) -> bool {
+        let Some(session) = self.session.take() else { return false };
+        io.note_error(format!("left server {}: {reason}", session.server));
+        io.outputs().push(Output::Close(session.connection));
+        if session.is_served() {
+            io.outputs().push(Output::Event(Event::Server(None)));
+        }
+        let served = session.welcomed_at.filter(|_| session.is_served()).map(|at| now - at);
+        self.dialer.left(now, session.server, served);
+        self.requests.connection_lost(now);
+        true
+    }
+
+    /// Notes that a message has come. Returns false if it is not from the current session, and must be ignored.
+    pub fn heard(&mut self, now: Moment, connection: ConnectionId) -> bool {
+        let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) else {
+            return false;
+        };
+        session.heard_at = now;
+        if session.is_welcome() {
+            self.timeout.heard(now);
+        }
+        true
+    }
+
+    pub fn note_welcome(&mut self, now: Moment, io: &mut Io<impl Storage>) {
+        let Some(session) = &mut self.session else { return };
+        session.welcomed_at = Some(now);
+        self.bar = None;
+        io.outputs().push(Output::Event(Event::Server(Some(session.server))));
+    }
+
+    pub fn note_bar(&mut self, now: Moment, io: &mut Io<impl Storage>, bar: Bar) {
+        let Some(session) = &mut self.session else { return };
+        session.welcomed_at = Some(now);
+        session.bar = Some(bar);
+        self.bar = Some(bar);
+        io.note_error(bar);
+    }
+
+    pub fn note_goodbye(&mut self, goodbye: &Goodbye) {
+        if *goodbye == Goodbye::Discarded {
+            self.bar = Some(Bar::Revoked);
+        }
+    }
+
+    /// The server is busy, and has said that receipts will come.
+    pub fn note_waiting(&mut self, now: Moment) {
+        if let Some(session) = &mut self.session {
+            session.note_reassurance(now);
+        }
+    }
+
+    /// The group that a receipt names, if it was waiting for one.
+    pub fn note_receipt(&mut self, now: Moment, dot: Dot) -> Option<GroupNumber> {
+        self.session.as_mut()?.note_receipt(now, dot)
+    }
+
+    pub fn note_stage_stored(&mut self) {
+        if let Some(session) = &mut self.session {
+            session.applied += 1;
+        }
+    }
+
+    pub fn note_cut_stored(&mut self) {
+        if let Some(session) = &mut self.session {
+            session.applied += 1;
+            session.has_cut = true;
+        }
+    }
+
+    pub fn request(&mut self, now: Moment, id: RequestId, message: ToServer) -> Result<RequestId, Error> {
+        self.requests.add(now, id, message).map(|()| id)
+    }
+
+    pub fn note_reply(&mut self, io: &mut Io<impl Storage>, id: RequestId, reply: Result<Reply, Error>) {
+        self.requests.answer(id, reply, io.outputs());
+    }
+
+    pub fn take_reply(&mut self, id: RequestId) -> Option<Result<Reply, Error>> {
+        self.requests.take_answer(id)
+    }
+
+    pub fn abandon_request(&mut self, id: RequestId) {
+        self.requests.abandon(id);
+    }
+
+    pub fn send(&mut self, now: Moment, io: &mut Io<impl Storage>, message: ToServer) {
+        io.outputs().extend(self.session.as_mut().map(|session| session.send(now, message)));
+    }
+
+    /// Tells the server how the shapes differ from what it believes.
+    pub fn announce_shapes(&mut self, now: Moment, io: &mut Io<impl Storage>, view: &ViewState) {
+        let Some(session) = &mut self.session else { return };
+        let watched = || view.shapes().map(|(id, _, interval)| (id, interval));
+        if watched().eq(session.announced.iter().map(|(&id, &interval)| (id, interval))) {
+            return;
+        }
+        let earlier = mem::replace(&mut session.announced, watched().collect());
+        for &id in earlier.keys() {
+            if !session.announced.contains_key(&id) {
+                io.outputs().push(session.send(now, ToServer::Unwatch(id)));
+            }
+        }
+        for (id, shape, interval) in view.shapes() {
+            if earlier.get(&id) != Some(&interval) {
+                io.outputs().push(session.send(now, ToServer::Watch(id, shape.clone(), interval)));
+            }
+        }
+    }
+
+    /// Fills the window with saved groups, in order.
+    pub fn upload(&mut self, now: Moment, io: &mut Io<impl Storage>, outbox: &Outbox) -> Result<(), Error> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        let last = session.last_named.map_or(outbox.saved(), |last| last.min(outbox.saved()));
+        let mut uploads: Vec<Upload> = Vec::new();
+        let knows_marks = session.has_cut || session.bar.is_some();
+        'window: while !session.is_window_full() {
+            let first = session.uploaded.max(outbox.covered()).0 + 1;
+            let groups = outbox::read(io.storage(), first..(first + UPLOAD_READ_GROUPS).min(last.0 + 1))?;
+            if groups.is_empty() {
+                break;
+            }
+            for (number, group) in groups {
+                let must_wait = group.is_stand_in() && !knows_marks;
+                if must_wait || !session.admit(now, number, group.dot, group.bytes()) {
+                    break 'window;
+                }
+                match uploads.last_mut().filter(|upload| upload.run == group.run) {
+                    Some(upload) => upload.groups.push(group.edits),
+                    None => uploads.push(Upload {
+                        run: group.run,
+                        first: group.dot.sequence,
+                        groups: vec![group.edits],
+                    }),
+                }
+            }
+        }
+        for upload in uploads {
+            self.send(now, io, ToServer::Upload(upload));
+        }
+        Ok(())
+    }
+
+    /// A barred device gets no cuts, so its groups stay in its outbox, and in its own view, after their receipts.
+    /// Returns whether a session has ended.
+    pub fn upload_while_barred(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        outbox: &Outbox,
+    ) -> Result<bool, Error> {
+        match self.session.as_ref().and_then(|session| session.bar) {
+            // That server's clock may be wrong, so the others get their say.
+            Some(Bar::Expired) if outbox.received() >= outbox.saved() => {
+                Ok(self.leave(now, io, Bar::Expired))
+            }
+            Some(_) => self.upload(now, io, outbox).map(|()| false),
+            None => Ok(false),
+        }
+    }
+
+    pub fn send_claims(&mut self, now: Moment, io: &mut Io<impl Storage>, claims: &[Claim]) {
+        let largest_bytes = claims.iter().map(codec::encoded_len).max().unwrap_or(1);
+        for frame in claims.chunks(CLAIMS_MAX.min(MESSAGE_BYTES_MAX / largest_bytes)) {
+            self.send(now, io, ToServer::Claims(frame.to_vec()));
+        }
+    }
+
+    /// Sends the requests that are due, and then how many cuts are stored, which shares their packet.
+    pub fn send_requests(&mut self, now: Moment, io: &mut Io<impl Storage>) {
+        for request in self.requests.take_due(now) {
+            self.send(now, io, request);
+        }
+        if let Some(count) = self.session.as_mut().and_then(|session| session.take_applied(now)) {
+            self.send(now, io, ToServer::Applied(count));
+        }
+    }
+
+    pub fn send_heartbeat(&mut self, now: Moment, io: &mut Io<impl Storage>) {
+        if self.session.as_ref().is_some_and(|session| session.heartbeat_at() <= now) {
+            self.send(now, io, ToServer::Heartbeat);
+        }
+    }
+}

@@ -24,7 +24,7 @@ pub enum Reply {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Requests {
+pub(super) struct Requests {
     waiting: BTreeMap<RequestId, Request>,
     answered: BTreeMap<RequestId, Result<Reply, Error>>,
 }

@@ -16,7 +16,7 @@ use crate::{GroupNumber, Output};
 const LATE_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
-pub(crate) struct Session {
+pub(super) struct Session {
     pub connection: ConnectionId,
     pub server: ServerId,
     pub welcomed_at: Option<Moment>,
@@ -46,7 +46,7 @@ pub(crate) struct Session {
 
 /// What a server has been too slow to send.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-pub(crate) enum Overdue {
+pub(super) enum Overdue {
     #[error("it went silent")]
     Heartbeat,
     #[error("it has not caught up with what this device has seen")]
@@ -142,20 +142,20 @@ impl Session {
     }
 
     /// When the server will have been too slow, unless it is heard from.
-    pub fn deadline(&self, patience: Duration) -> (Moment, Overdue) {
-        let mut first = (self.heard_at + patience, Overdue::Heartbeat);
+    pub fn deadline(&self, timeout: Duration) -> (Moment, Overdue) {
+        let mut first = (self.heard_at + timeout, Overdue::Heartbeat);
         if !self.is_welcome() {
-            first = first.min((self.opened_at + patience * 3 / 2, Overdue::Welcome));
+            first = first.min((self.opened_at + timeout * 3 / 2, Overdue::Welcome));
         } else if !self.window.is_empty() {
-            first = first.min((self.window_moved_at + patience * 5 / 4, Overdue::Receipt));
+            first = first.min((self.window_moved_at + timeout * 5 / 4, Overdue::Receipt));
         }
         (first.0.max(self.reprieved_until), first.1)
     }
 
     /// Why the server should be left now, if it should. A device that was itself asleep may have the
     /// answer waiting unread, so it allows a little longer, once.
-    pub fn overdue(&mut self, now: Moment, patience: Duration) -> Option<Overdue> {
-        let (deadline, reason) = self.deadline(patience);
+    pub fn overdue(&mut self, now: Moment, timeout: Duration) -> Option<Overdue> {
+        let (deadline, reason) = self.deadline(timeout);
         if now - deadline > LATE_TIME && deadline > self.reprieved_until {
             self.reprieved_until = now + HEARTBEAT_INTERVAL;
             return None;

@@ -11,7 +11,7 @@
 
 // The device library keeps its escrow private, so the source is compiled in here a second time.
 #[allow(dead_code, unused_imports, reason = "the device library uses the rest")]
-#[path = "../../../../crates/device/src/rights/mod.rs"]
+#[path = "../../../../crates/device/src/wallet/rights/mod.rs"]
 mod rights;
 mod score;
 mod seams;

@@ -1,22 +1,24 @@
 //! What a device shows: the last cut of its shapes, with its own later groups laid on top.
+//!
+//! [`ViewState`] owns all of it. A [`View`] borrows that state, to read it at one instant.
 
 mod detached;
 mod entry;
 mod overlay;
 mod queries;
+mod read;
 mod shapes;
+mod state;
 mod transaction;
-mod view;
 
-pub(crate) use detached::DetachedReads;
 pub use detached::DetachedRows;
 pub use entry::{Entry, Kind};
-pub(crate) use overlay::Overlay;
-pub(crate) use queries::Queries;
+use overlay::Overlay;
 pub use queries::{Changes, QueryId, QueryStep};
+pub use read::View;
 pub(crate) use shapes::Shapes;
+pub(crate) use state::ViewState;
 pub use transaction::Transaction;
-pub use view::View;
 
 /// A row's scope and key.
-pub(crate) type Place = (seamline_core::Scope, String);
+type Place = (seamline_core::Scope, String);

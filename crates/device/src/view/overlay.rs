@@ -10,7 +10,7 @@ use std::ops::Bound;
 use seamline_core::{Dot, Edit, Op, Row, Scope, Units, WriterId};
 
 #[derive(Debug, Default)]
-pub(crate) struct Overlay {
+pub(super) struct Overlay {
     scopes: BTreeMap<Scope, BTreeMap<String, Delta>>,
 }
 

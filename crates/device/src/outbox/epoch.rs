@@ -3,8 +3,8 @@
 //! A database restored from a backup shows rights that its lost future may have sold. So each group that
 //! uses a right advances a [`Witness`], kept where backups don't reach, in this order: the group is made durable,
 //! then or at the same instant the witness, and only then is it confirmed or uploaded. A database that is *ahead*
-//! of its witness merely crashed in between. One that is behind it, or has none, is a copy: it begins a new life,
-//! with a new holder id, and never touches the old one's rights.
+//! of its witness merely crashed in between. One that is behind it, or has none, is a copy: it begins a new
+//! [`HolderEpoch`], with a new holder id, and never touches the old one's rights.
 //!
 //! A bare counter would not do. A backup can be one unconfirmed group ahead of the witness, and a later run
 //! that never had that group can count up to the same number with a different sale. So the witness names
@@ -13,6 +13,8 @@
 use seamline_core::rights::ClaimId;
 use seamline_core::{LifeId, RunId, fail_point};
 use serde::{Deserialize, Serialize};
+
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// Each run has this many bits of claim ids to itself, so that a claim needs no disk.
 const CLAIM_BITS_PER_RUN: u32 = 36;
@@ -31,32 +33,41 @@ impl Witness {
     }
 }
 
+/// The runs of a device that share one holder id: all from its enrolment, or from a restore, until the next restore.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Life {
+pub(crate) struct HolderEpoch {
     pub id: LifeId,
     /// What the witness will say once it has caught up with the database.
-    pub witness: Witness,
+    pub(super) witness: Witness,
     /// What it said when this run began, and still does if the run crashed before replacing it.
     inherited: Option<Witness>,
     earlier_runs: u64,
 }
 
-impl Life {
-    /// The life that a new run belongs to: the stored one if the witness vouches for it, or else `fresh`.
+impl HolderEpoch {
+    pub fn load(storage: &dyn Storage) -> Result<Option<Self>, StorageError> {
+        storage::load(storage, &Table::HolderEpoch.key())
+    }
+
+    pub fn store(&self, batch: &mut WriteBatch) {
+        batch.put(Table::HolderEpoch.key(), self);
+    }
+
+    /// The epoch that a new run belongs to: the stored one if the witness vouches for it, or else `fresh`.
     pub fn resume(stored: Option<Self>, witness: Option<Witness>, run: RunId, fresh: LifeId) -> Self {
-        let is_abreast = |life: &Self| witness.is_some_and(|witness| life.is_abreast_of(witness));
-        let vouched = stored.filter(|life| is_abreast(life) || fail_point!("witness-ignored"));
-        let earlier_runs = stored.map_or(0, |life| life.earlier_runs.saturating_add(1));
+        let is_abreast = |epoch: &Self| witness.is_some_and(|witness| epoch.is_abreast_of(witness));
+        let vouched = stored.filter(|epoch| is_abreast(epoch) || fail_point!("witness-ignored"));
+        let earlier_runs = stored.map_or(0, |epoch| epoch.earlier_runs.saturating_add(1));
         let run = if fail_point!("run-id-from-disk") { RunId(earlier_runs) } else { run };
         Self {
-            id: vouched.map_or(fresh, |life| life.id),
+            id: vouched.map_or(fresh, |epoch| epoch.id),
             witness: Witness { run, groups: 0 },
             inherited: witness,
             earlier_runs,
         }
     }
 
-    /// This life, after one more group that a restore must not forget.
+    /// This epoch, after one more group that a restore must not forget.
     pub fn advanced(mut self) -> Self {
         self.witness.groups += 1;
         self
@@ -79,7 +90,8 @@ mod tests {
 
     #[test]
     fn a_damaged_count_of_runs_does_not_overflow() {
-        let damaged = Life { earlier_runs: u64::MAX, ..Life::resume(None, None, RunId(1), LifeId(1)) };
-        assert_eq!(Life::resume(Some(damaged), None, RunId(2), LifeId(2)).id, LifeId(2));
+        let damaged =
+            HolderEpoch { earlier_runs: u64::MAX, ..HolderEpoch::resume(None, None, RunId(1), LifeId(1)) };
+        assert_eq!(HolderEpoch::resume(Some(damaged), None, RunId(2), LifeId(2)).id, LifeId(2));
     }
 }

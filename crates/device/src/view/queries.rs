@@ -44,7 +44,7 @@ pub enum QueryStep {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Queries {
+pub(super) struct Queries {
     queries: BTreeMap<QueryId, Query>,
     made: u64,
     /// The queries whose consumers are yet to be told that there is something to ask for.

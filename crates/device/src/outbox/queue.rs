@@ -11,7 +11,6 @@ use seamline_core::limits::RUNS_MAX;
 use seamline_core::{Dot, Edit, RunId, WriterId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Overlay, Shapes};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// No device commits this many groups, so counting on from a lower number cannot overflow.
@@ -22,7 +21,7 @@ const NUMBERS_END: u64 = 1 << 63;
 pub struct GroupNumber(pub u64);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Queued {
+pub(crate) struct Queued {
     pub run: RunId,
     pub dot: Dot,
     /// By the wall clock, which survives a restart. It only tells people how old the outbox is.
@@ -31,7 +30,7 @@ pub(super) struct Queued {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Outbox {
+pub(super) struct Queue {
     /// The last group that has left. Those after it, up to `last`, are in the outbox.
     pub covered: GroupNumber,
     pub last: GroupNumber,
@@ -56,34 +55,25 @@ impl Queued {
         codec::encoded_len(&self.edits)
     }
 
-    /// Whether it takes the place of a group that damage has destroyed: see [`super::salvage`].
+    /// Whether it takes the place of a group that damage has destroyed: see [`crate::replica::salvage`].
     pub fn is_stand_in(&self) -> bool {
         self.edits.is_empty()
     }
-
-    /// Only rows that can be read need to be kept in memory.
-    pub fn fold_into(&self, overlay: &mut Overlay, shapes: &Shapes) {
-        let watched = self.edits.iter().filter(|edit| shapes.watches(edit.scope, &edit.key));
-        watched.for_each(|edit| overlay.fold(self.dot, edit));
-    }
 }
 
-impl Outbox {
-    /// Reads the outbox, and what it does to the rows of these shapes.
-    pub fn load(storage: &dyn Storage, shapes: &Shapes) -> Result<(Self, Overlay), StorageError> {
-        let beyond = (Table::Outbox.key_at(NUMBERS_END, ""), Table::Outbox.key_at(u64::MAX, ""));
-        if !storage.scan(&beyond.0..&beyond.1, 1)?.is_empty() {
-            return Err(StorageError::Damaged("a group in the outbox has an impossible number".into()));
-        }
-        let (mut outbox, mut overlay) = (Self::default(), Overlay::default());
-        storage::for_each(storage, Table::Outbox, 1..NUMBERS_END, |number, group: Queued| {
-            if outbox.is_empty() {
-                (outbox.covered, outbox.last) = (GroupNumber(number - 1), GroupNumber(number - 1));
+impl Queue {
+    /// Reads the groups, showing each to `visit`.
+    pub fn load(storage: &dyn Storage, mut visit: impl FnMut(&Queued)) -> Result<Self, StorageError> {
+        let mut queue = Self::default();
+        read_all(storage, |number, group| {
+            if queue.is_empty() {
+                queue.covered = GroupNumber(number - 1);
+                queue.last = queue.covered;
             }
-            outbox.push(&group);
-            group.fold_into(&mut overlay, shapes);
+            queue.push(&group);
+            visit(&group);
         })?;
-        Ok((outbox, overlay))
+        Ok(queue)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -118,7 +108,7 @@ impl Outbox {
         dots
     }
 
-    pub fn runs(&self) -> impl Iterator<Item = RunId> {
+    fn runs(&self) -> impl Iterator<Item = RunId> {
         self.runs.iter().map(|run| run.id)
     }
 
@@ -173,8 +163,17 @@ impl Outbox {
     }
 }
 
+/// Visits every group on disk, with its number.
+pub(crate) fn read_all(storage: &dyn Storage, visit: impl FnMut(u64, Queued)) -> Result<(), StorageError> {
+    let beyond = (Table::Outbox.key_at(NUMBERS_END, ""), Table::Outbox.key_at(u64::MAX, ""));
+    if !storage.scan(&beyond.0..&beyond.1, 1)?.is_empty() {
+        return Err(StorageError::Damaged("a group in the outbox has an impossible number".into()));
+    }
+    storage::for_each(storage, Table::Outbox, 1..NUMBERS_END, visit)
+}
+
 /// The groups with these numbers, all of which must be in the outbox.
-pub(super) fn read(
+pub(crate) fn read(
     storage: &dyn Storage,
     numbers: Range<u64>,
 ) -> Result<Vec<(GroupNumber, Queued)>, StorageError> {

@@ -32,7 +32,7 @@ struct OwnEdits {
 
 /// The detached reads that are told of each commit.
 #[derive(Debug, Default)]
-pub(crate) struct DetachedReads(Vec<Weak<OwnEdits>>);
+pub(super) struct DetachedReads(Vec<Weak<OwnEdits>>);
 
 impl DetachedReads {
     /// Starts a read that has no pages yet.
@@ -66,7 +66,7 @@ impl DetachedRows {
     }
 
     /// Takes a group that was in the outbox when the read began.
-    pub(crate) fn note_group(&self, dot: Dot, edits: &[Edit]) {
+    pub(super) fn note_group(&self, dot: Dot, edits: &[Edit]) {
         self.own.note_group(dot, edits);
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use seamline_core::{Bytes, Row, Scope, codec, key};
+use seamline_core::protocol::ShapeId;
+use seamline_core::{Bytes, Row, Scope, Shape, codec, key};
 
 use super::shapes::Stack;
 use super::{Entry, Overlay, Shapes};
@@ -25,7 +26,7 @@ pub struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    pub(crate) fn new(storage: &'a dyn Storage, shapes: &'a Shapes, overlay: &'a Overlay) -> Self {
+    pub(super) fn new(storage: &'a dyn Storage, shapes: &'a Shapes, overlay: &'a Overlay) -> Self {
         Self { storage, shapes, overlay, draft: Overlay::default() }
     }
 
@@ -120,6 +121,10 @@ impl<'a> View<'a> {
         } else {
             Ok(self.with_own_edits(scope, key, Row::default()))
         }
+    }
+
+    pub(crate) fn shape_id(&self, shape: &Shape) -> Option<ShapeId> {
+        self.shapes.find(shape)
     }
 
     pub(super) fn watches(&self, scope: Scope, key: &str) -> bool {

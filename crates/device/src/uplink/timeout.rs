@@ -2,27 +2,27 @@
 //!
 //! A paused server should be left within a second, but a slow, lossy link is often silent for longer, and
 //! would be left for ever. One timeout cannot tell them apart; a second one can. If the next server seems
-//! just as slow, the trouble is probably the link, and patience doubles each time until it suffices.
+//! just as slow, the trouble is probably the link, and the timeout doubles each time until it suffices.
 
 use std::time::Duration;
 
 use seamline_core::Moment;
 
 /// Two missed heartbeats, and some slack.
-const PATIENCE_MIN: Duration = Duration::from_secs(1);
+const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const DOUBLINGS_MAX: u32 = 5;
 /// Each stretch of this length without a timeout undoes one.
 const FORGIVE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
-pub(crate) struct Patience {
+pub(super) struct Timeout {
     timeouts: u32,
     counted_at: Moment,
 }
 
-impl Patience {
+impl Timeout {
     pub fn get(&self) -> Duration {
-        PATIENCE_MIN * (1 << self.timeouts.saturating_sub(1))
+        TIMEOUT_MIN * (1 << self.timeouts.saturating_sub(1))
     }
 
     pub fn ran_out(&mut self, now: Moment) {

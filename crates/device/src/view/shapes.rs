@@ -103,6 +103,14 @@ impl Shapes {
         self.save(batch);
     }
 
+    /// Adds a shape whose changes may not wait, and removes another if it is watched.
+    pub fn replace(&mut self, old: Option<&Shape>, new: &Shape, batch: &mut WriteBatch) {
+        if let Some(id) = old.and_then(|old| self.find(old)) {
+            self.remove(id, batch);
+        }
+        self.add(new.clone(), Duration::ZERO, batch);
+    }
+
     /// Sets rows aside, with the progress that lets the catch-up resume after a kill.
     pub fn stage(&mut self, stage: &Stage, batch: &mut WriteBatch) {
         let Some(stack) = self.stacks.get_mut(&stage.shape) else { return };

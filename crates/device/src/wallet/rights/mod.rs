@@ -1,4 +1,4 @@
-//! The device's half of escrow: what it holds, what it asks for, and who is waiting. All in memory, and all
+//! What the wallet holds, what it asks for, and who is waiting. All in memory, and all
 //! rebuilt from the view after a restart, so that a refusal touches no disk.
 
 mod claims;

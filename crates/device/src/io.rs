@@ -1,0 +1,99 @@
+//! All that a part of the replica can do to the world: write to storage, and leave an [`Output`] for the driver.
+//!
+//! Every write passes through here, so a replica that has stopped writes nothing, whichever part tries.
+
+use std::fmt::Display;
+use std::mem;
+use std::time::Duration;
+
+use crate::storage::{Storage, WriteBatch};
+use crate::{Error, Output, Signal};
+
+/// How long work that nobody asked for waits after the disk has failed it.
+pub(crate) const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A catch-up needs no sync, but gets one this often, so that a sale's own sync never has much to flush.
+const UNSYNCED_BYTES_MAX: usize = 256 << 10;
+
+pub(crate) struct Io<S> {
+    storage: S,
+    unsynced_bytes: usize,
+    is_sync_wanted: bool,
+    outputs: Vec<Output>,
+    last_error: Option<String>,
+    stopped: Option<String>,
+}
+
+impl<S: Storage> Io<S> {
+    /// A sync is wanted from the start, since a run begins by moving the witness to itself.
+    pub fn new(storage: S) -> Self {
+        Self {
+            storage,
+            unsynced_bytes: 0,
+            is_sync_wanted: true,
+            outputs: Vec::new(),
+            last_error: None,
+            stopped: None,
+        }
+    }
+
+    pub fn storage(&self) -> &dyn Storage {
+        &self.storage
+    }
+
+    pub fn write(&mut self, batch: &WriteBatch) -> Result<(), Error> {
+        self.check_running()?;
+        self.storage.write(batch).inspect_err(|error| self.note_error(error))?;
+        self.unsynced_bytes += batch.bytes();
+        self.is_sync_wanted |= self.unsynced_bytes > UNSYNCED_BYTES_MAX;
+        Ok(())
+    }
+
+    /// Writes a batch, and asks for a sync to follow soon.
+    pub fn save(&mut self, batch: &WriteBatch) -> Result<(), Error> {
+        self.write(batch)?;
+        self.want_sync();
+        Ok(())
+    }
+
+    pub fn want_sync(&mut self) {
+        self.is_sync_wanted = true;
+    }
+
+    /// Whether a sync is wanted. If so, the caller must start one.
+    pub fn take_sync_request(&mut self) -> bool {
+        if self.is_sync_wanted {
+            self.unsynced_bytes = 0;
+        }
+        mem::take(&mut self.is_sync_wanted)
+    }
+
+    pub fn outputs(&mut self) -> &mut Vec<Output> {
+        &mut self.outputs
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.outputs.push(Output::Signal(signal));
+    }
+
+    /// Keeps an error for [`crate::Status::last_error`].
+    pub fn note_error(&mut self, error: impl Display) {
+        self.last_error = Some(error.to_string());
+    }
+
+    pub fn last_error(&self) -> Option<String> {
+        self.stopped.clone().or_else(|| self.last_error.clone())
+    }
+
+    pub fn stop(&mut self, reason: String) {
+        self.stopped = Some(reason);
+        self.signal(Signal::Stopped);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.is_some()
+    }
+
+    pub fn check_running(&self) -> Result<(), Error> {
+        self.stopped.clone().map_or(Ok(()), |reason| Err(Error::Stopped(reason)))
+    }
+}

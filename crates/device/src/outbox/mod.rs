@@ -1,0 +1,299 @@
+//! The device's own groups, from their commit until a cut brings them back.
+//!
+//! A group passes four marks, in order: *committed* (written, and shown), *saved* (synced), *received* (on two
+//! servers) and *covered* (in a cut, and gone from here).
+//!
+//! A commit does not wait for the disk. One sync at a time runs outside the replica and covers all that was written
+//! before it began, so concurrent commits share it. Only when it ends are those groups saved, and only saved groups
+//! are uploaded. The same sync advances the witness, by which [`epoch`] tells a restart from a restore.
+
+mod epoch;
+mod queue;
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
+use std::time::Duration;
+
+use seamline_core::{
+    DeviceId, Dot, Edit, Forbidden, Identity, Moment, Op, RunId, Scope, Topology, WriterId, check_edits,
+};
+
+pub(crate) use epoch::HolderEpoch;
+pub use epoch::Witness;
+pub use queue::GroupNumber;
+use queue::Queue;
+pub(crate) use queue::{Queued, read, read_all};
+
+use crate::io::{DISK_RETRY_INTERVAL, Io};
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::{Error, Event, Output, Signal, SyncFailure};
+
+pub(crate) struct Outbox {
+    queue: Queue,
+    saved: GroupNumber,
+    received: GroupNumber,
+
+    device: DeviceId,
+    /// A run begins at every open, and on hearing that the cluster was restored.
+    run: RunId,
+    /// The dot of the run's next group.
+    next_dot: Dot,
+    /// Eight bytes for each key that this run has created under a role that may not change it.
+    created: BTreeSet<KeyHash>,
+    /// The monotonic and the wall clock at one instant.
+    opened: (Moment, Duration),
+
+    epoch: HolderEpoch,
+    /// What this run last wrote to the witness.
+    witnessed: Option<Witness>,
+    /// What it must have written before the device calls a server, if more than the run's beginning.
+    required: Option<Witness>,
+    /// What the sync that is under way will make of `saved` and `witnessed`.
+    syncing: Option<(GroupNumber, Witness)>,
+    retry_sync_at: Option<Moment>,
+}
+
+/// Stands for a key that this run has created, and may not write again. The view cannot tell, unless it is watched.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct KeyHash(u64);
+
+/// Edits that a server would take from this device. Only [`Outbox::check`] makes them.
+pub(crate) struct Checked {
+    edits: Vec<Edit>,
+    created: Vec<KeyHash>,
+}
+
+impl Outbox {
+    /// Reads the groups of earlier runs, showing each to `visit`, and begins a new run.
+    pub fn open(
+        storage: &dyn Storage,
+        device: DeviceId,
+        run: RunId,
+        epoch: HolderEpoch,
+        opened: (Moment, Duration),
+        visit: impl FnMut(&Queued),
+    ) -> Result<Self, StorageError> {
+        let queue = Queue::load(storage, visit)?;
+        Ok(Self {
+            saved: queue.covered,
+            received: queue.covered,
+            queue,
+            device,
+            run,
+            next_dot: first_dot(device, run),
+            created: BTreeSet::new(),
+            opened,
+            epoch,
+            witnessed: None,
+            required: None,
+            syncing: None,
+            retry_sync_at: None,
+        })
+    }
+
+    /// Begins a new run in a new epoch, which has been written. Every group counts as unreceived again, and the
+    /// run [has not begun](Self::has_begun) until a sync has made that epoch durable.
+    pub fn start_over(&mut self, io: &mut Io<impl Storage>, run: RunId, epoch: HolderEpoch) {
+        self.run = run;
+        self.next_dot = first_dot(self.device, run);
+        self.epoch = epoch;
+        self.received = self.queue.covered;
+        self.required = Some(epoch.witness);
+        io.want_sync();
+    }
+
+    pub fn committed(&self) -> GroupNumber {
+        self.queue.last
+    }
+
+    pub fn saved(&self) -> GroupNumber {
+        self.saved
+    }
+
+    pub fn received(&self) -> GroupNumber {
+        self.received
+    }
+
+    pub fn covered(&self) -> GroupNumber {
+        self.queue.covered
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.bytes
+    }
+
+    pub fn next_dot(&self) -> Dot {
+        self.next_dot
+    }
+
+    pub fn epoch(&self) -> HolderEpoch {
+        self.epoch
+    }
+
+    /// Whether the witness names this run. Until then, the run must not be heard of.
+    pub fn has_begun(&self) -> bool {
+        self.witnessed
+            .is_some_and(|witnessed| self.required.is_none_or(|required| witnessed.reaches(required)))
+    }
+
+    /// How long ago the oldest group was committed.
+    pub fn age(&self, now: Moment, storage: &dyn Storage) -> Option<Duration> {
+        let key = Queued::key(GroupNumber(self.queue.covered.0 + 1));
+        let oldest: Queued = storage::load(storage, &key).ok()??;
+        Some(Duration::from_millis(self.unix_ms(now).saturating_sub(oldest.committed_unix_ms)))
+    }
+
+    /// Each run, with the sequence numbers that the outbox has of it.
+    pub fn sequences(&self) -> impl Iterator<Item = (RunId, Range<u64>)> {
+        self.queue.sequences()
+    }
+
+    /// The runs to name in `Hello`, and the last group that they reach if some had to be left out.
+    pub fn runs_for_hello(&self) -> (Vec<RunId>, Option<GroupNumber>) {
+        self.queue.runs_for_hello(self.run)
+    }
+
+    /// Visits every group, oldest first.
+    pub fn for_each(&self, storage: &dyn Storage, mut visit: impl FnMut(Queued)) -> Result<(), StorageError> {
+        let numbers = self.queue.covered.0 + 1..self.queue.next().0;
+        storage::for_each(storage, Table::Outbox, numbers, |_, group| visit(group))
+    }
+
+    /// Makes the checks that a server will make. They do not protect the cluster, but the app, which learns at
+    /// commit what a server would say, and so never saves a group that is refused later.
+    pub fn check(
+        &self,
+        edits: Vec<Edit>,
+        identity: &Identity,
+        topology: &Topology,
+    ) -> Result<Checked, Error> {
+        check_edits(&edits, identity.home, topology)?;
+        let mut created = Vec::new();
+        for Edit { scope, key, .. } in topology.permit(identity).check_group(&edits)? {
+            let hash = KeyHash::of(*scope, key);
+            if self.created.contains(&hash) {
+                return Err(Forbidden::Change(identity.role, *scope, key.clone()).into());
+            }
+            created.push(hash);
+        }
+        Ok(Checked { edits, created })
+    }
+
+    /// Writes a group, in one batch with whatever else goes with it.
+    ///
+    /// The witness advances if the group uses a right, or if it `is_final`: an answer that a restored copy must
+    /// not be able to give differently.
+    pub fn append(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        checked: Checked,
+        mut batch: WriteBatch,
+        is_final: bool,
+    ) -> Result<Queued, Error> {
+        let Checked { edits, created } = checked;
+        let mut epoch = self.epoch;
+        if is_final || edits.iter().any(|edit| matches!(edit.op, Op::Spend(_) | Op::HandBack(_))) {
+            epoch = epoch.advanced();
+            epoch.store(&mut batch);
+        }
+        let group = Queued { run: self.run, dot: self.next_dot, committed_unix_ms: self.unix_ms(now), edits };
+        batch.put(Queued::key(self.queue.next()), &group);
+        io.save(&batch)?;
+
+        self.epoch = epoch;
+        self.next_dot.sequence += 1;
+        self.created.extend(created);
+        self.queue.push(&group);
+        Ok(group)
+    }
+
+    /// Starts a sync, if one is wanted and none is under way.
+    pub fn ask_for_sync(&mut self, now: Moment, io: &mut Io<impl Storage>) {
+        self.retry_sync_at.take_if(|at| *at <= now);
+        if self.syncing.is_none() && self.retry_sync_at.is_none() && io.take_sync_request() {
+            let witness = self.epoch.witness;
+            self.syncing = Some((self.queue.last, witness));
+            io.outputs().push(Output::Sync((self.witnessed != Some(witness)).then_some(witness)));
+        }
+    }
+
+    /// Takes the end of a sync. An error is a reason to stop the replica.
+    pub fn synced(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        result: Result<(), SyncFailure>,
+    ) -> Result<(), String> {
+        let Some((saved, witness)) = self.syncing.take() else { return Ok(()) };
+        match result {
+            Ok(()) => {
+                self.saved = saved;
+                self.witnessed = Some(witness);
+                io.signal(Signal::Saved(saved));
+            }
+            Err(SyncFailure::Database(error)) => return Err(format!("the disk failed to sync: {error}")),
+            Err(SyncFailure::Witness(error)) => {
+                io.note_error(format!("the witness could not be written: {error}"));
+                io.want_sync();
+                self.retry_sync_at = Some(now + DISK_RETRY_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.retry_sync_at
+    }
+
+    /// A receipt, or a cut's mark, has shown that groups are on two servers.
+    pub fn note_received(&mut self, io: &mut Io<impl Storage>, through: GroupNumber) {
+        if through > self.received {
+            let dots = self.queue.last_dots(self.received, through);
+            self.received = through;
+            io.signal(Signal::Received(through));
+            io.outputs().extend(dots.into_iter().map(|dot| Output::Event(Event::Received(dot))));
+        }
+    }
+
+    /// Reads the groups that a cut's marks cover, and returns them with the batch that removes them.
+    pub fn covered_by(
+        &self,
+        storage: &dyn Storage,
+        marks: &[Dot],
+    ) -> Result<(Vec<Queued>, WriteBatch), StorageError> {
+        let mut removal = WriteBatch::default();
+        Ok((self.queue.take_covered(storage, marks, &mut removal)?, removal))
+    }
+
+    /// Notes that the batch from [`Self::covered_by`] has been written.
+    pub fn drop_covered(&mut self, io: &mut Io<impl Storage>, covered: &[Queued]) {
+        if covered.is_empty() {
+            return;
+        }
+        let through = GroupNumber(self.queue.covered.0 + covered.len() as u64);
+        self.note_received(io, through);
+        self.queue.pop(covered);
+        io.signal(Signal::Covered(through));
+    }
+
+    fn unix_ms(&self, now: Moment) -> u64 {
+        let (opened_at, unix_time) = self.opened;
+        u64::try_from(unix_time.saturating_add(now - opened_at).as_millis()).unwrap_or(u64::MAX)
+    }
+}
+
+impl KeyHash {
+    fn of(scope: Scope, key: &str) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::default().hash_one((scope, key)))
+    }
+}
+
+fn first_dot(device: DeviceId, run: RunId) -> Dot {
+    Dot { writer: WriterId::of_run(device, run), sequence: 1 }
+}

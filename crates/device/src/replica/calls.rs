@@ -1,0 +1,424 @@
+//! What an app can ask of a replica. Most calls go to one part. A commit goes to three: the outbox writes the group,
+//! and then the view and the wallet hear of it.
+
+use std::time::Duration;
+
+use rand::Rng;
+use seamline_core::protocol::{Read, ReadError, RequestId, ToServer};
+use seamline_core::rights::{StockChange, StockError, StockRequest};
+use seamline_core::{Dot, Edit, HolderId, Identity, Moment, Permit, Scope, Shape, Topology, WriterId, codec};
+
+use super::status::waiting_for;
+use super::{Replica, Status};
+use crate::outbox::Checked;
+use crate::storage::{Storage, WriteBatch};
+use crate::uplink::MESSAGE_BYTES_MAX;
+use crate::view::ViewState;
+use crate::wallet::{self, Groups};
+use crate::{
+    BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
+    QueryStep, Refused, Reply, Spends, Transaction, View,
+};
+
+/// A transaction that has been written and shown, but perhaps not yet saved.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Committed<T> {
+    /// What its closure returned.
+    pub value: T,
+    /// Its group's name. None if it made no edits.
+    pub dot: Option<Dot>,
+    /// What to wait for: its group, or with no edits the last group that it could see.
+    pub number: GroupNumber,
+}
+
+/// A transaction whose closure has run, and that is not written yet.
+struct Draft<T> {
+    value: T,
+    edits: Vec<Edit>,
+    /// What must be written to this device's disk along with the group.
+    batch: WriteBatch,
+}
+
+/// Who the device is, and how it stands.
+impl<S: Storage> Replica<S> {
+    /// Who the device is.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The cluster's layout, as last heard.
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// What the device may do, as last heard.
+    pub fn permit(&self) -> Permit<'_> {
+        self.topology.permit(&self.identity)
+    }
+
+    /// Whose rights it spends.
+    pub fn holder(&self) -> HolderId {
+        self.wallet.holder().id
+    }
+
+    /// The writer of this run's groups.
+    pub fn writer(&self) -> WriterId {
+        self.outbox.next_dot().writer
+    }
+
+    /// Fails once the replica has stopped, after which it only reads.
+    pub fn check_running(&self) -> Result<(), Error> {
+        self.io.check_running()
+    }
+
+    /// Whether the device has no server, and is not just changing to another.
+    pub fn is_offline(&self, now: Moment) -> bool {
+        self.uplink.is_offline(now)
+    }
+
+    /// Whether it has a server, and all its shapes as of that server's last cut. See [`crate::Signal::Shapes`].
+    pub fn is_caught_up(&self) -> bool {
+        self.uplink.is_up_to_date() && self.view.is_whole()
+    }
+
+    /// How its syncing stands.
+    pub fn status(&self, now: Moment) -> Status {
+        let outbox = &self.outbox;
+        Status {
+            server: self.uplink.server(),
+            waiting_for: waiting_for(self.io.is_stopped(), self.is_caught_up(), outbox, &self.uplink),
+            outbox_groups: outbox.committed().0 - outbox.covered().0,
+            outbox_bytes: outbox.bytes(),
+            outbox_age: outbox.age(now, self.io.storage()),
+            unreceived_groups: outbox.committed().0 - outbox.received().0,
+            pending: self.wallet.pending_count(),
+            last_error: self.io.last_error(),
+            restored: self.restores.is_restored_copy(),
+            barred: self.uplink.bar(),
+        }
+    }
+
+    /// The last group that has been committed.
+    pub fn committed_through(&self) -> GroupNumber {
+        self.outbox.committed()
+    }
+
+    /// The last group that is saved. A limited transaction is confirmed once its group is.
+    pub fn saved_through(&self) -> GroupNumber {
+        self.outbox.saved()
+    }
+
+    /// The last group that is on two servers.
+    pub fn received_through(&self) -> GroupNumber {
+        self.outbox.received()
+    }
+
+    /// The last group that has come back in a cut.
+    pub fn covered_through(&self) -> GroupNumber {
+        self.outbox.covered()
+    }
+}
+
+/// Reading, and asking servers.
+impl<S: Storage> Replica<S> {
+    /// The device's state, to read.
+    pub fn view(&self) -> View<'_> {
+        self.view.read(self.io.storage())
+    }
+
+    /// Watches a shape, in this run and later ones. It is held from the first cut that lists it.
+    /// Its changes may wait for `interval` after the cut before.
+    pub fn watch(&mut self, shape: Shape, interval: Duration) -> Result<(), Error> {
+        self.view.watch(&mut self.io, shape, interval, &self.identity, &self.topology)
+    }
+
+    /// Stops watching a shape and drops its rows from this device. Nothing is removed anywhere else.
+    pub fn unwatch(&mut self, shape: &Shape) -> Result<(), Error> {
+        if *shape == self.wallet.holder().rights { Ok(()) } else { self.view.unwatch(&mut self.io, shape) }
+    }
+
+    /// The shapes that the app watches.
+    pub fn shapes(&self) -> Vec<Shape> {
+        let shapes = self.view.shapes().map(|(_, shape, _)| shape);
+        shapes.filter(|shape| **shape != self.wallet.holder().rights).cloned().collect()
+    }
+
+    /// Starts a live query of the rows under some prefixes. Its first step is due at once.
+    pub fn add_query(&mut self, shapes: Vec<Shape>) -> QueryId {
+        self.view.add_query(shapes)
+    }
+
+    /// Does a bounded amount of a live query's work.
+    pub fn step_query(&mut self, query: QueryId) -> Result<QueryStep, Error> {
+        self.view.step_query(self.io.storage(), query)
+    }
+
+    /// Ends a live query.
+    pub fn remove_query(&mut self, query: QueryId) {
+        self.view.remove_query(query);
+    }
+
+    /// Makes a place for a detached read's pages, which lays this device's own edits over them. Call this before
+    /// [`Self::request_read`].
+    pub fn open_detached(&mut self, read: &Read) -> Result<DetachedRows, Error> {
+        self.view.open_detached(self.io.storage(), &self.outbox, read)
+    }
+
+    /// Starts a detached read of one page.
+    pub fn request_read(&mut self, now: Moment, read: Read) -> Result<RequestId, Error> {
+        if !self.topology.scopes.contains_key(&read.scope) {
+            return Err(ReadError::UnknownScope(read.scope).into());
+        }
+        read.check().map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        self.uplink.check_not_barred()?;
+        self.permit().check_read(&read)?;
+        let id = RequestId(self.random.random());
+        self.uplink.request(now, id, ToServer::Read(id, read))
+    }
+
+    /// Asks a scope's seam to make some changes to stock, all or none.
+    pub fn request_stock(
+        &mut self,
+        now: Moment,
+        scope: Scope,
+        changes: Vec<(String, StockChange)>,
+        dry_run: bool,
+    ) -> Result<RequestId, Error> {
+        self.uplink.check_not_barred()?;
+        let id = RequestId(self.random.random());
+        let request = StockRequest { id, scope, changes, dry_run };
+        if request.is_too_large() || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
+            return Err(StockError::TooLarge.into());
+        }
+        self.uplink.request(now, id, ToServer::Stock(request))
+    }
+
+    /// The outcome of a request, once, when it has one.
+    pub fn take_reply(&mut self, request: RequestId) -> Option<Result<Reply, Error>> {
+        self.uplink.take_reply(request)
+    }
+
+    /// Gives up on a request.
+    pub fn abandon_request(&mut self, request: RequestId) {
+        self.uplink.abandon_request(request);
+    }
+}
+
+/// Writing.
+impl<S: Storage> Replica<S> {
+    /// Runs a transaction, and commits its edits as one group unless it fails.
+    pub fn commit<T, E: From<Error>>(
+        &mut self,
+        now: Moment,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Committed<T>, E> {
+        let draft = self.draft(transaction)?;
+        Ok(self.append(now, draft)?)
+    }
+
+    /// Runs a transaction and checks its edits as [`Self::commit`] would, then throws them away.
+    pub fn rehearse<T, E: From<Error>>(
+        &self,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let draft = self.draft(transaction)?;
+        self.check(draft.edits)?;
+        Ok(draft.value)
+    }
+
+    /// Drops some of the memos whose names have a prefix, and says whether there were any.
+    pub fn forget_memos(&mut self, prefix: &str) -> Result<bool, Error> {
+        ViewState::forget_memos(&mut self.io, prefix)
+    }
+
+    /// Commits groups that the library itself has made, and returns the last.
+    pub(super) fn append_all(&mut self, now: Moment, groups: Groups) -> Result<Committed<()>, Error> {
+        let mut last = Committed { value: (), dot: None, number: self.outbox.committed() };
+        for edits in groups {
+            last = self.append(now, Draft { value: (), edits, batch: WriteBatch::default() })?;
+        }
+        Ok(last)
+    }
+
+    fn draft<T, E>(&self, run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>) -> Result<Draft<T>, E> {
+        let mut transaction = Transaction::new(self.view(), self.outbox.next_dot());
+        let value = run(&mut transaction)?;
+        let (edits, batch) = transaction.into_parts();
+        Ok(Draft { value, edits, batch })
+    }
+
+    fn check(&self, edits: Vec<Edit>) -> Result<Checked, Error> {
+        self.outbox.check(edits, &self.identity, &self.topology)
+    }
+
+    fn append<T>(&mut self, now: Moment, draft: Draft<T>) -> Result<Committed<T>, Error> {
+        self.io.check_running()?;
+        if draft.edits.is_empty() {
+            return Ok(Committed { value: draft.value, dot: None, number: self.outbox.committed() });
+        }
+        let checked = self.check(draft.edits)?;
+        self.append_checked(now, draft.value, checked, draft.batch, false)
+    }
+
+    /// Every group of the device's own passes through here.
+    fn append_checked<T>(
+        &mut self,
+        now: Moment,
+        value: T,
+        checked: Checked,
+        batch: WriteBatch,
+        is_final: bool,
+    ) -> Result<Committed<T>, Error> {
+        let group = self.outbox.append(now, &mut self.io, checked, batch, is_final)?;
+        self.view.note_group(&group);
+        self.wallet.note_group(&group.edits);
+        Ok(Committed { value, dot: Some(group.dot), number: self.outbox.committed() })
+    }
+}
+
+/// Selling.
+impl<S: Storage> Replica<S> {
+    /// Starts to gather the units for a limited transaction, claiming for up to `wait` what the device lacks.
+    /// End every basket with [`Self::confirm`] or [`Self::release`].
+    pub fn reserve(&mut self, now: Moment, needs: &[Need], wait: Duration) -> Result<BasketId, Error> {
+        Need::check_all(needs, &self.topology)?;
+        self.io.check_running()?;
+        self.wallet.reserve(now, &self.uplink, needs, wait)
+    }
+
+    /// Starts to get units that the device can keep and sell later. [`Self::release`] it once it is decided.
+    pub fn hold(&mut self, now: Moment, need: Need, wait: Duration) -> Result<BasketId, Error> {
+        let needs = [need];
+        Need::check_all(&needs, &self.topology)?;
+        self.io.check_running()?;
+        self.wallet.hold(now, &self.uplink, &needs, wait)
+    }
+
+    /// Whether a basket's needs are met or refused; none while it waits.
+    pub fn decision(&self, basket: BasketId) -> Option<Result<(), Refused>> {
+        self.wallet.decision(basket).map(|decision| decision.map(drop))
+    }
+
+    /// Runs a transaction, and commits it in one group with the spending of a basket whose needs are met.
+    /// The sale is confirmed when that group is saved. The basket ends even if this fails.
+    pub fn confirm<T, E: From<Error>>(
+        &mut self,
+        now: Moment,
+        basket: BasketId,
+        transaction: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<T, E>,
+    ) -> Result<Committed<T>, E> {
+        let committed = if let Some(Ok(spends)) = self.wallet.decision(basket) {
+            let spending = self.wallet.spend_edits(&spends);
+            self.draft(|draft| transaction(draft, spends)).and_then(|mut draft| {
+                draft.edits.extend(spending);
+                Ok(self.append(now, draft)?)
+            })
+        } else {
+            Err(Error::InvalidArgument("only a basket whose needs are met can be confirmed".into()).into())
+        };
+        self.release(basket);
+        committed
+    }
+
+    /// Ends a basket without selling. What was granted only for it goes back on sale.
+    pub fn release(&mut self, basket: BasketId) {
+        self.wallet.release(basket);
+    }
+
+    /// Keeps enough of some items to go offline with, from now until they are handed back.
+    pub fn prepare(&mut self, forecasts: &[Forecast]) -> Result<(), Error> {
+        self.wallet.prepare(&mut self.io, &self.topology, forecasts)
+    }
+
+    /// Whether the device is about to ask for more of an item, or waits for the answer.
+    pub fn is_restocking(&self, scope: Scope, item: &str) -> bool {
+        self.wallet.is_restocking(scope, item)
+    }
+
+    /// What the device can sell with no network.
+    pub fn holdings(&self) -> Vec<Holding> {
+        self.wallet.holdings()
+    }
+
+    /// Gives up one item's unsold units, and its forecast. Returns the last group that it took.
+    pub fn hand_back(&mut self, now: Moment, scope: Scope, item: &str) -> Result<Committed<()>, Error> {
+        let groups = self.wallet.give_up_item(&mut self.io, scope, item)?;
+        self.append_all(now, groups)
+    }
+
+    /// Hands back everything, drops all forecasts, and cancels every claim so far. Returns the last group that
+    /// it took. More may follow while [`Self::is_ending_shift`].
+    pub fn end_shift(&mut self, now: Moment) -> Result<Committed<()>, Error> {
+        let groups = self.wallet.give_up_all(&mut self.io)?;
+        let committed = self.append_all(now, groups)?;
+        self.wallet.cancel_claims(now, &self.topology);
+        Ok(committed)
+    }
+
+    /// Whether a right from the last shift may still arrive, or has arrived and is not yet handed back.
+    pub fn is_ending_shift(&self) -> bool {
+        self.wallet.is_cancelling()
+    }
+
+    /// Runs a transaction, and commits it in one group with the row that shows `pending`.
+    pub fn defer<T, E: From<Error>>(
+        &mut self,
+        now: Moment,
+        pending: Pending,
+        transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Committed<T>, E> {
+        Need::check_all(&pending.needs, &self.topology)?;
+        let mut draft = self.draft(|draft| {
+            pending.write_row(draft, self.identity.home)?;
+            transaction(draft)
+        })?;
+        self.wallet.defer(pending, self.outbox.next_dot(), &mut draft.batch);
+        let committed = self.append(now, draft)?;
+        self.wallet.note_deferred();
+        Ok(committed)
+    }
+
+    /// This device's transactions that are not settled yet, oldest first.
+    pub fn pendings(&self) -> Result<Vec<Pending>, Error> {
+        Ok(wallet::list_pendings(self.io.storage())?)
+    }
+
+    /// Whether a pending transaction has its answer.
+    pub fn can_settle(&self) -> bool {
+        self.wallet.can_settle()
+    }
+
+    /// Runs a transaction for a pending one that has its answer, and commits it in one group with that answer.
+    /// If this fails, the pending one takes another turn, and after a few failures it is declined.
+    pub fn settle<T, E: From<Error>>(
+        &mut self,
+        now: Moment,
+        transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
+    ) -> Result<Committed<T>, E> {
+        let settlement = self.wallet.next_settlement(self.io.storage())?;
+        let draft = self.draft(|draft| {
+            settlement.write_row(draft, self.identity.home);
+            transaction(draft, &settlement.pending, settlement.answer.clone())
+        });
+        let checked = draft.and_then(|mut draft| {
+            if let Ok(spends) = &settlement.answer {
+                draft.edits.extend(self.wallet.spend_edits(spends));
+            }
+            Ok((draft.value, self.check(draft.edits)?, draft.batch))
+        });
+        // A full disk does not count as a failure, since it passes.
+        if checked.is_err() && settlement.answer.is_ok() {
+            self.wallet.note_failed_confirmation();
+        }
+        let (value, checked, mut batch) = checked?;
+        settlement.remove_record(&mut batch);
+        let committed = self.append_checked(now, value, checked, batch, true)?;
+        self.wallet.note_settled();
+        Ok(committed)
+    }
+
+    /// Declines a pending transaction of any device, given its row as read. See [`crate::Device::abandon`].
+    pub fn abandon(&mut self, now: Moment, entry: &Entry) -> Result<Committed<()>, Error> {
+        self.commit(now, |transaction| PendingRow::abandon(transaction, entry))
+    }
+}

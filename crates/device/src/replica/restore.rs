@@ -1,0 +1,133 @@
+//! What a device does when it, or its cluster, has come back from a backup.
+//!
+//! **The device.** Its witness shows that the database is a copy, so it begins a new [`HolderEpoch`]. It watches the new
+//! holder's rights in place of the old one's, which it therefore never sees again.
+//!
+//! **The cluster.** The device has seen a future that the cluster has lost. Its resume token names a cut that will never
+//! come, and its rights are to units that are now frozen. So it gives up both, in one write, and takes a new holder id.
+//! It goes on showing its old view until the first cut replaces that, and it keeps its outbox, every group of which
+//! is uploaded.
+//!
+//! Those groups are *late*: earlier ones of their runs may be lost, so servers merge them with more care and at more
+//! cost. To put an end to that, the device begins a new run.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::Rng;
+use seamline_core::rights::{RETURN_PREFIX, Return, Right};
+use seamline_core::{Edit, LifeId, Moment, Op, RunId, Topology, Units, codec};
+
+use super::Replica;
+use crate::Error;
+use crate::outbox::{HolderEpoch, Outbox};
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::view::ViewState;
+use crate::wallet::{Groups, Holder};
+
+/// Few enough that they fit a group, however scattered their units.
+const NOTICES_PER_GROUP: usize = 64;
+
+/// What restores have left behind.
+pub(super) struct Restores {
+    is_restored_copy: bool,
+    /// The runs that were in the outbox when the device last heard that the cluster was restored.
+    late_runs: Vec<RunId>,
+}
+
+impl Restores {
+    pub fn load(
+        storage: &dyn Storage,
+        stored_epoch: Option<HolderEpoch>,
+        outbox: &Outbox,
+        view: &ViewState,
+    ) -> Result<Self, StorageError> {
+        // A database with no past lacks its witness because its very first open crashed.
+        let has_past = view.resume_token().is_some() || !outbox.is_empty();
+        Ok(Self {
+            is_restored_copy: has_past && stored_epoch.is_some_and(|stored| stored.id != outbox.epoch().id),
+            late_runs: storage::load(storage, &Table::LateRuns.key())?.unwrap_or_default(),
+        })
+    }
+
+    /// Whether this run found the database to be a restored copy.
+    pub fn is_restored_copy(&self) -> bool {
+        self.is_restored_copy
+    }
+
+    /// The sequence numbers of the late groups, for each late run among the outbox's first `runs_max`.
+    pub fn late_groups(&self, outbox: &Outbox, runs_max: usize) -> Vec<Range<u64>> {
+        let late = outbox.sequences().take(runs_max).take_while(|(run, _)| self.late_runs.contains(run));
+        late.map(|(_, sequences)| sequences).collect()
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Records the run, and watches this holder's rights in place of any earlier holder's.
+    pub(super) fn begin_run(&mut self, stored_epoch: Option<HolderEpoch>) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        self.outbox.epoch().store(&mut batch);
+        let rights = &self.wallet.holder().rights;
+        if self.view().shape_id(rights).is_some() {
+            return self.io.write(&batch);
+        }
+        let earlier_rights = stored_epoch.map(|earlier| Holder::new(&self.identity, earlier.id).rights);
+        self.view.replace_shape(&mut self.io, earlier_rights.as_ref(), rights, batch)
+    }
+
+    /// Takes the topology of a cluster that was restored, and ends the session.
+    pub(super) fn follow_restore(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
+        self.append_all(now, self.late_sales()?)?;
+        let mut epoch = self.outbox.epoch().advanced();
+        epoch.id = LifeId(self.random.random());
+        let holder = Holder::new(&self.identity, epoch.id);
+        let late_runs: Vec<_> = self.outbox.sequences().map(|(run, _)| run).collect();
+
+        let mut batch = WriteBatch::default();
+        epoch.store(&mut batch);
+        batch.put(Table::Topology.key(), &topology);
+        batch.put(Table::LateRuns.key(), &late_runs);
+        self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, batch)?;
+
+        // Receipts were for disks that are gone. And no power cut must undo this once a server has heard of the new holder.
+        self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch);
+        self.restores.late_runs = late_runs;
+        self.uplink.set_hosts(&self.identity, &topology);
+        self.topology = topology;
+        match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())) {
+            Ok(()) => self.leave(now, "the cluster was restored from a backup"),
+            Err(error) => self.stop(now, error.to_string()),
+        }
+        Ok(())
+    }
+
+    /// Tells the seams what the outbox's sales sold. They see no spends, and may not know of these grants.
+    fn late_sales(&self) -> Result<Groups, Error> {
+        let mut sold = BTreeMap::<String, Units>::new();
+        self.outbox.for_each(self.io.storage(), |group| {
+            for Edit { key, op, .. } in group.edits {
+                match op {
+                    Op::Spend(spent) => {
+                        let units = sold.entry(key).or_default();
+                        *units = &*units | &spent;
+                    }
+                    Op::Write { value, .. } if key.starts_with(RETURN_PREFIX) => {
+                        if let Ok(refund) = codec::decode::<Return>(&value) {
+                            sold.entry(refund.grant.right_key()).and_modify(|it| *it = &*it - &refund.units);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        })?;
+        let view = self.view();
+        let home = self.identity.home;
+        let mut notices = Vec::new();
+        for (key, units) in sold.into_iter().filter(|(key, units)| !units.is_empty() && view.holds(home, key))
+        {
+            let right = Right::from_row(&view.row(home, &key)?);
+            notices.extend(right.map(|(right, _)| Return::late_sale(right.grant, units).edit()));
+        }
+        Ok(notices.chunks(NOTICES_PER_GROUP).map(<[Edit]>::to_vec).collect())
+    }
+}

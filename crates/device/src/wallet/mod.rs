@@ -1,0 +1,412 @@
+//! The device's half of escrow: the rights that it holds, the claims that get more, and the sales that wait for them.
+//!
+//! Only rows under this holder's own prefix ever reach the wallet. That one filter is what strands every grant
+//! to an earlier holder epoch, also one that arrives only now.
+//!
+//! The wallet reads the view and asks the uplink how it stands, but changes neither, and it commits nothing. It returns
+//! the claims to send and the edits to commit, and hears of each group that was committed. So all of the device's
+//! policy on stock is in this folder.
+//!
+//! | module | what is in it |
+//! | --- | --- |
+//! | `rights` | holdings, baskets, claims and demand, all in memory |
+//! | `pending` | sales that could get no answer, and were saved to be settled later |
+//! | `shift` | ending a shift with no right left on its way |
+
+mod pending;
+mod rights;
+mod shift;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX};
+use seamline_core::protocol::{Cut, ToServer};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Want};
+use seamline_core::{Dot, Edit, HolderId, Identity, LifeId, Moment, Row, Scope, Shape, Topology, codec};
+
+use pending::Pendings;
+pub use pending::{Pending, PendingRow, PendingState};
+pub(crate) use pending::{Settlement, list_pendings};
+pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
+use rights::{ItemId, Level, Till};
+use shift::Cancellation;
+
+use crate::io::Io;
+use crate::outbox::HolderEpoch;
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::uplink::Uplink;
+use crate::view::ViewState;
+use crate::{Error, Signal, View};
+
+/// Edits to commit, each list as one group.
+pub(crate) type Groups = Vec<Vec<Edit>>;
+
+pub(crate) struct Wallet {
+    holder: Holder,
+    till: Till,
+    pendings: Pendings,
+    cancellation: Option<Cancellation>,
+}
+
+/// Whose rights a wallet spends: one device, in one holder epoch.
+#[derive(Debug, Clone)]
+pub(crate) struct Holder {
+    pub id: HolderId,
+    pub epoch: LifeId,
+    /// Where its rights are, in the device's home.
+    pub rights: Shape,
+}
+
+impl Holder {
+    pub fn new(identity: &Identity, epoch: LifeId) -> Self {
+        let id = HolderId::of_life(identity.device, epoch);
+        Self { id, epoch, rights: Shape::new(identity.home, Right::prefix(id)) }
+    }
+
+    fn home(&self) -> Scope {
+        self.rights.scope
+    }
+}
+
+impl Wallet {
+    /// Reads the forecasts and the pending sales. [`Self::reread_rights`] must follow.
+    pub fn open(
+        storage: &dyn Storage,
+        identity: &Identity,
+        epoch: HolderEpoch,
+    ) -> Result<Self, StorageError> {
+        let mut wallet = Self {
+            holder: Holder::new(identity, epoch.id),
+            till: Till::new(epoch.first_claim()),
+            pendings: Pendings::load(storage)?,
+            cancellation: None,
+        };
+        wallet.till.holdings.shift_began = storage::load(storage, &Table::ShiftEnd.key())?.unwrap_or(0);
+        storage::for_each(storage, Table::Plan, 0..1, |_, (item, level)| wallet.plan(item, level))?;
+        Ok(wallet)
+    }
+
+    pub fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
+    /// Gives up every right of the holder so far.
+    pub fn change_holder(&mut self, now: Moment, holder: Holder, view: &View<'_>) -> Result<(), Error> {
+        self.holder = holder;
+        self.reread_rights(now, view)
+    }
+
+    /// Refuses the baskets that have waited long enough, gives pending sales their turn, and announces decisions.
+    pub fn poll(&mut self, now: Moment, io: &mut Io<impl Storage>, view: &ViewState, uplink: &Uplink) {
+        self.till.expire(now, uplink.is_offline(now));
+        // A cut may show that a pending sale was settled already.
+        if uplink.is_up_to_date() {
+            self.pendings.start(now, io, &mut self.till, &self.holder, view, uplink);
+        }
+        for basket in self.till.take_decided() {
+            if !self.pendings.take_decision(now, io, &mut self.till, basket) {
+                io.signal(Signal::Decided(basket));
+            }
+        }
+    }
+
+    pub fn wake_at(&self, uplink: &Uplink) -> Option<Moment> {
+        let times = [
+            self.till.wake_at(uplink.is_up_to_date()),
+            self.pendings.wake_at().filter(|_| uplink.is_up_to_date()),
+            self.cancellation.as_ref().filter(|_| uplink.is_welcome()).map(Cancellation::send_at),
+        ];
+        times.into_iter().flatten().min()
+    }
+
+    /// The claims to send now, to a server that has welcomed the device.
+    pub fn take_claims(&mut self, now: Moment, io: &mut Io<impl Storage>, uplink: &Uplink) -> Vec<Claim> {
+        if uplink.is_up_to_date() {
+            self.till.restock(now);
+        }
+        if self.till.take_stock_news() {
+            io.signal(Signal::Restocked);
+        }
+        self.till.take_claims(now)
+    }
+
+    pub fn take_refusals(&mut self, now: Moment, refusals: Vec<(ClaimId, Refusal)>) {
+        for (claim, reason) in refusals {
+            self.till.claim_refused(now, claim, reason);
+        }
+    }
+
+    pub fn connection_lost(&mut self) {
+        self.till.connection_lost();
+    }
+
+    /// Whether a row of a cut is a right that is used up, which the view need not keep.
+    pub fn is_used_up(&self, shape: &Shape, row: &Row) -> bool {
+        // A right that never had units answers a cancellation, and is still needed.
+        *shape == self.holder.rights
+            && Right::from_row(row).is_none_or(|(right, left)| left.is_empty() && !right.units.is_empty())
+    }
+
+    /// Reads back the rights that a cut has changed. If it `has_switched` to staged rows, that may be any of them.
+    pub fn take_cut(
+        &mut self,
+        now: Moment,
+        view: &View<'_>,
+        cut: &Cut,
+        has_switched: bool,
+    ) -> Result<(), Error> {
+        if has_switched {
+            return self.reread_rights(now, view);
+        }
+        let id = view.shape_id(&self.holder.rights);
+        let mut rights = Vec::new();
+        for keyed in cut.shapes.iter().filter(|(listed, _)| Some(*listed) == id).flat_map(|(_, rows)| rows) {
+            rights.push((keyed.0.clone(), Right::from_row(&view.row(self.holder.home(), &keyed.0)?)));
+        }
+        self.till.rights_changed(now, rights);
+        Ok(())
+    }
+
+    pub fn reread_rights(&mut self, now: Moment, view: &View<'_>) -> Result<(), Error> {
+        let shape = &self.holder.rights;
+        let mut rights: BTreeMap<_, _> = self.till.holdings.keys().map(|key| (key.clone(), None)).collect();
+        if view.holds(shape.scope, &shape.prefix) {
+            let entries = view.scan(shape.scope, &shape.prefix)?;
+            rights.extend(entries.into_iter().map(|entry| (entry.key, Right::from_row(&entry.row))));
+        }
+        self.till.rights_changed(now, rights.into_iter().collect());
+        Ok(())
+    }
+
+    /// Notes a group of this device's that has been written.
+    pub fn note_group(&mut self, edits: &[Edit]) {
+        for edit in edits {
+            self.till.holdings.note_edit(edit);
+        }
+    }
+
+    /// Opens a basket for a customer, whose needs have been checked.
+    pub fn reserve(
+        &mut self,
+        now: Moment,
+        uplink: &Uplink,
+        needs: &[Need],
+        wait: Duration,
+    ) -> Result<BasketId, Error> {
+        for need in needs.iter().filter(|need| matches!(need.want, Want::Count(_))) {
+            self.till.demand.asked(now, &need.item_id(), need.want.count());
+        }
+        self.till.open_basket(now, needs, false, deadline(now, uplink, wait))
+    }
+
+    /// Opens a basket for units to keep and sell later.
+    pub fn hold(
+        &mut self,
+        now: Moment,
+        uplink: &Uplink,
+        needs: &[Need],
+        wait: Duration,
+    ) -> Result<BasketId, Error> {
+        self.till.open_basket(now, needs, true, deadline(now, uplink, wait))
+    }
+
+    pub fn decision(&self, basket: BasketId) -> Option<Result<Spends, Refused>> {
+        self.till.decision(basket)
+    }
+
+    /// The edits that sell reserved units.
+    pub fn spend_edits(&self, spends: &Spends) -> Vec<Edit> {
+        self.till.holdings.spend_edits(self.holder.home(), spends.iter().flatten())
+    }
+
+    pub fn release(&mut self, basket: BasketId) {
+        self.till.close_basket(basket);
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        self.till.holdings.list()
+    }
+
+    pub fn is_restocking(&self, scope: Scope, item: &str) -> bool {
+        self.till.is_restocking(&(scope, item.to_owned()))
+    }
+
+    pub fn prepare(
+        &mut self,
+        io: &mut Io<impl Storage>,
+        topology: &Topology,
+        forecasts: &[Forecast],
+    ) -> Result<(), Error> {
+        let mut batch = WriteBatch::default();
+        let mut levels = Vec::new();
+        for forecast in forecasts {
+            let item = (forecast.scope, forecast.item.clone());
+            let level = forecast.level(topology)?;
+            if level == Level::default() {
+                batch.delete(plan_key(&item));
+            } else {
+                batch.put(plan_key(&item), &(&item, level));
+            }
+            levels.push((item, level));
+        }
+        io.save(&batch)?;
+        for (item, level) in levels {
+            self.plan(item, level);
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::owed`] may have something.
+    pub fn may_owe(&self, uplink: &Uplink) -> bool {
+        !self.till.to_review.is_empty() && self.may_hand_back(uplink)
+    }
+
+    /// The groups that hand back recalled rights, and those granted for a basket that no longer needs them.
+    /// Call [`Self::note_owed_returned`] once all are committed.
+    pub fn owed(&self) -> Groups {
+        self.hand_back_groups(self.till.to_review.iter().filter(|key| self.till.holdings.owes(key)))
+    }
+
+    pub fn note_owed_returned(&mut self) {
+        self.till.to_review.clear();
+    }
+
+    /// Drops one item's forecast, and returns the groups that hand back its unsold units.
+    pub fn give_up_item(
+        &mut self,
+        io: &mut Io<impl Storage>,
+        scope: Scope,
+        item: &str,
+    ) -> Result<Groups, Error> {
+        let shift_began = ClaimId(self.till.holdings.shift_began);
+        self.give_up(io, shift_began, |other_scope, other| other_scope == scope && other == item)
+    }
+
+    /// Does that for every item. Whatever is granted later for a claim so far will go back too.
+    pub fn give_up_all(&mut self, io: &mut Io<impl Storage>) -> Result<Groups, Error> {
+        self.give_up(io, self.till.next_claim(), |_, _| true)
+    }
+
+    /// Starts to cancel every claim so far.
+    pub fn cancel_claims(&mut self, now: Moment, topology: &Topology) {
+        self.cancellation = Some(Cancellation::new(now, &self.till, &self.holder, topology));
+    }
+
+    pub fn is_cancelling(&self) -> bool {
+        self.cancellation.is_some()
+    }
+
+    /// The cancellations to send now. Signals the end of the shift once none is left.
+    pub fn take_cancellations(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        view: &ViewState,
+        uplink: &Uplink,
+    ) -> Vec<ToServer> {
+        let Some(cancellation) = &mut self.cancellation else { return Vec::new() };
+        cancellation.note_answers(&view.read(io.storage()), &self.holder);
+        // A barred device is sent no rights, so it has nothing to wait for.
+        if uplink.bar().is_some() || (cancellation.is_answered() && self.till.to_review.is_empty()) {
+            self.cancellation = None;
+            io.signal(Signal::ShiftEnded);
+            return Vec::new();
+        }
+        if uplink.is_welcome() { cancellation.take_due(now) } else { Vec::new() }
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.pendings.len()
+    }
+
+    /// Adds a pending sale's record to the batch of the group that has `dot`. Call [`Self::note_deferred`] once that
+    /// is written.
+    pub fn defer(&self, pending: Pending, dot: Dot, batch: &mut WriteBatch) {
+        self.pendings.store(pending, self.holder.epoch, dot, batch);
+    }
+
+    pub fn note_deferred(&mut self) {
+        self.pendings.note_stored();
+    }
+
+    pub fn can_settle(&self) -> bool {
+        self.pendings.can_settle()
+    }
+
+    /// The next pending sale that has its answer. Unless [`Self::note_settled`] follows, it takes another turn.
+    pub fn next_settlement(&mut self, storage: &dyn Storage) -> Result<Settlement, Error> {
+        self.pendings.next_settlement(storage, &self.till)
+    }
+
+    pub fn note_settled(&mut self) {
+        self.pendings.note_settled(&mut self.till);
+    }
+
+    /// The app could not write the sale that the last settlement confirmed.
+    pub fn note_failed_confirmation(&mut self) {
+        self.pendings.note_failed_confirmation(&mut self.till);
+    }
+
+    /// A right that no basket needs may have been granted for a pending sale, before a restart. If it went back
+    /// before that sale had its turn, the seam would still count it as out, and refuse the new claim as held by others.
+    fn may_hand_back(&self, uplink: &Uplink) -> bool {
+        !self.pendings.has_idle() || uplink.is_up_to_date()
+    }
+
+    fn plan(&mut self, item: ItemId, level: Level) {
+        self.till.demand.plan(item.clone(), level);
+        self.till.to_restock.insert(item);
+    }
+
+    fn give_up(
+        &mut self,
+        io: &mut Io<impl Storage>,
+        shift_began: ClaimId,
+        is_chosen: impl Fn(Scope, &str) -> bool,
+    ) -> Result<Groups, Error> {
+        let mut batch = WriteBatch::default();
+        for item in self.till.demand.planned().filter(|(scope, name)| is_chosen(*scope, name)) {
+            batch.delete(plan_key(item));
+        }
+        batch.put(Table::ShiftEnd.key(), &shift_began.0);
+        io.save(&batch)?;
+        self.till.holdings.shift_began = shift_began.0;
+        self.till.forget_demand(|(scope, name)| is_chosen(*scope, name));
+
+        let holdings = &self.till.holdings;
+        let is_held =
+            |key: &&String| holdings.grant(key).is_some_and(|grant| is_chosen(grant.scope, &grant.item));
+        Ok(self.hand_back_groups(holdings.keys().filter(is_held)))
+    }
+
+    /// The return of these rights' unreserved units, in as few groups as will hold them.
+    fn hand_back_groups<'a>(&self, keys: impl Iterator<Item = &'a String>) -> Groups {
+        let mut groups = Groups::new();
+        let mut bytes = 0;
+        for pair in keys.filter_map(|key| self.till.holdings.hand_back_edits(self.holder.home(), key)) {
+            if bytes > GROUP_BYTES_MAX / 4 || groups.last().is_none_or(|it| it.len() > GROUP_EDITS_MAX / 2) {
+                groups.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += codec::encoded_len(&pair);
+            groups.last_mut().expect("one was just made if there was none").extend(pair);
+        }
+        groups
+    }
+}
+
+/// Until when a basket may wait for its claims, or why it may not wait at all.
+fn deadline(now: Moment, uplink: &Uplink, wait: Duration) -> Result<Moment, Refusal> {
+    if uplink.is_offline(now) {
+        Err(Refusal::Offline)
+    } else if wait.is_zero() {
+        Err(Refusal::Unavailable)
+    } else {
+        Ok(now + wait)
+    }
+}
+
+fn plan_key((scope, item): &ItemId) -> Vec<u8> {
+    Table::Plan.key_at(0, &format!("{scope}/{item}"))
+}

@@ -1,0 +1,300 @@
+//! Limited transactions that could get no answer, and were saved to be settled later.
+//!
+//! A pending transaction is a row that anyone can watch, and a record in this device's own queue. It reserves
+//! nothing until the device is online, so it blocks nothing. It settles once, because the group that says how
+//! and the removal of the record are one write, and that write advances the witness.
+//!
+//! A restored copy cannot know whether its lost future settled a record, so it never confirms one: that could
+//! sell to one customer twice. It declines it, replacing only the pending version of the row. If there was a
+//! confirmation, the two are concurrent, and the encoding of [`PendingRow`] makes the confirmation win. For the
+//! same reason any device may safely *abandon* another's, which is how a lost device's come to an end.
+//!
+//! One whose edits keep failing is declined, so that it neither stays pending nor keeps its units from other customers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use seamline_core::rights::Refusal;
+use seamline_core::{Bytes, Dot, LifeId, Moment, Scope, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Holder, Till, deadline};
+use crate::io::Io;
+use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
+use crate::uplink::Uplink;
+use crate::view::ViewState;
+use crate::{BasketId, Entry, Error, Need, Refused, Signal, Spends, Transaction, View};
+
+/// How many are claimed for at once. It also bounds what an app that never settles can tie up.
+const ACTIVE_MAX: usize = 64;
+/// After this long without an answer, one goes to the back, so that a seam which is down holds up no other.
+const TURN_TIME: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How often an app may fail to write a confirmation. The first failure may be a passing one of the app's own.
+const TRIES_MAX: u8 = 3;
+
+/// A limited transaction to be settled later.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pending {
+    /// Where its [`PendingRow`] goes, in the device's home. Give each its own key, best beside its other rows.
+    pub key: String,
+    /// What it needs.
+    pub needs: Vec<Need>,
+    /// Whatever the app will need to finish the job, perhaps after a restart.
+    pub intent: Bytes,
+}
+
+/// What every replica sees of a pending transaction, under its key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingRow {
+    /// How it stands. This comes first, so that it decides between concurrent values.
+    pub state: PendingState,
+    /// Its needs, until it is settled.
+    pub needs: Vec<Need>,
+    /// Its intent, until it is settled.
+    pub intent: Bytes,
+}
+
+/// How a pending transaction stands. Of concurrent values, the one listed last here wins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PendingState {
+    /// Not a sale yet.
+    Pending,
+    /// It never will be one.
+    Declined(Refused),
+    /// Sold.
+    Confirmed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Record {
+    pending: Pending,
+    epoch: LifeId,
+    /// The group that saved it.
+    dot: Dot,
+}
+
+/// Every record's number is in exactly one of the three collections.
+#[derive(Debug, Default)]
+pub(super) struct Pendings {
+    idle: VecDeque<u64>,
+    claiming: BTreeMap<BasketId, u64>,
+    answered: VecDeque<Answered>,
+    last_number: u64,
+    start_at: Moment,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Answered {
+    number: u64,
+    /// The basket that has the seams' answer, or this device's own reason to decline.
+    basket: Result<BasketId, Refusal>,
+    failures: u8,
+}
+
+/// A pending transaction that has its answer, and is being settled.
+pub(crate) struct Settlement {
+    pub pending: Pending,
+    pub answer: Result<Spends, Refused>,
+    /// The group that saved it.
+    dot: Dot,
+    number: u64,
+}
+
+impl Pending {
+    /// Writes the row that shows it as pending.
+    pub(crate) fn write_row(&self, transaction: &mut Transaction<'_>, home: Scope) -> Result<(), Error> {
+        let row = PendingRow {
+            state: PendingState::Pending,
+            needs: self.needs.clone(),
+            intent: self.intent.clone(),
+        };
+        transaction.put(home, &self.key, codec::encode(&row))
+    }
+}
+
+impl PendingRow {
+    /// Reads the value under a pending transaction's key.
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        codec::decode(value).ok()
+    }
+
+    /// Declines the pending transaction of any device, in place of its row as read.
+    pub(crate) fn abandon(transaction: &mut Transaction<'_>, entry: &Entry) -> Result<(), Error> {
+        let row = entry.value().and_then(|value| Self::decode(value));
+        if row.is_none_or(|row| row.state != PendingState::Pending) {
+            return Err(Error::InvalidArgument(format!("no transaction is pending under {:?}", entry.key)));
+        }
+        let state = PendingState::Declined(Refused { need: 0, reason: Refusal::Abandoned });
+        transaction.write(entry.scope, &entry.key, entry.row.dots(), Some(Self::settled(state)));
+        Ok(())
+    }
+
+    fn settled(state: PendingState) -> Bytes {
+        codec::encode(&Self { state, needs: Vec::new(), intent: Bytes::new() }).into()
+    }
+}
+
+impl Settlement {
+    /// Writes the answer in place of the pending version of the row, and of no other.
+    pub fn write_row(&self, transaction: &mut Transaction<'_>, home: Scope) {
+        let state = match self.answer {
+            Ok(_) => PendingState::Confirmed,
+            Err(refused) => PendingState::Declined(refused),
+        };
+        transaction.write(home, &self.pending.key, vec![self.dot], Some(PendingRow::settled(state)));
+    }
+
+    pub fn remove_record(&self, batch: &mut WriteBatch) {
+        batch.delete(record_key(self.number));
+    }
+}
+
+impl Pendings {
+    pub fn load(storage: &dyn Storage) -> Result<Self, StorageError> {
+        let mut idle = VecDeque::new();
+        storage::for_each(storage, Table::Pending, 0..u64::MAX, |number, _: Record| idle.push_back(number))?;
+        Ok(Self { last_number: idle.back().copied().unwrap_or(0), idle, ..Self::default() })
+    }
+
+    pub fn len(&self) -> usize {
+        self.idle.len() + self.claiming.len() + self.answered.len()
+    }
+
+    pub fn has_idle(&self) -> bool {
+        !self.idle.is_empty()
+    }
+
+    pub fn can_settle(&self) -> bool {
+        !self.answered.is_empty()
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        (self.has_idle() && self.claiming.len() + self.answered.len() < ACTIVE_MAX).then_some(self.start_at)
+    }
+
+    pub fn store(&self, pending: Pending, epoch: LifeId, dot: Dot, batch: &mut WriteBatch) {
+        batch.put(record_key(self.last_number + 1), &Record { pending, epoch, dot });
+    }
+
+    pub fn note_stored(&mut self) {
+        self.last_number += 1;
+        self.idle.push_back(self.last_number);
+    }
+
+    /// Claims for the oldest idle ones.
+    pub fn start(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        till: &mut Till,
+        holder: &Holder,
+        view: &ViewState,
+        uplink: &Uplink,
+    ) {
+        while self.wake_at().is_some_and(|at| at <= now) {
+            let Some(number) = self.idle.pop_front() else { return };
+            let started = load_record(io.storage(), number).and_then(|Record { pending, epoch, .. }| {
+                let is_settled = shows_settled(&view.read(io.storage()), holder.home(), &pending);
+                match (epoch == holder.epoch, is_settled) {
+                    (true, false) => {
+                        let deadline = deadline(now, uplink, TURN_TIME);
+                        self.claiming.insert(till.open_basket(now, &pending.needs, false, deadline)?, number);
+                    }
+                    // This copy's lost future has settled it.
+                    (false, true) => io.write(&WriteBatch { changes: vec![(record_key(number), None)] })?,
+                    // Another device has abandoned it, or this copy must.
+                    (true, true) | (false, false) => self.answer(io, number, Err(Refusal::Abandoned)),
+                }
+                Ok(())
+            });
+            if let Err(error) = started {
+                io.note_error(error);
+                self.retry(now, number);
+            }
+        }
+    }
+
+    /// Takes a basket's decision, and returns true, if the basket is for a pending transaction.
+    pub fn take_decision(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        till: &mut Till,
+        basket: BasketId,
+    ) -> bool {
+        let Some(number) = self.claiming.remove(&basket) else { return false };
+        if matches!(till.decision(basket), Some(Err(refused)) if !refused.is_definite()) {
+            till.close_basket(basket);
+            self.retry(now, number);
+        } else {
+            self.answer(io, number, Ok(basket));
+        }
+        true
+    }
+
+    pub fn next_settlement(&mut self, storage: &dyn Storage, till: &Till) -> Result<Settlement, Error> {
+        let Some(&Answered { number, basket, .. }) = self.answered.front() else {
+            return Err(Error::InvalidArgument("no pending transaction has its answer yet".into()));
+        };
+        // It goes to the back first, so that nothing the app's closure does can lose it.
+        self.answered.rotate_left(1);
+        let Record { pending, dot, .. } = load_record(storage, number)?;
+        let declined = |reason| Err(Refused { need: 0, reason });
+        let answer = match basket {
+            Ok(basket) => till.decision(basket).unwrap_or(declined(Refusal::Abandoned)),
+            Err(reason) => declined(reason),
+        };
+        Ok(Settlement { pending, answer, dot, number })
+    }
+
+    pub fn note_settled(&mut self, till: &mut Till) {
+        if let Ok(basket) = self.answered.pop_back().expect("one is being settled").basket {
+            till.close_basket(basket);
+        }
+    }
+
+    pub fn note_failed_confirmation(&mut self, till: &mut Till) {
+        let answered = self.answered.back_mut().expect("one is being settled");
+        answered.failures += 1;
+        if answered.failures == TRIES_MAX
+            && let Ok(basket) = mem::replace(&mut answered.basket, Err(Refusal::Unwritable))
+        {
+            till.close_basket(basket);
+        }
+    }
+
+    fn answer(&mut self, io: &mut Io<impl Storage>, number: u64, basket: Result<BasketId, Refusal>) {
+        self.answered.push_back(Answered { number, basket, failures: 0 });
+        io.signal(Signal::Settlement);
+    }
+
+    fn retry(&mut self, now: Moment, number: u64) {
+        self.idle.push_back(number);
+        self.start_at = now + RETRY_INTERVAL;
+    }
+}
+
+/// This device's transactions that are not settled yet, oldest first.
+pub(crate) fn list_pendings(storage: &dyn Storage) -> Result<Vec<Pending>, StorageError> {
+    let mut pendings = Vec::new();
+    storage::for_each(storage, Table::Pending, 0..u64::MAX, |_, record: Record| {
+        pendings.push(record.pending)
+    })?;
+    Ok(pendings)
+}
+
+fn shows_settled(view: &View<'_>, home: Scope, pending: &Pending) -> bool {
+    let value = view.get(home, &pending.key).ok().flatten();
+    value.and_then(|value| PendingRow::decode(&value)).is_some_and(|row| row.state != PendingState::Pending)
+}
+
+fn load_record(storage: &dyn Storage, number: u64) -> Result<Record, Error> {
+    let record = storage::load(storage, &record_key(number))?;
+    Ok(record.ok_or_else(|| StorageError::Damaged("a pending transaction is missing".into()))?)
+}
+
+fn record_key(number: u64) -> Vec<u8> {
+    Table::Pending.key_at(number, "")
+}
