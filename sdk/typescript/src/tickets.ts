@@ -2,6 +2,7 @@
 
 import { randomBytes } from "node:crypto";
 import type { Device } from "./device.js";
+import { SeamlineError } from "./errors.js";
 import type { Native } from "./native.js";
 import { Handle } from "./queries.js";
 import type { Stream } from "./stream.js";
@@ -22,14 +23,14 @@ export class Till {
   }
 
   /** Keeps a day's orders on the device, to refund and find them offline. Only the first time needs a server. */
-  async watchOrders(day: string, stall?: string): Promise<void> {
-    await this.#native.ask({ op: "watch_orders", day, stall, events: false });
+  async watchOrders(day: string, stall?: string, options?: Timeout): Promise<void> {
+    await within(options, this.#native.ask({ op: "watch_orders", day, stall, events: false }));
   }
 
   /** Watches them, and follows what is new in them. */
-  async followOrders(day: string, stall?: string): Promise<Stream<tickets.News>> {
+  async followOrders(day: string, stall?: string, options?: Timeout): Promise<Stream<tickets.News>> {
     // A watch of its own keeps the rows when the stream ends.
-    await this.watchOrders(day, stall);
+    await this.watchOrders(day, stall, options);
     return this.#native.follow({ op: "watch_orders", day, stall });
   }
 
@@ -105,8 +106,8 @@ export class Gate {
   }
 
   /** Watches the day's list, and resolves once the device holds it. Only the first time needs a server. */
-  static async open(device: Device<any>, day: string): Promise<Gate> {
-    await device.native.ask({ op: "watch_gate", day, events: false });
+  static async open(device: Device<any>, day: string, options?: Timeout): Promise<Gate> {
+    await within(options, device.native.ask({ op: "watch_gate", day, events: false }));
     return new Gate(device, day);
   }
 
@@ -134,4 +135,13 @@ export class Gate {
   follow(): Stream<tickets.News> {
     return this.#native.follow({ op: "watch_gate", day: this.day });
   }
+}
+
+/** A watch has no timeout of its own. This ends the wait, and leaves the shape watched. */
+function within({ timeout_ms }: Timeout = {}, watching: Promise<unknown>): Promise<unknown> {
+  if (timeout_ms === undefined) return watching;
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(reject, timeout_ms, new SeamlineError("unavailable", "the rows have not arrived yet: the first time needs a server"));
+    watching.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
 }
