@@ -34,6 +34,8 @@ pub enum Deed {
     Scan {
         id: Option<Name>,
         day: Name,
+        by_code: bool,
+        is_exit: bool,
     },
     Note {
         id: Option<Name>,
@@ -59,6 +61,10 @@ pub struct Saved {
     pub changes: Changes,
     /// If it is a scan that let someone in, their places.
     pub admitted: Option<Box<Units>>,
+    /// If it is a scan of a code, that code's line, unless the gate had not heard of it.
+    pub listed_line: Option<Name>,
+    /// What the till was told to take, or if negative to pay.
+    pub amount: i64,
     /// The last saved act that was on the device's disk when this one was written.
     pub previous: Option<ActId>,
     pub fate: Fate,
@@ -88,6 +94,12 @@ impl Act {
     pub fn admitted_the_same_as(&self, other: &Self) -> bool {
         let [one, other] = [self, other].map(|act| act.saved().and_then(|saved| saved.admitted.as_ref()));
         one.zip(other).is_some_and(|(one, other)| !one.is_disjoint(other))
+    }
+
+    /// Whether it may be a scan that went by a signature alone, and so has no need of its sale.
+    pub fn may_be_on_trust(&self) -> bool {
+        matches!(self.deed, Deed::Scan { by_code: true, .. })
+            && self.saved().is_none_or(|saved| saved.listed_line.is_none())
     }
 
     pub fn saved(&self) -> Option<&Saved> {

@@ -44,6 +44,7 @@ impl Disk {
 /// One start of a device's process.
 pub struct Run {
     pub ready: Moment,
+    pub name: Name,
     pub home: Name,
     pub holder: Name,
     pub disk: Disk,
@@ -66,12 +67,13 @@ impl Run {
 }
 
 impl Device {
-    pub fn start(&mut self, ready: Moment, home: Name, holder: Name) {
+    pub fn start(&mut self, ready: Moment, name: Name, home: Name, holder: Name) {
         let disk = std::mem::take(&mut self.next_disk);
         let epoch = self.runs.last().map_or(0, |last| last.epoch + u32::from(disk != Disk::Intact));
         self.synced_us = None;
         self.runs.push(Run {
             ready,
+            name,
             home,
             holder,
             disk,

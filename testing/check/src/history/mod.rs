@@ -36,6 +36,10 @@ pub struct History {
     pub digests: Vec<Reading<Digest>>,
     pub stocks: Vec<Reading<Stock>>,
     pub holdings: Vec<Reading<Vec<(Item, Ranges)>>>,
+    /// A hash of each code that a till handed out, and when.
+    pub codes: HashMap<u64, Moment>,
+    pub showings: Vec<Reading<Showing>>,
+    pub takings: Vec<Reading<Takings>>,
     /// What looked wrong in reads of several pages. It counts only if nothing was changing meanwhile.
     pub doubts: Vec<Reading<Findings>>,
     pub quiet: Option<Moment>,
@@ -53,6 +57,21 @@ pub struct History {
     pub lists_payments: bool,
     /// Each file's clock uncertainty.
     pub uncertainty_us: HashMap<u32, u32>,
+}
+
+/// What a gate said of a code.
+#[derive(Clone, Copy)]
+pub struct Showing {
+    pub code: u64,
+    /// Why it is no ticket, if it is none.
+    pub refusal: Option<Name>,
+}
+
+pub struct Takings {
+    pub day: Name,
+    /// None for a till's own.
+    pub site: Option<Name>,
+    pub by_till: HashMap<Name, i128>,
 }
 
 /// The answer to a read that is not about single sales.

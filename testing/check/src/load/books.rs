@@ -34,9 +34,12 @@ impl Judge<'_> {
                 Some(format!("later rows without the sale's own: {broken}")),
             );
         }
-        let has_other_parts = stock.is_some() || ledger.is_some() || gate.is_some();
+        let is_listed = gate.as_ref().is_some_and(|gate| gate.listed != Some(false));
+        let has_other_parts = stock.is_some() || ledger.is_some() || is_listed;
         match order {
             None if has_other_parts => self.require(Rule::WholeGroups, id, sale, Some("no order".to_owned())),
+            // Only scans of its codes have arrived.
+            None if gate.is_some() => {}
             None => self.require(Rule::MonotonicViews, id, sale, Some("lost all its rows".to_owned())),
             Some(order) if order.state == "confirmed" => {
                 self.require(Rule::WholeGroups, id, sale, missing_half(order, parts));

@@ -1,6 +1,6 @@
 //! Turns requests for edits, and their answers, into acts.
 
-use super::{Loader, Origin};
+use super::{Loader, Origin, codes};
 use crate::Rule;
 use crate::findings::{Subject, because};
 use crate::history::{
@@ -18,6 +18,12 @@ impl Loader {
         request: &Request,
         reply: Option<&(Moment, Result<Answer, Failure>)>,
     ) {
+        if let Some(&(told, Ok(Answer::Written(ref written)))) = reply {
+            self.handed_out(told, &written.codes);
+            if let Request::Scan { code: Some(code), .. } = request {
+                self.shown_code(origin, code, told, written);
+            }
+        }
         let Some((sale, deed)) = self.deed(request) else { return };
         let outcome = match reply {
             Some(&(told, Ok(Answer::Written(ref written)))) => {
@@ -80,6 +86,7 @@ impl Loader {
     fn deed(&mut self, request: &Request) -> Option<(SaleId, Deed)> {
         let names = &mut self.history.names;
         let mut id = |text: &Option<String>| text.as_deref().map(|text| names.intern(text));
+        let named;
         let (sale, deed) = match request {
             Request::Sell(sell) => (&sell.sale, Deed::Sell { may_pend: sell.pending }),
             Request::Refund { sale, lines } => {
@@ -89,9 +96,19 @@ impl Loader {
             Request::Upgrade { sale, line, new_line, .. } => {
                 (sale, Deed::Upgrade { line: id(line), new_line: id(new_line) })
             }
-            Request::Scan { sale, day, scan } => {
+            Request::Scan { sale, code, day, scan, exit } => {
+                named = sale.clone().or_else(|| codes::sale_of(code.as_ref()?))?;
+                let sale = &named;
                 let day = day.as_deref().or(sale.split('/').nth(1)).unwrap_or_default();
-                (sale, Deed::Scan { id: id(scan), day: names.intern(day) })
+                (
+                    sale,
+                    Deed::Scan {
+                        id: id(scan),
+                        day: names.intern(day),
+                        by_code: code.is_some(),
+                        is_exit: *exit,
+                    },
+                )
             }
             Request::Note { sale, note, .. } => (sale, Deed::Note { id: id(note) }),
             _ => return None,
@@ -139,6 +156,7 @@ impl Loader {
                 self.agree(Fact { sale, change: added }, (&line.item, unit_count(&units(&line.units))), told);
             }
         }
+        let total = written.total.unwrap_or(0);
         let places = || written.places.as_ref().map_or_else(|| Units::from_iter([0..=u64::MAX]), units);
         let admitted = (written.verdict.as_deref() == Some("admitted")).then(|| Box::new(places()));
         Outcome::Saved(Saved {
@@ -146,6 +164,8 @@ impl Loader {
             group,
             changes,
             admitted,
+            listed_line: written.line.as_deref().filter(|_| !written.on_trust).map(|line| self.name(line)),
+            amount: if matches!(deed, Deed::Refund { .. }) { total.saturating_neg() } else { total },
             previous: None,
             fate: Fate::AtRisk,
             outlived_its_run: false,

@@ -5,6 +5,7 @@
 
 mod admissions;
 mod books;
+mod codes;
 mod counters;
 mod edits;
 mod read_backs;
@@ -107,7 +108,12 @@ impl Loader {
         let History { devices, names, .. } = &mut self.history;
         let state = devices.entry(device).or_default();
         if let Traffic::Ready(ready) = traffic {
-            state.start(moment, names.intern(&ready.home), names.intern(&ready.holder));
+            state.start(
+                moment,
+                names.intern(&ready.name),
+                names.intern(&ready.home),
+                names.intern(&ready.holder),
+            );
             self.watches.remove(&device);
         }
         let Some(run) = state.runs.last() else { return self.strays.push(moment) };
@@ -155,6 +161,9 @@ impl Loader {
             }
             (Request::Order { .. } | Request::Ticket { .. }, Some((told, reply))) => {
                 self.read_back(origin, request, *told, reply)
+            }
+            (Request::Takings { day, site }, Some((told, Ok(Answer::Takings(sums))))) => {
+                self.takings(origin, day, site.as_deref(), *told, sums)
             }
             (Request::Unwatch, _) => self.unwatched(origin),
             (Request::Sync, Some((_, Ok(_)))) => {

@@ -304,7 +304,7 @@ impl Loader {
             return;
         }
         let sale = self.sale(&gate.sale);
-        gathered.facts.push(Fact { sale, change: Change::Sold });
+        gathered.facts.extend((gate.listed != Some(false)).then_some(Fact { sale, change: Change::Sold }));
         for line in &gate.lines {
             let id = self.name(&line.line);
             self.agree(Fact { sale, change: Change::Added(id) }, (&line.item, line.count), told);

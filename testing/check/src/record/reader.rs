@@ -15,7 +15,7 @@ use serde_json::from_str;
 use serde_json::value::RawValue;
 
 use super::traffic::{
-    Answer, Failure, Ready, Request, RequestId, Row, Selection, StockReport, Tickets, Written,
+    Answer, Failure, Ready, Request, RequestId, Row, Selection, StockReport, Sum, Tickets, Written,
 };
 use super::{DeviceNumber, FORMAT, FaultKind, Remark};
 
@@ -314,6 +314,10 @@ fn parse_answer(request: &Request, ok: &str) -> serde_json::Result<Answer> {
     struct Rows {
         rows: Vec<Row>,
     }
+    #[derive(Deserialize)]
+    struct Takings {
+        takings: Vec<Sum>,
+    }
     Ok(match request {
         Request::Sell(_)
         | Request::Commit { .. }
@@ -330,6 +334,7 @@ fn parse_answer(request: &Request, ok: &str) -> serde_json::Result<Answer> {
         }
         Request::Fetch(_) => Answer::Rows(from_str::<Rows>(ok)?.rows),
         Request::Stock(_) => Answer::Stock(from_str::<Stock>(ok)?.items),
+        Request::Takings { .. } => Answer::Takings(from_str::<Takings>(ok)?.takings),
         Request::Holdings => Answer::Holdings(from_str(ok)?),
         _ => Answer::Done,
     })

@@ -32,9 +32,16 @@ pub enum Request {
         new_line: Option<String>,
     },
     Scan {
-        sale: String,
+        sale: Option<String>,
+        code: Option<String>,
         day: Option<String>,
         scan: Option<String>,
+        #[serde(default)]
+        exit: bool,
+    },
+    Takings {
+        day: String,
+        site: Option<String>,
     },
     Note {
         sale: String,
@@ -156,6 +163,7 @@ pub enum Answer {
     Rows(Vec<Row>),
     Stock(Vec<StockReport>),
     Holdings(Holdings),
+    Takings(Vec<Sum>),
     Done,
 }
 
@@ -175,6 +183,24 @@ pub struct Written {
     pub places: Option<Ranges>,
     pub scan: Option<String>,
     pub note: Option<String>,
+    /// The line of the code that a scan was of.
+    pub line: Option<String>,
+    #[serde(default)]
+    pub on_trust: bool,
+    #[serde(default)]
+    pub codes: Vec<Code>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Code {
+    pub code: String,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Sum {
+    pub till: String,
+    pub taken: i64,
+    pub paid_out: i64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -354,6 +380,8 @@ pub struct Right {
 
 #[derive(Debug, Deserialize)]
 pub struct Ready {
+    #[serde(default)]
+    pub name: String,
     pub home: String,
     pub holder: String,
 }

@@ -140,10 +140,13 @@ impl<'a> Causes<'a> {
         let (history, sale) = (self.history, self.nodes[index].sale);
         let was_added = |id| history.sales[sale].lines.iter().any(|line| line.made_by == Change::Added(id));
         let may_pend = || history.acts_on(sale).any(|act| matches!(act.deed, Deed::Sell { may_pend: true }));
+        let may_be_on_trust =
+            |change| history.acts_on(sale).any(|act| act.may_be_on_trust() && act.deed.could_make(change));
         for change in self.nodes[index].changes.clone() {
             let subject = match change {
                 Change::Pending | Change::Declined | Change::Sold => continue,
                 Change::Noted(_) if may_pend() => continue,
+                Change::Scanned(_) if may_be_on_trust(change) => continue,
                 Change::Ended(line) if was_added(line) => Change::Added(line),
                 Change::Added(_) | Change::Ended(_) | Change::Scanned(_) | Change::Noted(_) => Change::Sold,
             };

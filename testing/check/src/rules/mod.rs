@@ -1,6 +1,7 @@
 //! The rules that need the whole history, and the test of whether there is enough of it.
 
 mod causes;
+mod codes;
 mod counters;
 mod edits;
 mod ending;
@@ -9,6 +10,7 @@ mod owners;
 mod payments;
 mod stock;
 mod sweep;
+mod takings;
 mod views;
 
 use std::collections::BTreeSet;
@@ -64,6 +66,8 @@ fn judge_edits(history: &History, sightings: &Sightings, ending: &Ending, findin
     }));
     edits::judge_group_names(history, findings);
     counters::judge(history, findings);
+    codes::judge(history, findings);
+    takings::judge(history, findings);
 }
 
 /// Judges who owned each unit, and then every view and the final state against the causes that follow from that.

@@ -10,7 +10,9 @@ use super::causes::{Causes, Need, Walk};
 use super::ending::Ending;
 use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
-use crate::history::{Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Shape, Source, View};
+use crate::history::{
+    Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Saved, Shape, Source, View,
+};
 
 /// Only a view that `is_suspect` is walked: the sweep has found that the others lack no cause.
 pub fn judge(
@@ -200,6 +202,7 @@ impl<'a> Viewer<'a> {
             look.told.at_us < act.sent.at_us && runs[look.run as usize].epoch == runs[act.run as usize].epoch
         });
         let has_orders = !matches!(self.view.shape, Shape::Gate(_));
+        let is_exit = |act: &Act| matches!(act.deed, Deed::Scan { is_exit: true, .. });
         for (fact, look) in known {
             let (rule, holds, flaw) = match (&act.deed, fact.change) {
                 (Deed::Refund { .. } | Deed::Upgrade { .. }, Change::Ended(_)) if has_orders => {
@@ -214,7 +217,16 @@ impl<'a> Viewer<'a> {
                     let refused = history.was_refused(act, &["unknown", "not_held"]);
                     (Rule::MonotonicViews, !refused, "did not know a ticket that it had shown")
                 }
-                (Deed::Scan { .. }, Change::Scanned(_)) => {
+                (Deed::Scan { by_code: true, .. }, Change::Ended(line)) => {
+                    let is_let_in =
+                        |saved: &Saved| saved.admitted.is_some() && saved.listed_line == Some(line);
+                    (
+                        Rule::RemovalsStay,
+                        !act.saved().is_some_and(is_let_in),
+                        "admitted a code of a line that it had shown as ended",
+                    )
+                }
+                (Deed::Scan { .. }, Change::Scanned(_)) if !history.acts_on(act.sale).any(is_exit) => {
                     let again = history.authors(fact).any(|earlier| act.admitted_the_same_as(earlier));
                     (Rule::SecondScansFlagged, !again, "admitted someone whom it had shown as admitted")
                 }

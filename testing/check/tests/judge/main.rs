@@ -1,5 +1,6 @@
 //! One clean record, and the ways of doctoring it that the judge must and must not object to.
 
+mod admission;
 mod allowed;
 mod broken;
 mod counters;

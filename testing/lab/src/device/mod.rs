@@ -5,6 +5,7 @@
 
 mod driver;
 mod output;
+mod queue;
 mod receipts;
 mod terminal;
 mod trade;
@@ -25,6 +26,7 @@ use crate::workload::Cause;
 use crate::world::{Catalog, DeviceIndex, ItemIndex};
 use driver::Driver;
 use output::{HeldBy, Rights, items_in};
+pub use queue::Queues;
 pub use trade::{Noticeable, line_request};
 
 const ORDERS_QUEUED_MAX: usize = 64;

@@ -49,6 +49,13 @@ pub(super) struct Outcome<'a> {
     pub lines: Vec<Units<'a>>,
     #[serde(default)]
     pub ended: Vec<Units<'a>>,
+    #[serde(default)]
+    pub codes: Vec<Code<'a>>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Code<'a> {
+    pub code: &'a str,
 }
 
 /// The event by which the library says that an item is worth offering again.

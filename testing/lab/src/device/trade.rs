@@ -8,6 +8,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+use super::Queues;
 use crate::random::{Stream, seeded};
 use crate::timings::{Action, Source};
 use crate::world::{
@@ -178,11 +179,24 @@ impl Trader {
                     let other = SiteIndex((self.site.0 + self.random.random_range(1..sites)) % sites);
                     action.other_site = Some(other);
                     request["gate_site"] = world.fleet[other].name.as_str().into();
+                } else if self.draws_code(world) {
+                    request["codes"] = true.into();
                 }
             }
         }
         request["lines"] = action.wanted.iter().map(|&line| line_request(world, line)).collect();
         (!action.wanted.is_empty()).then_some(request)
+    }
+
+    /// The scan of a code that a till has handed out, if this is to be one and someone is waiting.
+    pub fn scan_code(&mut self, world: &World, queues: &Queues, id: ActionId) -> Option<(Value, ActionId)> {
+        self.draws_code(world).then(|| queues.scan(self.site, id, &mut self.random))?
+    }
+
+    /// A workload with no codes draws nothing for them, so that its other choices stay as they are.
+    fn draws_code(&mut self, world: &World) -> bool {
+        let share = world.workload.traffic.codes_share;
+        share > 0.0 && self.random.random_bool(share)
     }
 
     fn flash_line(&mut self, world: &World, flash: usize) -> Option<Line> {

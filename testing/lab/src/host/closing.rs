@@ -72,6 +72,17 @@ impl Host {
                 json!({"op": "fetch", "prefixes": [COUNTER_PREFIX], "timeout_ms": READ_TIMEOUT.as_millis()});
             self.take(offices.iter().map(|&office| (office, counters.clone()))).await;
         }
+        if world.workload.traffic.cash_up {
+            let tills = handhelds.iter().filter(|device| world.fleet[device.index].is_till());
+            self.take(tills.map(|&till| (till, json!({"op": "takings", "day": TODAY})))).await;
+            let site = |office: &DeviceHandle| &world.fleet[world.fleet[office.index].site].name;
+            self.take(
+                offices
+                    .iter()
+                    .map(|&office| (office, json!({"op": "takings", "day": TODAY, "site": site(office)}))),
+            )
+            .await;
+        }
         for round in 0..2 {
             self.board.meet(&format!("stock-{round}")).await?;
             self.take(readers.iter().flat_map(|&office| stock(world, office))).await;

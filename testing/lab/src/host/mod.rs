@@ -21,7 +21,7 @@ use futures::future::try_join_all;
 
 use crate::clock::Clock;
 use crate::cluster::{Cluster, ServerHandle};
-use crate::device::{DeviceHandle, Noticeable};
+use crate::device::{DeviceHandle, Noticeable, Queues};
 use crate::machine::{self, Cores, Exposure, Nursery, Process};
 use crate::network::{Network, Proxy};
 use crate::plan::Plan;
@@ -64,6 +64,7 @@ pub(crate) struct Venue {
     pub proxy: Proxy,
     pub recorder: Recorder,
     pub noticeable: Noticeable,
+    pub queues: Queues,
     pub tally: Tally,
     pub progress: Progress,
     network: Network,
@@ -117,6 +118,7 @@ impl Share {
             cluster: Plan::cluster(&self.prepared, &self.seamline),
             recorder: recording.recorder(),
             noticeable: Noticeable::default(),
+            queues: Queues::default(),
             tally: Tally::default(),
             progress: Progress::new(),
             nursery,

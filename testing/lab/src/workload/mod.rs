@@ -116,6 +116,12 @@ pub struct Traffic {
     pub basket: [usize; 2],
     /// The weight of each kind of action.
     pub mix: Mix,
+    /// The share of sales that ask for signed codes, and of scans that are of one. Builds with no codes need 0.
+    #[serde(default)]
+    pub codes_share: f64,
+    /// Whether every till and site adds up its takings at the end. Builds with no takings cannot.
+    #[serde(default)]
+    pub cash_up: bool,
 }
 
 /// The weight of each kind of action.

@@ -60,6 +60,7 @@ impl Workload {
         not_negative("device_skew", traffic.device_skew)?;
         let [fewest, most] = traffic.basket;
         ensure!((1..=most).contains(&fewest), "basket must be [min, max], and min at least 1");
+        ensure!((0.0..=1.0).contains(&traffic.codes_share), "codes_share must be from 0 to 1");
         let mix = traffic.mix;
         for weight in [mix.sale, mix.refund, mix.upgrade, mix.scan, mix.note, mix.count] {
             not_negative("a weight of mix", weight)?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde_json::value::RawValue;
 
 use super::{Driver, Purpose};
-use crate::device::output::{Failure, Outcome, Output, Rights, items_in};
+use crate::device::output::{Code, Failure, Outcome, Output, Rights, items_in};
 use crate::host::Count;
 use crate::timings::{Answer, Holdings, Reason};
 use crate::workload::Cause;
@@ -164,6 +164,9 @@ impl Driver {
             if let Some(&line) = index.and_then(|index| action.wanted.get(index)) {
                 self.heed_refusal(line, reason, now_s);
             }
+        }
+        for Code { code } in &outcome.codes {
+            venue.queues.join(self.device().site, sale, code);
         }
         if is_trade {
             self.restock(now_s);

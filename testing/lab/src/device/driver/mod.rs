@@ -186,7 +186,11 @@ impl Driver {
     fn act(&mut self, mut action: Action) {
         let venue = Arc::clone(&self.venue);
         let id = ActionId { device: self.index, number: self.timings.actions.len() as u32 };
-        let Some((request, sale)) = self.trader.act(&venue.world, &venue.noticeable, id, &mut action) else {
+        let code =
+            (action.kind == Kind::Scan).then(|| self.trader.scan_code(&venue.world, &venue.queues, id));
+        let request =
+            code.flatten().or_else(|| self.trader.act(&venue.world, &venue.noticeable, id, &mut action));
+        let Some((request, sale)) = request else {
             self.timings.idle_turns += 1;
             return;
         };
