@@ -89,4 +89,5 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [A budget for each device](device-budgets.md)
 - [One format number, and golden files that guard it](formats.md)
 - [Checking dependencies](dependencies.md)
+- [Signed tickets, places and takings](signed-tickets.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)

@@ -48,7 +48,7 @@ first trial, whereas the opposite default lets T-shirts in for ever and nobody n
 
 ## Room to grow
 
-Readers skip unknown keys, and unknown bytes at the end of a row. None of the following is built, and none needs a key to move.
+Readers skip unknown keys, and unknown bytes at the end of a row. None of the following was built then, and none needed a key to move. [They came next](signed-tickets.md).
 
 | | where it goes |
 | --- | --- |

@@ -1,7 +1,7 @@
 //! Signed codes: what is printed on a ticket, so that a gate can admit its holder without having heard of the sale.
 //!
 //! A code is for one person. It says all that a gate needs, and is signed by the till under the cluster's authority. It
-//! is in capitals and digits, which a QR code packs most tightly, and is about 430 characters long.
+//! is in capitals and digits, which a QR code packs most tightly, and is about 450 characters long.
 //!
 //! A signature says who made a code, not that the sale is real: a dishonest till can sign what it never sold. So the gate
 //! checks the till's role, prefers its list wherever that has the line, and records whose word it took where it does not.
@@ -18,7 +18,7 @@ const PREFIX: &str = "SL1:";
 const PURPOSE: &str = "ticket";
 /// As many as the largest QR code holds.
 const CODE_BYTES_MAX: usize = 4296;
-/// Signing this many takes about a second on a handheld.
+/// Bounds the work and the size of one answer.
 pub(crate) const CODES_MAX: u64 = 5000;
 
 /// One person's ticket.

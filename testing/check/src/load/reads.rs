@@ -341,7 +341,10 @@ impl Loader {
                 for entry in look.facts.chunk_by(|one, next| one.sale == next.sale).filter(|_| is_gate_list) {
                     let (sale, listed) =
                         (entry[0].sale, entry.iter().filter(|fact| is_first_line(fact)).count());
-                    let holds = sales[sale].first_line_count.is_none_or(|count| count as usize == listed);
+                    // An entry that is not listed has only scans of its codes.
+                    let is_listed = entry.iter().any(|fact| fact.change == Change::Sold);
+                    let due = if is_listed { sales[sale].first_line_count } else { Some(0) };
+                    let holds = due.is_none_or(|count| count as usize == listed);
                     self.findings.require(Rule::WholeGroups, holds, Subject::Sale(sale), || {
                         let says = format!("device {}'s gate list has {listed} of them", view.device.0);
                         because(
