@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use seamline_core::{Position, Row, Scope, ServerId, Topology, codec};
+use seamline_core::{Position, Row, Scope, ServerId, Topology, codec, fail_point};
 use seamline_escrow::{Guard, decided_value};
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Applied, Frontier, State};
@@ -123,8 +123,9 @@ impl Floor {
         let is_safe = |&scope: &Scope| {
             topology.hosts(scope).iter().filter(|host| above.contains_key(host)).count() >= 2
         };
-        let is_enough = is_majority(topology, |member| above.contains_key(&member))
-            && topology.scopes.keys().all(is_safe);
+        let has_majority = is_majority(topology, |member| above.contains_key(&member));
+        let is_enough =
+            (has_majority || fail_point!("minority-prunes")) && topology.scopes.keys().all(is_safe);
         let may_rise = above.len() == topology.servers.len() || (may_leave_behind && is_enough);
         if !may_rise || !above.contains_key(&me) {
             return None;

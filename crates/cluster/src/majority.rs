@@ -19,7 +19,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::{Scope, ServerId, Topology, codec};
+use seamline_core::{Scope, ServerId, Topology, codec, fail_point};
 use seamline_escrow::{Decree, decided_value};
 use seamline_store::State;
 use seamline_store::disk::Result;
@@ -59,6 +59,7 @@ impl Mandate {
 /// Whether more than half of the members pass a test.
 pub fn is_majority(topology: &Topology, mut passes: impl FnMut(ServerId) -> bool) -> bool {
     2 * topology.servers.keys().filter(|&&member| passes(member)).count() > topology.servers.len()
+        || fail_point!("minority-is-majority")
 }
 
 /// The decree that ratifies a forced root, once a majority has left the old epoch and this server's cut covers them.

@@ -12,9 +12,9 @@ mod backup;
 mod placement;
 mod retention;
 
-pub use backup::{
-    Backup, BackupAnswer, BackupError, BackupRequest, Backups, Course, Label, Piece, Writer, genesis,
-};
+#[cfg(feature = "rocksdb")]
+pub use backup::Writer;
+pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Backups, Course, Label, Piece, genesis};
 pub use placement::{
     Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news, next_step,
 };

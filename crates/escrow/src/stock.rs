@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest, Supply, Want};
-use seamline_core::{DeviceId, Units, codec};
+use seamline_core::{DeviceId, Units, codec, fail_point};
 
 use super::Draft;
 use super::dealing::{Outlook, deal_evenly};
@@ -101,7 +101,7 @@ impl Draft<'_> {
         }
         let outcome = self.try_changes(request);
         // A failure is remembered too, or a late copy could succeed after the operator was told otherwise.
-        if !request.dry_run {
+        if !(request.dry_run || fail_point!("refused-change-forgotten") && outcome.is_err()) {
             self.write(done_key, &outcome);
         }
         outcome

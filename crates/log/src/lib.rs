@@ -328,7 +328,9 @@ impl Lanes {
     /// Whether it may be cut off, and is only being patient. It then keeps its devices, but must take no more: one
     /// that it showed a cut to could be served nowhere else.
     pub fn is_in_doubt(&self, context: &Context) -> bool {
-        context.topology.servers.len() > 1 && !self.peers.is_any_prompt(context.now)
+        context.topology.servers.len() > 1
+            && !self.peers.is_any_prompt(context.now)
+            && !fail_point!("doubting-server-takes-devices")
     }
 
     /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
@@ -360,7 +362,7 @@ impl Lanes {
 
     /// Whether this server's disk has all that a peer held at some moment since this server started.
     pub fn has_caught_up_with(&self, peer: ServerId) -> bool {
-        self.repair.is_done_with(peer, self.log.durable())
+        self.repair.is_done_with(peer, self.log.durable()) || fail_point!("repaired-without-asking")
     }
 
     pub fn peer_status(&self, peer: ServerId, now: Moment) -> PeerStatus {

@@ -92,7 +92,11 @@ impl OwnLane {
         }
         let cause = Cause {
             position: *position,
-            bytes: if contents.groups == 0 { 0 } else { CAUSE_OVERHEAD_BYTES + contents.bytes as usize },
+            bytes: if contents.groups == 0 && !fail_point!("empty-batches-weigh") {
+                0
+            } else {
+                CAUSE_OVERHEAD_BYTES + contents.bytes as usize
+            },
             is_news,
             has_groups: contents.groups > 0,
             batch: (is_news && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),

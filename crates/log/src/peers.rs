@@ -42,7 +42,8 @@ impl PullId {
     /// About how much its reply may hold.
     pub(super) fn bytes_max(self, page_bytes: usize) -> usize {
         let usual = PULL_PAGES * page_bytes;
-        (usual * (1 + usize::from(self.streak))).min(RAISED_PULL_BYTES_MAX).max(usual)
+        let streak = if fail_point!("pulls-never-grow") { 0 } else { usize::from(self.streak) };
+        (usual * (1 + streak)).min(RAISED_PULL_BYTES_MAX).max(usual)
     }
 }
 
@@ -76,7 +77,9 @@ impl Peers {
     /// Notes a peer's gossip, and pulls from it if it has had something for a while that is missing here.
     pub fn on_gossip(&mut self, from: ServerId, gossip: Gossip, held: &Frontier, context: &mut Context) {
         let peer = self.known.entry(from).or_default();
-        if std::mem::replace(&mut peer.start, gossip.start) != gossip.start {
+        if std::mem::replace(&mut peer.start, gossip.start) != gossip.start
+            && !fail_point!("waits-for-lost-batches")
+        {
             // It may have come back with less, and then nobody can supply the rest.
             peer.goal.take_if(|goal| !held.covers(goal));
         }

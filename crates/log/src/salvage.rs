@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use seamline_core::{Moment, Position, ServerId, codec};
+use seamline_core::{Moment, Position, ServerId, codec, fail_point};
 use seamline_store::disk::{DiskError, Result, Volume};
 use seamline_store::{Frontier, State};
 
@@ -64,7 +64,7 @@ impl Lanes {
         if !context.peers().into_iter().all(is_of_no_help) {
             lost = lost.meet(&self.floor).beyond(held).collect();
         }
-        if lost != Frontier::default() {
+        if lost != Frontier::default() && !fail_point!("lost-batch-never-skipped") {
             tracing::error!(?lost, "no log has these batches, so this server goes on from its state");
             let counts = lost.positions().map(|last| last.number - held.number(last.lane));
             context.output.counters.lost_batches += counts.sum::<u64>();

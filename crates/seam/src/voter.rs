@@ -65,7 +65,7 @@ enum Phase {
 impl Voter {
     pub fn new(scope: Scope, charter: Charter, me: ServerId, own: Recollection, start: StartId) -> Self {
         let founding = own.founding;
-        let is_new = own.memory.is_none() && !charter.is_configured();
+        let is_new = own.memory.is_none() && !charter.is_configured() && !fail_point!("founds-before-sync");
         let enlistment = if is_new { Enlistment::Due } else { Enlistment::Done };
         let restart = Restart::new(own, charter.voters.iter().copied().filter(|&voter| voter != me));
         Self {

@@ -96,7 +96,9 @@ impl Server {
         }
         server.damage = server.lanes.damage(&server.state).into_iter().chain(server.seams.damage()).collect();
         // A crash can come between a cut and the cluster map that follows it, and no peer need know better.
-        server.learn(None, now)?;
+        if !fail_point!("cut-unread-at-start") {
+            server.learn(None, now)?;
+        }
         server.keep(now)?;
         Ok(server)
     }

@@ -79,7 +79,7 @@ pub(crate) fn require_mending(world: &mut World) -> Verdict {
 }
 
 /// Hosts, and then devices, must come to have the same forged rows.
-fn require_agreement(world: &mut World, prefix: &str) -> Verdict {
+pub(crate) fn require_agreement(world: &mut World, prefix: &str) -> Verdict {
     let scopes = await_agreement(world)?;
     let mut devices = world.running_devices().into_iter();
     devices.try_for_each(|device| world.with_app(device, |app| app.check_prefix_is_of(prefix, &scopes)))

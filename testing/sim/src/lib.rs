@@ -17,8 +17,7 @@
 //! | `fail_points` | known bugs, and the runs that must catch them |
 //! | `script` | runs the scripts in `traces/`, which leave nothing to chance and print their messages |
 //! | `metadata` | a calm run that measures what causality costs |
-//! | `scenes` | tests of troubles that the oracle does not judge, or that no seed is sure to reach |
-//! | `schisms` | tests of a root that is forced while its old voters run |
+//! | `scenes` | troubles that are set up by hand, since no seed is sure to reach them |
 
 mod churn;
 mod coverage;
@@ -34,10 +33,7 @@ mod plan;
 mod relapse;
 mod revival;
 mod rot;
-#[cfg(test)]
 mod scenes;
-#[cfg(test)]
-mod schisms;
 mod script;
 mod steps;
 mod story;

@@ -130,7 +130,7 @@ fn check_fail_points(guards: Vec<&Guard>, seeds_max: u64) -> ExitCode {
     }
     // A panic is one way of being caught, and its message is then in the violation.
     std::panic::set_hook(Box::new(|_| {}));
-    let is_missed = |guard: &&&Guard| {
+    let is_missed = |guard: &Guard| {
         let result = guard.check(seeds_max);
         match &result {
             Ok(catch) => println!("{}: {:.240}", guard.name, catch.to_string()),
@@ -138,7 +138,11 @@ fn check_fail_points(guards: Vec<&Guard>, seeds_max: u64) -> ExitCode {
         }
         result.is_err()
     };
-    let missed = guards.par_iter().with_max_len(1).filter(is_missed).count();
+    // Not on rayon's threads, where a search that is waiting for a lot would take up another whole search meanwhile.
+    let missed = std::thread::scope(|scope| {
+        let checks: Vec<_> = guards.iter().map(|guard| scope.spawn(|| is_missed(guard))).collect();
+        checks.into_iter().map(|check| check.join().unwrap_or(true)).filter(|&is_missed| is_missed).count()
+    });
     println!("{} fail points, {missed} not caught", guards.len());
     if missed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

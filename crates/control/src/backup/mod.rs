@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 pub use contents::{BackupError, Label, Piece};
 pub use course::Course;
+#[cfg(feature = "rocksdb")]
 pub use file::Writer;
 pub use restore::Backup;
 use seamline_cluster::SessionId;

@@ -143,7 +143,7 @@ impl Placing {
     /// one leap would replace a host that is merely restarting.
     fn discount_own_absence(&mut self, now: Moment) {
         let gap = now - std::mem::replace(&mut self.ticked_at, now);
-        if gap >= SILENCE_MAX {
+        if gap >= SILENCE_MAX && !fail_point!("own-pause-counts-as-silence") {
             self.silent_since.values_mut().for_each(|since| *since = *since + gap);
         }
     }
@@ -154,7 +154,7 @@ impl Placing {
                 context.tell_peer(peer, PlacementMessage::Report(standing.clone()));
                 // With an empty disk and an old configuration, it may know of nobody who is still here to report to.
                 let is_silent =
-                    self.silent_since.contains_key(&peer) && !fail_point!("no-cluster_map-for-silent-member");
+                    self.silent_since.contains_key(&peer) && !fail_point!("no-map-for-silent-member");
                 if is_silent && self.report_at <= context.now {
                     context
                         .tell_peer(peer, PlacementMessage::ClusterMap(Box::new(context.cluster_map.clone())));

@@ -53,17 +53,20 @@ impl HolderEpoch {
         batch.put(Table::HolderEpoch.key(), self);
     }
 
+    /// How many runs a database has had.
+    pub fn count_runs(stored: Option<Self>) -> u64 {
+        stored.map_or(0, |epoch| epoch.earlier_runs.saturating_add(1))
+    }
+
     /// The epoch that a new run belongs to: the stored one if the witness vouches for it, or else `fresh`.
     pub fn resume(stored: Option<Self>, witness: Option<Witness>, run: RunId, fresh: LifeId) -> Self {
         let is_abreast = |epoch: &Self| witness.is_some_and(|witness| epoch.is_abreast_of(witness));
         let vouched = stored.filter(|epoch| is_abreast(epoch) || fail_point!("witness-ignored"));
-        let earlier_runs = stored.map_or(0, |epoch| epoch.earlier_runs.saturating_add(1));
-        let run = if fail_point!("run-id-from-disk") { RunId(earlier_runs) } else { run };
         Self {
             id: vouched.map_or(fresh, |epoch| epoch.id),
             witness: Witness { run, groups: 0 },
             inherited: witness,
-            earlier_runs,
+            earlier_runs: Self::count_runs(stored),
         }
     }
 

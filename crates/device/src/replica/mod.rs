@@ -30,7 +30,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use seamline_core::protocol::{Cut, Hello, ToDevice};
-use seamline_core::{Bytes, Identity, LifeId, Moment, RunId, Topology};
+use seamline_core::{Bytes, Identity, LifeId, Moment, RunId, Topology, fail_point};
 
 pub use calls::Committed;
 pub use index::{Indexer, Lookup};
@@ -94,8 +94,12 @@ impl<S: Storage> Replica<S> {
     pub fn open(now: Moment, storage: S, setup: Setup) -> Result<Self, Error> {
         let Setup { identity, topology, witness, seed, unix_time, tidy_step_rows } = setup;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let run = RunId(random.random());
         let stored_epoch = HolderEpoch::load(&storage)?;
+        let run = RunId(if fail_point!("run-id-from-disk") {
+            HolderEpoch::count_runs(stored_epoch)
+        } else {
+            random.random()
+        });
         let epoch = HolderEpoch::resume(stored_epoch, witness, run, LifeId(random.random()));
         let stored_topology: Option<Topology> = storage::load(&storage, &Table::Topology.key())?;
         let topology = stored_topology.filter(|stored| stored.supersedes(&topology)).unwrap_or(topology);
@@ -315,7 +319,9 @@ impl<S: Storage> Replica<S> {
             self.io.save(&batch)?;
             self.uplink.set_hosts(&self.identity, &topology);
             self.topology = topology;
-            self.drop_forbidden_shapes()?;
+            if !fail_point!("forbidden-shape-announced") {
+                self.drop_forbidden_shapes()?;
+            }
         }
         Ok(())
     }

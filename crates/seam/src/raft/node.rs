@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, HardState, MessageType};
 use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, StorageError};
-use seamline_core::{ServerId, codec};
+use seamline_core::{ServerId, codec, fail_point};
 use serde::Serialize;
 
 use super::StartId;
@@ -98,7 +98,7 @@ impl Node {
 
     /// Whether the memory that it started from is on disk. Until then, a crash could make it forget again.
     pub fn has_rejoined(&self) -> bool {
-        self.unsynced.front().is_none_or(|first| first.ready > 0)
+        self.unsynced.front().is_none_or(|first| first.ready > 0) || fail_point!("rejoined-before-sync")
     }
 
     /// Whether this voter knows of a leader.

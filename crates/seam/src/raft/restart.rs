@@ -74,8 +74,10 @@ impl Restart {
         match &self.own.memory {
             Some(memory) if memory.is_damaged => Some(Unsound::Damaged),
             // A voter that has lost its disk may have enlisted again, so a memory without an election counts for none.
-            None | Some(Memory { term: 0, .. }) => Some(Unsound::Empty),
-            Some(_) => None,
+            None | Some(Memory { term: 0, .. }) if !fail_point!("empty-disk-vouched-for") => {
+                Some(Unsound::Empty)
+            }
+            _ => None,
         }
     }
 

@@ -65,7 +65,14 @@ impl State {
                     bytes: 0,
                 }));
             }
-            for mut edit in group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope)) {
+            let is_recounted = |edit: &Edit| {
+                fail_point!("repeated-add-counted")
+                    && matches!(edit.op, Op::Add(_))
+                    && scopes.contains(&edit.scope)
+            };
+            for mut edit in
+                group.edits.into_iter().filter(|edit| fresh.contains(&edit.scope) || is_recounted(edit))
+            {
                 let dot = if is_late { self.put_in_order(dot, &mut edit, &mut marks)? } else { dot };
                 applied.double_spends += u64::from(self.merge_edit(dot, edit, &mut rows)?);
             }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use seamline_core::{Dot, Scope, WriterId};
+use seamline_core::{Dot, Scope, WriterId, fail_point};
 use seamline_store::State;
 use seamline_store::disk::Result;
 
@@ -37,7 +37,9 @@ impl LateGroups {
             let Some((writer, sequences)) = self.0.front_mut() else { return Ok(true) };
             if sequences.is_empty() {
                 self.0.pop_front();
-            } else if state.is_merged(home, Dot { writer: *writer, sequence: sequences.start })? {
+            } else if fail_point!("late-mark-passes-unmerged")
+                || state.is_merged(home, Dot { writer: *writer, sequence: sequences.start })?
+            {
                 marks.insert(*writer, sequences.start);
                 sequences.start += 1;
             } else {

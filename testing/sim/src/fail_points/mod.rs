@@ -44,7 +44,10 @@ pub enum Miss {
     /// No run broke one of the fail point's rules.
     #[error("SURVIVED; teach the simulator to reach it, with a theme or a scene")]
     Survived,
-    /// The run that did has a bug of its own.
+    /// Its scene failed, but in some other way.
+    #[error("NOT SHOWN, since its scene only {0}")]
+    OtherRule(Violation),
+    /// The run that caught it has a bug of its own.
     #[error("NOT SHOWN, since it fails without the fail point too: {0}")]
     FailsAnyway(String),
 }
@@ -57,7 +60,6 @@ impl Guard {
         Self { name, catcher: Catcher::Seeds(theme), rules }
     }
 
-    #[allow(dead_code)]
     const fn scene(name: &'static str, scene: fn() -> Verdict, rules: &'static [Rule]) -> Self {
         Self { name, catcher: Catcher::Scene(scene), rules }
     }
@@ -70,7 +72,11 @@ impl Guard {
                 (Catch { seed: Some(seed), violation }, run(seed).violation)
             }
             Catcher::Scene(scene) => {
-                let violation = self.provoke(|| survive(scene).err()).ok_or(Miss::Survived)?;
+                let violation =
+                    fail_points::with(self.name, || survive(scene).err()).ok_or(Miss::Survived)?;
+                if !self.rules.contains(&violation.rule) {
+                    return Err(Miss::OtherRule(violation));
+                }
                 (Catch { seed: None, violation }, survive(scene).err())
             }
         };
@@ -83,7 +89,10 @@ impl Guard {
     /// The lowest seed that catches it. The lots start small: most fail points fall at once, and a run that never
     /// ends its wait is slow.
     fn search(&self, theme: Theme, seeds_max: u64) -> Option<(u64, Violation)> {
-        let try_seed = |seed| Some((seed, self.provoke(|| run(seed).violation)?));
+        let try_seed = |seed| {
+            let violation = fail_points::with(self.name, || run(seed).violation)?;
+            self.rules.contains(&violation.rule).then_some((seed, violation))
+        };
         let (mut tried, mut caught) = (0, None);
         while tried < seeds_max && caught.is_none() {
             let (first, lot) = (theme.first_seed() + tried, (tried / 4).clamp(1, seeds_max - tried));
@@ -91,10 +100,6 @@ impl Guard {
             tried += lot;
         }
         caught
-    }
-
-    fn provoke(&self, run: impl FnOnce() -> Option<Violation>) -> Option<Violation> {
-        fail_points::with(self.name, run).filter(|violation| self.rules.contains(&violation.rule))
     }
 }
 

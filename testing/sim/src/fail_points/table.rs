@@ -1,6 +1,7 @@
 //! Every fail point, under the rule that it breaks, and what must catch it.
 
 use super::Guard;
+use crate::scenes::{catching_up, devices, disks, orders, schisms, slowness};
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
@@ -10,24 +11,38 @@ pub(super) const GUARDS: &[Guard] = &[
     // A receipt waits for a peer's acknowledgement.
     Guard::seeds("receipt-from-one-disk", General, &[Durability]),
     // A peer acknowledges only what it has synced.
-    Guard::seeds("ack-before-sync", General, &[Durability]),
+    Guard::scene("ack-before-sync", disks::a_receipt_outlasts_its_server_its_device_and_a_power_cut_to_the_rest, &[Durability]),
+    // A server reports that it is repaired only when it has all that each peer held.
+    Guard::scene("repaired-without-asking", disks::a_wiped_server_is_not_repaired_until_it_has_what_it_acknowledged, &[Durability]),
+    // A starting server stops waiting for what a peer had, once that peer has restarted.
+    Guard::scene("waits-for-lost-batches", disks::a_starting_server_does_not_wait_for_batches_that_a_peer_has_lost, &[Progress]),
     // A running server pulls what gossip shows it to lack. (A starting one still does.)
-    Guard::seeds("no-pull-after-gossip", General, &[Progress, Convergence]),
+    Guard::scene("no-pull-after-gossip", catching_up::a_server_that_missed_the_last_batches_gets_them, &[Progress]),
+    // Replies to a pull grow while there is more.
+    Guard::scene("pulls-never-grow", catching_up::a_far_server_with_small_pages_catches_up_under_load, &[Progress]),
     // A server seals a batch when something waits for a position that it holds.
     Guard::seeds("no-seal-for-a-waiter", General, &[Progress]),
     // An empty batch of another lane is no reason to seal.
     Guard::seeds("seal-for-empty-batches", General, &[Quiet]),
+    // Nor does it count against what a batch may name.
+    Guard::scene("empty-batches-weigh", catching_up::servers_that_start_together_do_not_keep_each_other_behind, &[Progress]),
     // A lane's id is drawn at random at every start. A counter on the disk goes back with the disk, and the
     // server then meets its own earlier batches. Its log's assertion stops it before any device can see the harm.
     Guard::seeds("lane-id-from-disk", General, &[Soundness]),
     // After a gap in the lane log, the base that opens a later file does not stand in for what was lost.
     Guard::seeds("base-hides-lost-batches", Outage, &[Progress]),
+    // A server whose state has a batch that no log has any more goes on without it.
+    Guard::seeds("lost-batch-never-skipped", Outage, &[Progress]),
     // Timeouts stretch when every server is slow.
-    Guard::seeds("timeouts-never-stretch", General, &[Progress]),
+    Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
+    // A server that hears from nobody takes no new devices, however patient it is.
+    Guard::scene("doubting-server-takes-devices", slowness::a_patient_server_that_is_cut_off_takes_no_new_devices, &[Progress]),
 
     // == Merging ==
     // A group at or below its writer's mark is skipped.
     Guard::seeds("group-merged-twice", General, &[Exactness]),
+    // That goes for its additions too, which are the only edits that a second merge would show in.
+    Guard::seeds("repeated-add-counted", General, &[Exactness]),
     // A step of several batches counts for as many stamps.
     Guard::seeds("stamps-miscount-batches", General, &[Causality, Exactness, Convergence, Soundness]),
     // A group from before a restore is merged even if a later one of its writer's came first.
@@ -35,7 +50,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // And it then does not undo that one.
     Guard::seeds("late-write-undoes-newer", Twins, &[Convergence]),
     // Also if the odd host is lost before any digests differ.
-    Guard::seeds("forgery-unnoticed-in-log", Forgery, &[Convergence]),
+    Guard::scene("forgery-unnoticed-in-log", devices::devices_agree_on_a_forged_group_although_the_odd_host_is_lost_at_once, &[Convergence]),
     // A host that is outvoted copies the scope afresh.
     Guard::seeds("outvoted-host-never-yields", Forgery, &[Convergence]),
     // An outvoted host keeps its rows until it has the new ones.
@@ -47,6 +62,8 @@ pub(super) const GUARDS: &[Guard] = &[
     // A server takes uploads only once it has applied all that the device has seen. (The device gets no cut, so that
     // only its uploads can do harm.)
     Guard::seeds("upload-before-causes", General, &[Causality, Exactness]),
+    // A device drops the shapes that a new role forbids as soon as it hears of that role.
+    Guard::scene("forbidden-shape-announced", devices::a_device_announces_no_shape_that_its_new_role_forbids, &[Soundness]),
     // A device is never sent a cut that lacks its position.
     Guard::seeds("cut-behind-device", General, &[Causality, Exactness]),
     // A new shape gets all its rows, not just those changed since the device's last cut.
@@ -60,7 +77,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A piece of a catch-up has each row as it is now, not as it was at the piece's end.
     Guard::seeds("piece-has-stale-rows", Chase, &[Causality, Exactness]),
     // A look back goes only as far as there are tombstones.
-    Guard::seeds("look-back-past-horizon", General, &[Causality, Exactness, Convergence]),
+    Guard::scene("look-back-past-horizon", devices::a_gate_that_missed_forgotten_removals_is_not_served_from_anothers_scan, &[Exactness]),
     // A piece moves a device's bookmark on only as far as the piece goes.
     Guard::seeds("bookmark-ahead-of-piece", Chase, &[Causality, Exactness]),
     // A device is resumed from the last seconds' changes only if none of those that it needs has been dropped.
@@ -79,6 +96,12 @@ pub(super) const GUARDS: &[Guard] = &[
     // == Seams ==
     // A starting voter learns from all the others whatever it could have promised, and does not trust its own disk.
     Guard::seeds("voter-trusts-its-disk", General, &[NoOversell, NoLeak, Convergence]),
+    // A voter has rejoined only once what it has learnt is synced.
+    Guard::scene("rejoined-before-sync", disks::a_voter_is_repaired_only_once_what_it_has_learnt_is_on_its_disk, &[Progress]),
+    // A voter syncs an empty memory before it helps to found an epoch.
+    Guard::scene("founds-before-sync", disks::a_new_seam_outlasts_a_crash_of_one_voter_and_the_loss_of_another, &[Progress]),
+    // Nobody can vouch for a voter that remembers nothing.
+    Guard::scene("empty-disk-vouched-for", disks::nobody_can_vouch_for_an_empty_disk, &[NoOversell]),
     // A decision enters a lane only after the returns that it used.
     Guard::seeds("decision-before-its-causes", General, &[Causality, Convergence, NoLeak]),
     // A customer who has waited in vain for a recall is not told "sold out".
@@ -93,6 +116,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("return-frees-twice", General, &[NoOversell]),
     // A refund that comes before its sale is kept until the sale does.
     Guard::seeds("early-refund-dropped", General, &[NoLeak]),
+    // A change to stock that was refused is refused again, if a late copy of it comes.
+    Guard::seeds("refused-change-forgotten", General, &[NoLeak]),
     // A right is retired only when its last unit is back.
     Guard::seeds("right-retired-early", General, &[NoOversell, NoLeak]),
     // A use of a right that has been retired is a second one.
@@ -118,7 +143,15 @@ pub(super) const GUARDS: &[Guard] = &[
     // A removed server takes part for as long as it votes.
     Guard::seeds("removed-voter-ignored", Ousting, &[Progress]),
     // A member that is silent is sent the cluster map, since it may know of nobody to ask.
-    Guard::seeds("no-cluster_map-for-silent-member", Churn, &[Progress]),
+    Guard::seeds("no-map-for-silent-member", Churn, &[Progress]),
+    // A server reads the placement from its cut at every start.
+    Guard::scene("cut-unread-at-start", orders::a_power_cut_does_not_take_back_an_order_that_was_agreed, &[Durability]),
+    // A server does not count its own pause, or its clock's leap, as another's silence.
+    Guard::scene("own-pause-counts-as-silence", orders::a_clock_that_leaps_does_not_replace_a_host_that_is_restarting, &[Soundness]),
+    // Forcing the root, or changing the members, takes a majority of them.
+    Guard::scene("minority-is-majority", schisms::a_minority_can_neither_force_the_root_nor_shrink_the_cluster, &[Convergence]),
+    // The floor never leaves half of the members behind.
+    Guard::scene("minority-prunes", schisms::the_sides_merge_however_much_each_has_written, &[Convergence]),
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.
     Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
     // Overruled decisions raise an alarm when they turn up.
@@ -133,4 +166,6 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("backup-of-several-cuts", General, &[Causality, Exactness]),
     // A right that a restore lost is not taken for a retired one.
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
+    // A device is given a late group's mark only once all before it in its outbox are merged.
+    Guard::seeds("late-mark-passes-unmerged", Twins, &[Durability, Convergence]),
 ];

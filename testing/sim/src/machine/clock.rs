@@ -36,10 +36,14 @@ impl Clock {
     /// Leaps ahead by up to an hour, or changes pace by up to a factor of three.
     pub fn disturb(&mut self, now: Duration, dice: &mut Dice) {
         if dice.percent(50) {
-            self.reading += dice.millis(50..=3_600_000);
+            self.leap(dice.millis(50..=3_600_000));
         } else {
             self.set_rate(dice.scale(333..=3000) as u32, now);
         }
+    }
+
+    pub fn leap(&mut self, time: Duration) {
+        self.reading += time;
     }
 
     pub fn keep_true_pace(&mut self, now: Duration) {

@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub paused_until: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
+    /// Added to each sync of a server's seam log, so that a scene can lose that log's last writes alone.
+    pub seam_sync_delay: Duration,
     pub starvation: Option<Starvation>,
     slice_ends_at: Duration,
     /// The process's next turn.
@@ -50,6 +52,7 @@ impl Machine {
             paused_until,
             slow_until,
             full_until,
+            seam_sync_delay: Duration::ZERO,
             starvation,
             slice_ends_at,
             turn_at,
@@ -94,6 +97,7 @@ impl Machine {
     /// Ends every fault. A clock that has leapt stays ahead.
     pub fn recover(&mut self, now: Duration) {
         (self.paused_until, self.slow_until, self.full_until, self.starvation) = Default::default();
+        self.seam_sync_delay = Duration::ZERO;
         self.clock.keep_true_pace(now);
     }
 }

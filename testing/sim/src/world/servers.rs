@@ -279,7 +279,9 @@ impl World {
             Action::Sync(volume) => {
                 let Host { machine, volumes, .. } = &self.hosts[&id];
                 volumes.begin_sync(volume);
-                let done_at = self.now + machine.sync_time(self.now, self.plan.sync_time, &mut self.dice);
+                let delay = if volume == Volume::Seams { machine.seam_sync_delay } else { Duration::ZERO };
+                let done_at =
+                    self.now + delay + machine.sync_time(self.now, self.plan.sync_time, &mut self.dice);
                 self.agenda.schedule(
                     done_at,
                     Happening::ServerSynced { server: id, incarnation: machine.incarnation, volume },

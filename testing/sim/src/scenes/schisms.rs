@@ -5,20 +5,14 @@ use std::time::Duration;
 use seamline_core::ServerId;
 use seamline_server::{Epoch, Order, Overview, Tuning};
 
-use crate::dice::Dice;
+use super::{ids, put, show, stage};
 use crate::ousting::insist;
 use crate::plan::{Plan, scope};
-use crate::scenes::put;
 use crate::steps::FOR_GOOD;
-use crate::story::found;
-use crate::violation::Verdict;
+use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
 const DEVICES: usize = 12;
-
-fn ids(ids: &[u16]) -> Vec<ServerId> {
-    ids.iter().copied().map(ServerId).collect()
-}
 
 /// Five servers, of which 1 to 3 vote in the root. A thousand rows make a floor want to leave absent servers behind.
 fn cluster(seed: u64, site_hosts: &[u16], log_bytes_min: u64) -> Verdict<World> {
@@ -33,8 +27,7 @@ fn cluster(seed: u64, site_hosts: &[u16], log_bytes_min: u64) -> Verdict<World> 
         checkpoint_interval: Duration::from_millis(300),
         ..plan.tuning
     };
-    let mut world = World::new(plan, Dice::new(seed));
-    found(&mut world)?;
+    let mut world = stage(plan, seed)?;
     world.run_for(Duration::from_secs(2)).map(|()| world)
 }
 
@@ -57,13 +50,15 @@ fn take_over(world: &mut World, host: u16) -> Verdict {
 
 /// Has some device of one of these servers write so many rows, and get their receipts.
 fn write_at(world: &mut World, servers: &[u16], rows: usize) -> Verdict {
-    let status = |world: &World, device: usize| world.handhelds[device].status(world.now).unwrap();
+    let status =
+        |world: &World, device: usize| world.handhelds[device].status(world.now).expect("the app is running");
     let is_there =
         |world: &World, device| status(world, device).server.is_some_and(|it| servers.contains(&it.0));
     let mut device = (0..DEVICES).find(|&device| is_there(world, device)).unwrap_or(0);
     // All may have settled on the other side. A new device chooses at random.
     while !is_there(world, device) {
-        assert!(world.handhelds.len() < 4 * DEVICES, "servers {servers:?} take no device");
+        Rule::Progress
+            .require(world.handhelds.len() < 4 * DEVICES, || format!("servers {servers:?} take no device"))?;
         device = world.add_device(scope("north"));
         world.run_for(Duration::from_secs(1))?;
     }
@@ -73,12 +68,13 @@ fn write_at(world: &mut World, servers: &[u16], rows: usize) -> Verdict {
         world.run_for(Duration::from_millis(20))?;
     }
     world.run_for(Duration::from_secs(2))?;
-    assert_eq!(status(world, device).unreceived_groups, 0);
-    Ok(())
+    Rule::Progress.require(status(world, device).unreceived_groups == 0, || {
+        format!("servers {servers:?} give no receipts")
+    })
 }
 
 /// Ends the partition. The site's new hosts must then have just so many rows, and every device must be served.
-fn assert_merges(world: &mut World, rows: usize) -> Verdict {
+fn require_merging(world: &mut World, rows: usize) -> Verdict {
     world.mend_servers();
     world.run_for(Duration::from_secs(30))?;
     let devices = world.handhelds.len();
@@ -86,7 +82,8 @@ fn assert_merges(world: &mut World, rows: usize) -> Verdict {
     world.run_for(Duration::from_secs(10))?;
     for host in ids(&[3, 4, 5]) {
         let site = world.inspect(host, scope("north"))?;
-        assert_eq!(site.keys().filter(|key| !key.starts_with('$')).count(), rows + devices);
+        let (found, due) = (site.keys().filter(|key| !key.starts_with('$')).count(), rows + devices);
+        Rule::Convergence.require(found == due, || format!("server {host} has {found} rows, not {due}"))?;
     }
     Ok(())
 }
@@ -97,11 +94,11 @@ fn urge(world: &mut World, server: u16, order: &Order) -> Verdict<Overview> {
         world.give_order(ServerId(server), order);
         world.run_for(Duration::from_millis(100))?;
     }
-    Ok(world.give_order(ServerId(server), &Order::Show).unwrap())
+    Ok(show(world, ServerId(server)))
 }
 
-#[test]
-fn the_sides_merge_however_much_each_has_written() -> Verdict {
+#[cfg_attr(test, test)]
+pub(crate) fn the_sides_merge_however_much_each_has_written() -> Verdict {
     let cases = [(0, [1000, 100]), (200 << 10, [4000, 1000]), (0, [1000, 1000])];
     for (seed, (log_bytes_min, rows)) in (0..12).zip(cases.into_iter().cycle()) {
         let mut world = cluster(seed, &[1, 2, 3], log_bytes_min)?;
@@ -109,10 +106,10 @@ fn the_sides_merge_however_much_each_has_written() -> Verdict {
         take_over(&mut world, 3)?;
         write_at(&mut world, &[1, 2], rows[0])?;
         write_at(&mut world, &[3, 4, 5], rows[1])?;
-        assert_merges(&mut world, rows[0] + rows[1])?;
+        require_merging(&mut world, rows[0] + rows[1])?;
 
         world.replace_disk(ServerId([2, 5][seed as usize % 2]), Default::default(), Duration::ZERO);
-        assert_merges(&mut world, rows[0] + rows[1])?;
+        require_merging(&mut world, rows[0] + rows[1])?;
     }
     Ok(())
 }
@@ -127,22 +124,24 @@ fn the_sides_merge_if_one_server_gives_each_its_majority_in_turn() -> Verdict {
         take_over(&mut world, 5)?;
         write_at(&mut world, &[1, 2], 1000)?;
         write_at(&mut world, &[3, 4, 5], 1000)?;
-        assert_merges(&mut world, 3000)?;
+        require_merging(&mut world, 3000)?;
     }
     Ok(())
 }
 
-#[test]
-fn a_minority_can_neither_force_the_root_nor_shrink_the_cluster() -> Verdict {
+#[cfg_attr(test, test)]
+pub(crate) fn a_minority_can_neither_force_the_root_nor_shrink_the_cluster() -> Verdict {
     let (mut world, root) = (cluster(0, &[1, 2, 3], 0)?, scope("root"));
     divide(&mut world, &[1, 2, 5], &[3, 4])?;
     let overview = urge(&mut world, 3, &Order::ForceSeam(root, Epoch::default()))?;
-    assert_eq!(overview.charters[&root].epoch, Epoch::default());
+    let is_unforced = overview.charters[&root].epoch == Epoch::default();
+    Rule::Convergence.require(is_unforced, || "a minority has forced the root".into())?;
 
     divide(&mut world, &[1, 2], &[3, 4, 5])?;
     let overview = urge(&mut world, 1, &Order::RemoveServer(ServerId(4)))?;
-    assert!(overview.leader(root).is_some() && overview.placement.removed.is_empty());
-    Ok(())
+    assert!(overview.leader(root).is_some());
+    Rule::Convergence
+        .require(overview.placement.removed.is_empty(), || "a minority has removed a member".into())
 }
 
 #[test]
@@ -163,4 +162,31 @@ fn a_force_that_loses_its_majority_at_once_yields_to_the_members_that_the_old_si
     insist(&mut world, ServerId(3), &Order::Show, |overview| {
         overview.is_in_force(root) && is_removed(overview)
     })
+}
+
+/// Each of the two has a majority, and goes on to change the placement in its own way.
+#[test]
+fn of_two_servers_that_force_the_root_at_once_the_winners_placement_stands() -> Verdict {
+    for seed in 0..4 {
+        let (mut world, root) = (cluster(seed, &[3, 4, 5], 0)?, scope("root"));
+        [1, 2].into_iter().for_each(|voter| world.cut_server_power(ServerId(voter), FOR_GOOD));
+        world.run_for(Duration::from_secs(10))?;
+        for server in [4, 5] {
+            world.give_order(ServerId(server), &Order::ForceSeam(root, Epoch::default()));
+        }
+        for _ in 0..1000 {
+            for server in [4, 5] {
+                let delay = FOR_GOOD * u32::from(server);
+                world.give_order(ServerId(server), &Order::ReplaceAfter(Some(delay)));
+            }
+            world.run_for(Duration::from_millis(2))?;
+        }
+        require_merging(&mut world, 0)?;
+        let is_done = |overview: &Overview| overview.placement.replace_after == Some(FOR_GOOD);
+        for server in world.servers() {
+            insist(&mut world, server, &Order::ReplaceAfter(Some(FOR_GOOD)), is_done)?;
+            assert!(show(&mut world, server).is_in_force(root));
+        }
+    }
+    Ok(())
 }

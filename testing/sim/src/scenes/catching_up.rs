@@ -1,0 +1,69 @@
+//! Servers that are behind must catch up, also while the others go on writing and pruning.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_server::Tuning;
+
+use super::{all_but, edit, ms, one_site, put, server_of, stage};
+use crate::plan::Plan;
+use crate::steps::{audit, heal};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const FAR: ServerId = ServerId(4);
+
+/// Writes a hundred rows a second for so long, or until something is so. Returns whether it came to be.
+fn write_until(world: &mut World, time: Duration, is_so: impl Fn(&World) -> bool) -> Verdict<bool> {
+    let deadline = world.now + time;
+    while world.now < deadline && !is_so(world) {
+        put(world, 0, "row", 100)?;
+        world.run_for(ms(10))?;
+    }
+    Ok(is_so(world))
+}
+
+/// No batch follows the lost ones, so only gossip can tell of them.
+#[cfg_attr(test, test)]
+pub(crate) fn a_server_that_missed_the_last_batches_gets_them() -> Verdict {
+    let mut world = stage(one_site(3, 1), 0)?;
+    heal(&mut world)?;
+    let deaf = all_but(&world, server_of(&world, 0).expect("the device is served"))[0];
+    world.links.divide(&all_but(&world, deaf), &[deaf], true, world.now + ms(500));
+    edit(&mut world, 0)?;
+    world.run_for(ms(5000))?;
+    let status = world.hosts[&deaf].status(world.now).expect("the server is running");
+    let has_all = status.peers.iter().all(|peer| peer.batches_missing == 0);
+    Rule::Progress.require(has_all, || format!("server {deaf} does not fetch what it knows it lacks"))?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// The others write more in a round trip than one reply holds, and may prune as they go.
+#[cfg_attr(test, test)]
+pub(crate) fn a_far_server_with_small_pages_catches_up_under_load() -> Verdict {
+    let long_logs = Tuning { page_bytes: 256, checkpoint_interval: ms(100), ..Tuning::default() };
+    let short_logs =
+        Tuning { segment_bytes: 512, log_bytes_min: 1, log_bytes_max: 2048, ..long_logs.clone() };
+    for tuning in [long_logs, short_logs] {
+        let mut world = stage(Plan { far_delay: ms(100), tuning, ..one_site(4, 1) }, 0)?;
+        world.replace_disk(FAR, Default::default(), ms(40_000));
+        write_until(&mut world, ms(40_000), |_| false)?;
+        let is_back = write_until(&mut world, ms(60_000), |world| world.hosts[&FAR].is_fit(world.now))?;
+        Rule::Progress.require(is_back, || "the far server never catches up".into())?;
+    }
+    Ok(())
+}
+
+/// Each server's batches are causes for the others to name, and a batch may name little.
+#[cfg_attr(test, test)]
+pub(crate) fn servers_that_start_together_do_not_keep_each_other_behind() -> Verdict {
+    let mut plan = one_site(6, 1);
+    plan.tuning = Tuning { causes_bytes: 128, seal_interval: ms(1), ..plan.tuning };
+    let mut world = stage(plan, 0)?;
+    write_until(&mut world, ms(3000), |_| false)?;
+    world.servers().into_iter().for_each(|server| world.cut_server_power(server, Duration::ZERO));
+    let are_back = |world: &World| world.hosts.values().all(|host| host.is_fit(world.now));
+    let are_back = write_until(&mut world, ms(60_000), are_back)?;
+    Rule::Progress.require(are_back, || "the servers never catch up with each other".into())
+}

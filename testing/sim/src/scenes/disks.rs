@@ -1,0 +1,156 @@
+//! Disks that are lost at the worst moment.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_server::{Order, Overview};
+
+use super::{all_but, catch_moment, edit, ids, machine, ms, one_site, server_of, show, stage};
+use crate::oracle::Stock;
+use crate::ousting::insist;
+use crate::plan::scope;
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, unfit_server, wait};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+fn wipe(world: &mut World, server: ServerId) {
+    world.replace_disk(server, Default::default(), Duration::ZERO);
+}
+
+/// The peers' disks are slow, so batches reach them in the middle of a sync that does not cover those.
+#[cfg_attr(test, test)]
+pub(crate) fn a_receipt_outlasts_its_server_its_device_and_a_power_cut_to_the_rest() -> Verdict {
+    for seed in 0..16 {
+        let mut world = stage(one_site(3, 1), seed)?;
+        let server = server_of(&world, 0).expect("the device is served");
+        all_but(&world, server).into_iter().for_each(|peer| machine(&mut world, peer).slow_until = FOR_GOOD);
+        (world.has_faults, world.is_ambush_set) = (true, true);
+        for _ in 0..5 {
+            edit(&mut world, 0)?;
+            world.run_for(ms(4))?;
+        }
+        catch_moment(&mut world, "a receipt is given", |world| !world.is_ambush_set)?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
+/// The witness has the one other copy of an edit. If the operator were told to go on, that disk could be the next to go.
+#[cfg_attr(test, test)]
+pub(crate) fn a_wiped_server_is_not_repaired_until_it_has_what_it_acknowledged() -> Verdict {
+    let mut plan = one_site(5, 1);
+    plan.topology.scopes.insert(scope("root"), ids(&[3, 4, 5]));
+    let mut world = stage(plan, 0)?;
+    let origin = server_of(&world, 0).expect("the device is served");
+    // Server 5 votes only in the root, whose other voters will all be there to answer it.
+    let origin = if origin == ServerId(3) { move_device_off(&mut world, origin)? } else { origin };
+    let victim = ServerId(5);
+    let rest: Vec<_> = all_but(&world, origin).into_iter().filter(|&it| it != victim).collect();
+    world.links.divide(&[origin, victim], &rest, false, FOR_GOOD);
+    edit(&mut world, 0)?;
+    let has_receipt =
+        |world: &mut World| world.handhelds[0].status(world.now).is_some_and(|it| it.unreceived_groups == 0);
+    catch_moment(&mut world, "the edit has its receipt", has_receipt)?;
+    world.take_offline(0, FOR_GOOD);
+
+    world.links.rejoin();
+    world.links.divide(&[origin], &all_but(&world, origin), false, FOR_GOOD);
+    wipe(&mut world, victim);
+    for _ in 0..300 {
+        world.run_for(ms(100))?;
+        let is_repaired = world.hosts[&victim].is_whole(world.now);
+        Rule::Durability.require(!is_repaired, || "repaired, while a receipt rests on one disk".into())?;
+    }
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// Restarts the device's server, and returns the one that the device turns to.
+fn move_device_off(world: &mut World, server: ServerId) -> Verdict<ServerId> {
+    world.stop_server(server, ms(3000));
+    world.run_for(ms(3000))?;
+    wait(world, RECOVERY_TIME_MAX, unfit_server)?;
+    Ok(server_of(world, 0).expect("the device is served"))
+}
+
+/// The operator replaces the next disk the moment that the last is repaired, and just then the power fails.
+#[cfg_attr(test, test)]
+pub(crate) fn a_voter_is_repaired_only_once_what_it_has_learnt_is_on_its_disk() -> Verdict {
+    for seed in 0..8 {
+        let mut world = stage(one_site(3, 1), seed)?;
+        insist(&mut world, ServerId(1), &Order::ReplaceAfter(Some(FOR_GOOD)), |overview| {
+            overview.placement.replace_after.is_some()
+        })?;
+        heal(&mut world)?;
+        wipe(&mut world, ServerId(1));
+        machine(&mut world, ServerId(1)).seam_sync_delay = ms(5000);
+        catch_moment(&mut world, "it is repaired", |world| world.hosts[&ServerId(1)].is_whole(world.now))?;
+        world.cut_server_power(ServerId(1), Duration::ZERO);
+        wipe(&mut world, ServerId(2));
+        heal(&mut world)?;
+    }
+    Ok(())
+}
+
+/// A crash must not leave a new seam's voter looking wiped, or one disk that is really lost would be the second.
+#[cfg_attr(test, test)]
+pub(crate) fn a_new_seam_outlasts_a_crash_of_one_voter_and_the_loss_of_another() -> Verdict {
+    for seed in 0..8 {
+        let (mut world, east) = (stage(one_site(3, 1), seed)?, scope("east"));
+        machine(&mut world, ServerId(3)).seam_sync_delay = ms(10_000);
+        let is_added = |overview: &Overview| overview.charters.contains_key(&east);
+        insist(&mut world, ServerId(1), &Order::AddScope(east, ids(&[1, 2, 3])), is_added)?;
+        catch_moment(&mut world, "it is led", |world| show(world, ServerId(1)).leader(east).is_some())?;
+        // Until the seam has decided something, its voters would simply found it again.
+        world.oracle.sales.stock.push(Stock::draw(0, &[east], &mut world.dice));
+        catch_moment(&mut world, "its device is served", |world| server_of(world, 1).is_some())?;
+        world.with_app(1, |app| app.create_item(0))?;
+        wait(&mut world, RECOVERY_TIME_MAX, |world| {
+            let is_waiting = world.handhelds[1].run.as_ref().is_some_and(|run| run.is_waiting());
+            is_waiting.then(|| "the item is never created".into())
+        })?;
+        world.cut_server_power(ServerId(3), Duration::ZERO);
+        wipe(&mut world, ServerId(1));
+        heal(&mut world)?;
+    }
+    Ok(())
+}
+
+/// The starting server hears of a batch that only one peer has, and that peer then loses its disk.
+#[cfg_attr(test, test)]
+pub(crate) fn a_starting_server_does_not_wait_for_batches_that_a_peer_has_lost() -> Verdict {
+    let mut world = stage(one_site(3, 1), 0)?;
+    let origin = server_of(&world, 0).expect("the device is served");
+    let others = all_but(&world, origin);
+    let starter = others[0];
+    world.links.divide(&[origin], &others, false, FOR_GOOD);
+    edit(&mut world, 0)?;
+    world.run_for(ms(300))?;
+    world.take_offline(0, FOR_GOOD);
+
+    // It hears the origin's gossip, and cannot pull.
+    world.stop_server(starter, Duration::ZERO);
+    world.links.cut(origin, starter, Duration::ZERO);
+    world.run_for(ms(500))?;
+    wipe(&mut world, origin);
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn nobody_can_vouch_for_an_empty_disk() -> Verdict {
+    let (mut world, wiped) = (stage(one_site(3, 1), 0)?, ServerId(2));
+    world.cut_server_power(ServerId(3), FOR_GOOD);
+    wipe(&mut world, wiped);
+    for _ in 0..200 {
+        world.run_for(ms(100))?;
+        let overview = show(&mut world, wiped);
+        let standing = &overview.present[&wiped];
+        let is_known_unsound = standing.waiting.iter().all(|(_, unsound)| unsound.is_some());
+        Rule::NoOversell.require(is_known_unsound, || "an empty disk is offered for a vouch".into())?;
+        world.give_order(wiped, &Order::Vouch(wiped, standing.start));
+    }
+    let is_led = show(&mut world, ServerId(1)).leader(scope("root")).is_some();
+    Rule::NoOversell.require(!is_led, || "a voter that has forgotten its promises makes a quorum".into())
+}

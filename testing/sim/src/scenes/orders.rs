@@ -1,0 +1,54 @@
+//! The placement must follow the operator's orders, and nothing else.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_server::Order;
+
+use super::{ids, machine, ms, one_site, show, stage};
+use crate::ousting::insist;
+use crate::plan::scope;
+use crate::steps::{RECOVERY_TIME_MAX, heal, unfit_server, wait};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+fn replace_after(world: &mut World, delay: Duration) -> Verdict {
+    let order = Order::ReplaceAfter(Some(delay));
+    insist(world, ServerId(1), &order, |overview| overview.placement.replace_after == Some(delay))
+}
+
+/// Now and then the disk keeps the cut with the new placement, and not the cluster map. A lone server has nobody to tell it.
+#[cfg_attr(test, test)]
+pub(crate) fn a_power_cut_does_not_take_back_an_order_that_was_agreed() -> Verdict {
+    let mut world = stage(one_site(1, 1), 0)?;
+    for round in 1..=100 {
+        let delay = Duration::from_secs(1000 + round);
+        replace_after(&mut world, delay)?;
+        world.cut_server_power(ServerId(1), Duration::ZERO);
+        wait(&mut world, RECOVERY_TIME_MAX, unfit_server)?;
+        let is_kept = show(&mut world, ServerId(1)).placement.replace_after == Some(delay);
+        Rule::Durability.require(is_kept, || "the server has forgotten an order".into())?;
+    }
+    Ok(())
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_clock_that_leaps_does_not_replace_a_host_that_is_restarting() -> Verdict {
+    for pause_ms in (100..=700).step_by(50) {
+        let mut world = stage(one_site(4, 1), pause_ms)?;
+        replace_after(&mut world, Duration::from_secs(600))?;
+        let leader = show(&mut world, ServerId(1)).leader(scope("root")).expect("the root is led");
+        let restarting = if leader == ServerId(3) { ServerId(2) } else { ServerId(3) };
+        world.stop_server(restarting, ms(15_000));
+        world.run_for(ms(5000))?;
+        // What the others say during the pause is read after the leap, so only the one host seems silent.
+        machine(&mut world, leader).paused_until = world.now + ms(pause_ms);
+        machine(&mut world, leader).clock.leap(Duration::from_secs(3600));
+        world.run_for(ms(10_000))?;
+        heal(&mut world)?;
+        let is_unmoved = show(&mut world, leader).placement.destination(scope("north")) == ids(&[1, 2, 3]);
+        Rule::Soundness
+            .require(is_unmoved, || "fifteen seconds of silence were taken for ten minutes".into())?;
+    }
+    Ok(())
+}
