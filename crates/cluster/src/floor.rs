@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use seamline_core::{Position, Row, Scope, ServerId, Topology, codec, fail_point};
+use seamline_core::{Position, Row, Scope, ServerId, Topology, codec, fail_point, invariant};
 use seamline_escrow::{Guard, decided_value};
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Applied, Frontier, State};
@@ -134,6 +134,7 @@ impl Floor {
             .values()
             .map(|checkpoint| checkpoint.frontier.clone())
             .reduce(|one, other| one.meet(&other))?;
+        invariant!(common.covers(&self.frontier), "the floor only rises");
         let risen: Vec<Position> = common.beyond(&self.frontier).collect();
         let batches: u64 =
             risen.iter().map(|position| position.number - self.frontier.number(position.lane)).sum();

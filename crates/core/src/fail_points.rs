@@ -42,6 +42,11 @@ pub fn with<T>(name: &'static str, work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// Whether this thread is trying a bug. Always `false` in the product.
+pub fn is_any_on() -> bool {
+    ARE_BUILT && CHOSEN.get().is_some()
+}
+
 /// Never inlined, so that a binary with a fail point has its label as text, where a test can look for it.
 #[doc(hidden)]
 #[inline(never)]

@@ -11,6 +11,7 @@ pub mod fail_points;
 mod group;
 mod id;
 mod incarnation;
+mod invariant;
 pub mod key;
 pub mod limits;
 mod moment;

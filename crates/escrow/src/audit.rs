@@ -27,6 +27,7 @@ fn loan_key(name: &str, (Loan { grant, .. }, is_open): &Entry) -> String {
 
 impl Draft<'_> {
     pub(super) fn audit(&mut self, name: &str, item: &mut Item) {
+        self.balances.waive();
         for other in self.overruled_values::<Item>(&Item::key(name)) {
             other.slice.iter().for_each(|slice| take_dealt(item, slice));
             other.deal.sites().into_iter().for_each(|site| take_back(item, site, &other.deal.slice(site)));

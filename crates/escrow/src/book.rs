@@ -10,6 +10,7 @@ use seamline_core::rights::{Grant, Item, Loan, Right};
 use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
 use serde::Serialize;
 
+use super::balance::Balances;
 use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
 use super::seating::{Seating, Seatings};
@@ -47,6 +48,7 @@ pub struct Draft<'a> {
     edits: BTreeMap<(Scope, String), Op>,
     /// By each right's scope and key. They go before the other edits, which may retire the right.
     confirmations: BTreeMap<(Scope, String), Units>,
+    pub(super) balances: Balances,
     pub(super) bytes: usize,
     grants: u16,
     /// Whether it is to be committed even if it changes nothing.
@@ -115,6 +117,7 @@ impl Book {
             changed_items,
             edits,
             confirmations,
+            balances: Balances::default(),
             bytes: 0,
             grants: 0,
             is_needed: false,
@@ -151,6 +154,7 @@ impl Draft<'_> {
         for name in std::mem::take(&mut self.changed_items) {
             let mut item = self.items.remove(&name).expect("changed items are kept");
             self.review_last_units(&name, &mut item);
+            self.check_balance(&name, &item);
             self.write(Item::key(&name), &item);
         }
         if self.edits.is_empty() && !self.is_needed {
@@ -199,6 +203,7 @@ impl Draft<'_> {
             self.put_item(name, Item::default());
         }
         if !self.changed_items.contains(name) {
+            self.balances.open(name, self.items.get(name));
             self.changed_items.insert(name.to_owned());
             self.bytes += name.len() + codec::encoded_len(&self.items[name]);
         }
@@ -206,6 +211,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn put_item(&mut self, name: &str, item: Item) {
+        self.balances.open(name, self.items.get(name));
         self.bytes += name.len() + codec::encoded_len(&item);
         self.changed_items.insert(name.to_owned());
         self.items.insert(name.to_owned(), item);
@@ -246,6 +252,14 @@ impl Draft<'_> {
 
     pub(super) fn value(&self, key: &str) -> Option<Bytes> {
         self.pending(key).map_or_else(|| decided_value(&self.cut.row(key)).cloned(), written_value)
+    }
+
+    /// Reads the rows as they were before this decision's edits.
+    pub(super) fn before_this_decision<T>(&mut self, read: impl FnOnce(&Self) -> T) -> T {
+        let edits = std::mem::take(&mut self.edits);
+        let value = read(self);
+        self.edits = edits;
+        value
     }
 
     /// This seam's last edit of a row, if the cut lacks it.

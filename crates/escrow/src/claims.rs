@@ -1,7 +1,7 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
 use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms, Want};
-use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point};
+use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point, invariant};
 use serde::{Deserialize, Serialize};
 
 use super::dealing::Outlook;
@@ -81,6 +81,7 @@ impl Draft<'_> {
         let item = self.item(&claim.item).expect("the claim was judged by it");
         let spare = &item.free - wanted;
         let extra = spare.lowest(policy::extra_units(item, spare.len(), claim.extra));
+        invariant!(wanted.is_subset(&item.free), "only free units are granted");
         let units = wanted | &extra;
         if units.is_empty() {
             // What is free is being kept for waiting customers.
@@ -108,6 +109,7 @@ impl Draft<'_> {
         {
             self.recall(&claim.item, Recall { units, ..Recall::default() });
         }
+        self.balances.note_loan(&claim.item, 0, loan.out.len());
         self.top_up(&claim.item, home);
         self.write_loan_and_right(&loan);
         Outcome::Granted

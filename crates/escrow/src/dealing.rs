@@ -4,7 +4,7 @@
 //! come back only as they join its `given_back`.
 
 use seamline_core::rights::{Call, Deal, Item, Slice, Totals};
-use seamline_core::{Scope, fail_point};
+use seamline_core::{Scope, fail_point, invariant};
 
 use super::{Draft, policy};
 
@@ -110,6 +110,7 @@ impl Draft<'_> {
         let fresh = &item.free - &slice.dealt;
         let units = if fail_point!("dealt-again-to-a-site") { &item.free } else { &fresh }.lowest(count);
         if !units.is_empty() {
+            invariant!((&units & &slice.dealt).is_empty(), "no unit is dealt to one site twice");
             let item = self.item_mut(name);
             if !fail_point!("dealt-stays-free") {
                 item.free = &item.free - &units;

@@ -52,6 +52,7 @@ impl Draft<'_> {
     /// Closes an item's loans, and freezes all of it that is not known to be sold. The sites must go before the root.
     pub fn freeze<E>(&mut self, name: &str, spent_of: impl Fn(&Loan) -> Result<Units, E>) -> Result<(), E> {
         let Some(item) = self.item(name).cloned() else { return Ok(()) };
+        self.balances.waive();
         let mut frozen = &item.frozen | &item.free;
         let open = if item.open_loans > 0 { self.read_all::<Loan>(&Loan::open_prefix(name)) } else { vec![] };
         for mut loan in open {
@@ -114,6 +115,7 @@ impl Draft<'_> {
         }
         let booked = &taken | &twice;
         if !booked.is_empty() {
+            self.balances.waive();
             let item = self.item_mut(&grant.item);
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
             (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);

@@ -9,6 +9,7 @@
 )]
 
 mod audit;
+mod balance;
 mod book;
 mod cancellations;
 mod claims;

@@ -98,6 +98,7 @@ impl Draft<'_> {
             self.cut.reject(&open_key);
             return None;
         }
+        let units_before = loan.out.len();
         loan.out = &loan.out - &freed;
         let unlent = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
         *unlent = &*unlent | &freed;
@@ -109,6 +110,7 @@ impl Draft<'_> {
             last_units.remove(&loan.out);
         }
         item.recalling &= Outlook::of(item).is_owed();
+        self.balances.note_loan(name, units_before, loan.out.len());
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
         if !loan.out.is_empty() {

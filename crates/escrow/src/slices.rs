@@ -21,6 +21,14 @@ pub(super) fn take_dealt(item: &mut Item, copy: &Slice) {
     item.stock = slice.units().len();
 }
 
+/// Whether the other seam's copy shows a decision that this seam has lost, which takes a forcing or two old disks.
+fn knows_more_of_our_half(copy: &Slice, item: &Item, from: Scope) -> bool {
+    match &item.slice {
+        Some(own) => !copy.given_back.is_subset(&own.given_back),
+        None => !copy.dealt.is_subset(&item.deal.slice(from).dealt),
+    }
+}
+
 impl Draft<'_> {
     /// The books of a slice that has no row yet, from the root's row in the cut.
     pub(super) fn open_slice(&self, name: &str) -> Option<Item> {
@@ -58,6 +66,9 @@ impl Draft<'_> {
 
     /// Acts on the other seam's copy of a slice.
     pub(super) fn take_notice(&mut self, Notice { from, name, slice: copy }: Notice) {
+        if self.item(&name).is_some_and(|item| knows_more_of_our_half(&copy, item, from)) {
+            self.balances.waive();
+        }
         let Some(item) = self.item(&name) else { return };
         match &item.slice {
             None => {

@@ -34,7 +34,7 @@ pub use batch::{Batch, Contents};
 pub use exchange::LaneMessage;
 pub use limp::Shedding;
 use seamline_cluster::{Action, Checkpoint, Floor, Tuning};
-use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point};
+use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point, invariant};
 use seamline_store::disk::{Files, Result, Volume};
 use seamline_store::{Digest, Frontier, State, Step};
 pub use slowdown::Slowdown;
@@ -172,6 +172,7 @@ impl Lanes {
         let (held, durable) = (self.log.held(), self.log.durable());
         self.acks_owed.retain(|&lane| {
             let number = if fail_point!("ack-before-sync") { held } else { durable }.number(lane);
+            invariant!(number <= durable.number(lane), "only what is synced is acknowledged");
             context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }));
             number < held.number(lane) || self.early.has(lane)
         });
@@ -194,6 +195,11 @@ impl Lanes {
             groups.extend(sealed.groups);
             causes.extend(sealed.causes.iter().map(|cause| cause.position));
             (position, bytes) = (Some(sealed.position), bytes + sealed.bytes);
+        }
+        if let Some(position) = position {
+            // Receipts and cuts both follow from a step, and from nothing else.
+            invariant!(self.own.is_acknowledged(position), "a step is on another server's disk");
+            invariant!(self.log.durable().includes(position), "a step is on this server's disk");
         }
         Ok(position.map(|position| Step { position, causes, groups }))
     }

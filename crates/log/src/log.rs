@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use seamline_core::{LaneId, Position, codec, fail_point};
+use seamline_core::{LaneId, Position, codec, fail_point, invariant};
 use seamline_store::disk::{DiskError, Files, Result, Volume};
 use seamline_store::{Frontier, Place, Records, Spot};
 use serde::{Deserialize, Serialize};
@@ -202,6 +202,7 @@ impl LaneLog {
 
     pub fn on_synced(&mut self) {
         self.records.on_synced();
+        invariant!(self.syncing.covers(&self.durable), "what is durable only grows");
         std::mem::swap(&mut self.durable, &mut self.syncing);
     }
 }

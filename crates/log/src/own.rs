@@ -213,6 +213,10 @@ impl OwnLane {
         self.sealed.pop_front()
     }
 
+    pub fn is_acknowledged(&self, position: Position) -> bool {
+        position.lane == self.id && position.number <= self.acknowledged
+    }
+
     /// Whether the next batch could name all the groups that the log holds.
     pub fn is_current(&self, tuning: &Tuning) -> bool {
         self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= self.causes_bytes_max(tuning)

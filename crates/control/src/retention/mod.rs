@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub use copy::CopyMessage;
 use seamline_cluster::{Action, Actions, Checkpoint, ClusterMap, Counters, Floor, Mandate, Tuning};
-use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point};
+use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point, invariant};
 use seamline_escrow::Decree;
 use seamline_log::Lanes;
 use seamline_store::disk::{Result, Volume};
@@ -239,7 +239,9 @@ impl Retention {
     }
 
     pub fn on_checkpoint(&mut self) {
-        self.checkpoint = self.syncing.take().expect("a checkpoint was asked for");
+        let checkpoint = self.syncing.take().expect("a checkpoint was asked for");
+        invariant!(checkpoint.frontier.covers(&self.checkpoint.frontier), "checkpoints only move forward");
+        self.checkpoint = checkpoint;
     }
 
     pub fn tick(

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, HardState, MessageType};
 use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, StorageError};
-use seamline_core::{ServerId, codec, fail_point};
+use seamline_core::{ServerId, codec, fail_point, invariant};
 use serde::Serialize;
 
 use super::StartId;
@@ -239,6 +239,7 @@ impl Node {
     fn changes(&self, ready: &mut raft::Ready) -> Vec<Change> {
         let mut changes = Vec::new();
         let term = self.raw.raft.term;
+        invariant!(term >= self.memory().term, "a voter's term only rises");
         if !ready.snapshot().is_empty() {
             let log = Log { base: wire::base_from_library(ready.snapshot()), entries: VecDeque::new() };
             changes.push(Change::Reset(Memory { term, log, is_damaged: false }));

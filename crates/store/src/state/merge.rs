@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use seamline_core::protocol::KeyedRow;
 use seamline_core::rights::TWICE_PREFIX;
-use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec, fail_point};
+use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec, fail_point, invariant};
 
 use super::large::{Surcharge, Unread};
 use super::layout::{self, Changes};
@@ -78,6 +78,10 @@ impl State {
             }
         }
         let spilled = self.settle_spills(&mut rows, &mut applied)?;
+        invariant!(
+            rows.keys().all(|(scope, _)| scopes.contains(scope)),
+            "a merge changes only the scopes it is for"
+        );
         applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
 
         let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
@@ -236,6 +240,7 @@ impl State {
         }
         let mut scopes = Vec::new();
         for ((scope, writer), (old, new)) in marks {
+            invariant!(new > old, "a watermark only rises");
             let (key, value) = (layout::mark(scope, writer), codec::encode(&new));
             let digest = &mut self.kept_mut(scope).digest;
             if old > 0 {

@@ -32,7 +32,7 @@ pub use merge::Applied;
 pub(crate) use meter::Meter;
 use seamline_core::protocol::Bookmark;
 use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
-use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, key};
+use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, invariant, key};
 pub use status::ScopeStatus;
 pub use stored::StoredRow;
 pub use uses::may_be_lost;
@@ -126,6 +126,8 @@ impl State {
 
     /// Moves to the next cut.
     pub fn apply(&mut self, step: Step) -> Result<Applied> {
+        let follows = |last: Position| last.lane == step.position.lane && last.number < step.position.number;
+        invariant!(self.position.is_none_or(follows), "cuts follow this server's own lane, in order");
         self.history.step(step.position, &step.causes);
         self.frontier.extend(step.causes.into_iter().chain([step.position]));
         self.position = Some(step.position);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use seamline_cluster::{SessionId, Wait};
 use seamline_core::limits::CUT_WINDOW;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
-use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point};
+use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
 
 use super::follower::{Age, Follower, Next};
@@ -154,6 +154,14 @@ impl Feed {
     }
 
     fn send_cut(&mut self, mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>, latest: &Age, context: &mut Context) {
+        // The server's cuts only move forward, and so those of a device do.
+        invariant!(
+            context.state.position() == Some(latest.bookmark.position),
+            "a device is sent the latest cut"
+        );
+        let held = self.followers.values().filter(|follower| follower.is_held).count();
+        let brought = shapes.iter().filter(|(id, _)| self.followers[id].is_held).count();
+        invariant!(brought == held, "a cut brings every shape that the device shows");
         shapes.retain(|(id, rows)| {
             let follower = self.followers.get_mut(id).expect("the shape is followed");
             let has_news = follower.is_staged || !rows.is_empty();

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use seamline_cluster::{SessionId, Tuning, Wait};
 use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
-use seamline_core::{Dot, Edit, Group, Identity, Moment, Position, WriterId, check_edits, codec};
+use seamline_core::{Dot, Edit, Group, Identity, Moment, Position, WriterId, check_edits, codec, invariant};
 use seamline_store::late_marker;
 
 use super::Trouble;
@@ -179,6 +179,7 @@ impl Uploads {
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
     pub fn take(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
+        invariant!(self.taken.is_empty(), "each receipt is owed for the batch that has its groups");
         self.backlogs.begin_batch();
         let (mut groups, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max
@@ -219,6 +220,8 @@ impl Uploads {
     }
 
     pub fn on_sealed(&mut self, position: Position) {
+        let is_next = self.sealed.back().is_none_or(|(last, _)| last.number < position.number);
+        invariant!(is_next, "receipts are owed in the order of the lane");
         self.sealed.push_back((position, std::mem::take(&mut self.taken)));
     }
 

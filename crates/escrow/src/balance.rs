@@ -1,0 +1,173 @@
+//! The check on every decision: it conserves each item's units, and puts none in two places.
+//!
+//! An item's row lists the units that its seam has, and counts its whole stock. The rest are out on loans. So the rest
+//! must change by exactly what the decision lent and took back, which can be checked without reading any loan.
+//!
+//! A decision that fails this would oversell or lose stock on every host, so the leader stops before proposing it.
+//! But only a bug may stop a leader, since the next one would meet the same rows. Rows that were already wrong, as
+//! after two voters lost their disks at once, are no bug of this decision's. So a failure is first checked against
+//! the item's full books as they stood before.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use seamline_core::rights::{Item, Loan, SeatMap};
+use seamline_core::{Units, invariant};
+
+use super::Draft;
+
+/// What one decision has done to the items that it changes.
+#[derive(Default)]
+pub(super) struct Balances {
+    items: BTreeMap<String, Balance>,
+    is_waived: bool,
+}
+
+#[derive(Default)]
+struct Balance {
+    /// The item before the decision. An empty one if the decision creates it.
+    opening: Item,
+    /// What the decision has put on loans, less what it has taken off them.
+    lent_units: i128,
+}
+
+impl Balances {
+    /// Must come before the decision's first change to an item.
+    pub fn open(&mut self, name: &str, item: Option<&Item>) {
+        if !self.items.contains_key(name) {
+            let opening = item.cloned().unwrap_or_default();
+            self.items.insert(name.to_owned(), Balance { opening, lent_units: 0 });
+        }
+    }
+
+    /// Notes that one of a changed item's loans had so many units out, and now has so many.
+    pub fn note_loan(&mut self, name: &str, units_before: u64, units_after: u64) {
+        let balance = self.items.get_mut(name).expect("a loan changes together with its item");
+        balance.lent_units += i128::from(units_after) - i128::from(units_before);
+    }
+
+    /// For a decision that rebuilds books after a restore or a forced seam, where units really can be in two places.
+    pub fn waive(&mut self) {
+        self.is_waived = true;
+    }
+}
+
+impl Draft<'_> {
+    /// Checks an item as the decision leaves it.
+    pub(super) fn check_balance(&mut self, name: &str, closing: &Item) {
+        let Balance { opening, lent_units } = self.balances.items.remove(name).expect("the item was changed");
+        let is_conserved = units_on_loans(closing) == units_on_loans(&opening) + lent_units;
+        let is_disjoint = are_disjoint(places(closing));
+        if (is_conserved && is_disjoint) || self.balances.is_waived || !are_disjoint(places(&opening)) {
+            return;
+        }
+        if !self.before_this_decision(|draft| draft.is_whole(name, &opening)) {
+            tracing::error!(scope = %self.scope(), item = name, "alarm: this item's books do not add up");
+            return;
+        }
+        invariant!(
+            is_conserved,
+            "a decision conserves units: {opening:?} lent {lent_units} and became {closing:?}"
+        );
+        invariant!(is_disjoint, "a decision puts no unit in two places: {opening:?} became {closing:?}");
+    }
+
+    /// Whether each of an item's units is in exactly one place. It reads every loan.
+    fn is_whole(&self, name: &str, item: &Item) -> bool {
+        let loans =
+            [Loan::open_prefix(name), Loan::closed_prefix(name)].map(|prefix| self.read_all::<Loan>(&prefix));
+        let lent: Vec<_> = loans.into_iter().flatten().map(|loan| loan.out).collect();
+        let lent_units: i128 = lent.iter().map(|units| i128::from(units.len())).sum();
+        let mut ranges = places(item);
+        ranges.extend(lent.iter().flat_map(Units::ranges));
+        let (possible, is_stock_right) = match &item.slice {
+            Some(slice) => (slice.dealt.clone(), item.stock == slice.units().len()),
+            None => ((0..item.next_unit).into(), true),
+        };
+        is_stock_right
+            && lent_units == units_on_loans(item)
+            && Units::from_iter(ranges.iter().cloned()).is_subset(&possible)
+            && are_disjoint(ranges)
+            && (!item.seated || self.value(&SeatMap::key(name)).is_some())
+    }
+}
+
+/// How many units an item's row leaves for its loans to account for.
+fn units_on_loans(item: &Item) -> i128 {
+    let slices = item.deal.sites().into_iter().map(|site| item.deal.slice(site));
+    let with_sites = slices.map(|slice| i128::from(slice.dealt.len()) - i128::from(slice.given_back.len()));
+    let with_seam = [&item.free, &item.frozen, &item.withheld].map(|units| i128::from(units.len()));
+    i128::from(item.stock) - with_sites.chain(with_seam).sum::<i128>()
+}
+
+/// The units of every set in an item's row that says where they are now.
+fn places(item: &Item) -> Vec<Range<u64>> {
+    let given_back = item.slice.as_ref().map(|slice| &slice.given_back);
+    let sets = [&item.free, &item.frozen, &item.withheld].into_iter().chain(given_back);
+    let mut ranges: Vec<_> = sets.flat_map(Units::ranges).collect();
+    for site in item.deal.sites() {
+        ranges.extend(item.deal.slice(site).units().ranges());
+    }
+    ranges
+}
+
+fn are_disjoint(mut ranges: Vec<Range<u64>>) -> bool {
+    // They come as a few sorted runs, which this sort only has to merge.
+    ranges.sort_by_key(|range| range.start);
+    ranges.is_sorted_by(|one, next| one.end <= next.start)
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::protocol::RequestId;
+    use seamline_core::rights::{StockChange, StockRequest, Supply};
+    use seamline_core::{DeviceId, Row};
+
+    use super::*;
+    use crate::Book;
+
+    /// Creates ten units, and makes each change to their row in a decision of its own.
+    fn decide(changes: &[fn(&mut Draft<'_>)]) {
+        let scope = "site".parse().unwrap();
+        let (mut book, cut) = (Book::new(scope, 0), BTreeMap::<String, Row>::new());
+        let creation = vec![("beer".to_owned(), StockChange::Create(Supply::Count(10)))];
+        let mut draft = book.draft(&cut);
+        let request = StockRequest { id: RequestId(1), scope, changes: creation, dry_run: false };
+        draft.change_stock(DeviceId(1), &request).unwrap();
+        draft.finish();
+        for change in changes {
+            let mut draft = book.draft(&cut);
+            change(&mut draft);
+            draft.finish();
+        }
+    }
+
+    fn lose_a_unit(draft: &mut Draft<'_>) {
+        let free = &mut draft.item_mut("beer").free;
+        *free = &*free - &free.lowest(1);
+    }
+
+    #[test]
+    #[should_panic(expected = "a decision conserves units")]
+    fn a_decision_that_loses_a_unit_stops_the_leader() {
+        decide(&[lose_a_unit]);
+    }
+
+    #[test]
+    #[should_panic(expected = "no unit in two places")]
+    fn so_does_one_that_doubles_a_unit_and_keeps_the_count() {
+        decide(&[|draft| {
+            draft.item_mut("beer").free = (1..10).into();
+            draft.item_mut("beer").frozen = (9..10).into();
+        }]);
+    }
+
+    #[test]
+    fn books_that_were_already_wrong_do_not() {
+        let spoil = |draft: &mut Draft<'_>| {
+            lose_a_unit(draft);
+            draft.balances.waive();
+        };
+        decide(&[spoil, lose_a_unit]);
+    }
+}
