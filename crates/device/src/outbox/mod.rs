@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use seamline_core::{
     DeviceId, Dot, Edit, Forbidden, Identity, Moment, Op, RunId, Scope, Topology, WriterId, check_edits,
+    invariant,
 };
 
 pub(crate) use epoch::HolderEpoch;
@@ -233,6 +234,10 @@ impl Outbox {
         let Some((saved, witness)) = self.syncing.take() else { return Ok(()) };
         match result {
             Ok(()) => {
+                invariant!(
+                    (self.saved..=self.queue.last).contains(&saved),
+                    "groups are saved in the order of commit"
+                );
                 self.saved = saved;
                 self.witnessed = Some(witness);
                 io.signal(Signal::Saved(saved));
@@ -254,6 +259,7 @@ impl Outbox {
     /// A receipt, or a cut's mark, has shown that groups are on two servers.
     pub fn note_received(&mut self, io: &mut Io<impl Storage>, through: GroupNumber) {
         if through > self.received {
+            invariant!(through <= self.queue.last, "only a committed group is received");
             let dots = self.queue.last_dots(self.received, through);
             self.received = through;
             io.signal(Signal::Received(through));
@@ -285,6 +291,12 @@ impl Outbox {
     fn unix_ms(&self, now: Moment) -> u64 {
         let (opened_at, unix_time) = self.opened;
         u64::try_from(unix_time.saturating_add(now - opened_at).as_millis()).unwrap_or(u64::MAX)
+    }
+}
+
+impl Checked {
+    pub fn edits(&self) -> &[Edit] {
+        &self.edits
     }
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::Rng;
 use seamline_core::protocol::{Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
-use seamline_core::{Dot, Edit, HolderId, Identity, Moment, Permit, Scope, Shape, Topology, WriterId, codec};
+use seamline_core::{
+    Dot, Edit, HolderId, Identity, Moment, Permit, Scope, Shape, Topology, WriterId, codec, invariant,
+};
 
 use super::status::waiting_for;
 use super::{Replica, Status};
@@ -269,6 +271,10 @@ impl<S: Storage> Replica<S> {
         batch: WriteBatch,
         is_final: bool,
     ) -> Result<Committed<T>, Error> {
+        invariant!(
+            self.wallet.holds_units_of(checked.edits()),
+            "a device uses only units that it holds, and each once"
+        );
         let group = self.outbox.append(now, &mut self.io, checked, batch, is_final)?;
         self.view.note_group(&group);
         self.wallet.note_group(&group.edits);

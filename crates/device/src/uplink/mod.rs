@@ -14,7 +14,7 @@ use std::mem;
 use seamline_core::limits::{CLAIMS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Bar, Goodbye, Hello, RequestId, ToServer, Upload};
 use seamline_core::rights::Claim;
-use seamline_core::{Dot, Identity, Moment, ServerId, Topology, codec};
+use seamline_core::{Dot, Identity, Moment, ServerId, Topology, codec, invariant};
 
 pub use dialer::ConnectionId;
 use dialer::Dialer;
@@ -301,6 +301,10 @@ impl Uplink {
                 break;
             }
             for (number, group) in groups {
+                invariant!(
+                    number <= outbox.saved(),
+                    "a group is uploaded only once a power cut cannot take it back"
+                );
                 let must_wait = group.is_stand_in() && !knows_marks;
                 if must_wait || !session.admit(now, number, group.dot, group.bytes()) {
                     break 'window;

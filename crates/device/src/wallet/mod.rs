@@ -23,7 +23,7 @@ use std::time::Duration;
 use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX};
 use seamline_core::protocol::{Cut, ToServer};
 use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Want};
-use seamline_core::{Dot, Edit, HolderId, Identity, LifeId, Moment, Row, Scope, Shape, Topology, codec};
+use seamline_core::{Dot, Edit, HolderId, Identity, LifeId, Moment, Op, Row, Scope, Shape, Topology, codec};
 
 use pending::Pendings;
 pub use pending::{Pending, PendingRow, PendingState};
@@ -177,6 +177,14 @@ impl Wallet {
         }
         self.till.rights_changed(now, rights.into_iter().collect());
         Ok(())
+    }
+
+    /// Whether every unit that a group sells or hands back is still this holder's to use.
+    pub fn holds_units_of(&self, edits: &[Edit]) -> bool {
+        edits.iter().all(|edit| match &edit.op {
+            Op::Spend(units) | Op::HandBack(units) => self.till.holdings.has_left(&edit.key, units),
+            _ => true,
+        })
     }
 
     /// Notes a group of this device's that has been written.

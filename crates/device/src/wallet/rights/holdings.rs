@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use seamline_core::rights::{ClaimId, Grant, Return, Right, Spend, Want};
-use seamline_core::{Edit, Op, Scope, Units};
+use seamline_core::{Edit, Op, Scope, Units, invariant};
 
 use super::ItemId;
 
@@ -103,6 +103,7 @@ impl Holdings {
         rights.into_iter().try_fold(want, |want, held| {
             let (units, rest) = held.pick(want);
             if !units.is_empty() {
+                invariant!(units.is_subset(&held.free()), "a unit is reserved for one basket at a time");
                 held.reserved = &held.reserved | &units;
                 let earlier = taken.iter().position(|spend| spend.grant == held.right.grant);
                 let units = &units | &earlier.map(|index| taken.remove(index).units).unwrap_or_default();
@@ -121,6 +122,11 @@ impl Holdings {
     /// False only if a cut took reserved units away, which takes a twin of this device.
     pub fn still_has(&self, spend: &Spend) -> bool {
         self.get(&spend.grant).is_some_and(|held| spend.units.is_subset(&held.left))
+    }
+
+    /// Whether the right under a key has these units left.
+    pub fn has_left(&self, key: &str, units: &Units) -> bool {
+        self.grant(key).and_then(|grant| self.get(grant)).is_some_and(|held| units.is_subset(&held.left))
     }
 
     /// The edits that sell reserved units, and that close each grant which this uses up.
@@ -159,7 +165,7 @@ impl Holdings {
         let Some(held) = self.grant(&edit.key).cloned().and_then(|grant| self.get_mut(&grant)) else {
             return;
         };
-        assert!(units.is_subset(&held.left), "only units that are left can be used");
+        invariant!(units.is_subset(&held.left), "only units that are left can be used");
         (held.left, held.reserved) = (&held.left - units, &held.reserved - units);
         if held.left.is_empty() {
             self.remove(&edit.key);
