@@ -52,6 +52,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 **Knowing that it is right**
 
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
+- [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
 - [A seam row that makes no sense](unsound-rows.md)
 - [Judging a record](judging-a-record.md)
 - [The lab's network, and many hosts](lab-network.md)

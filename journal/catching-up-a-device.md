@@ -39,7 +39,7 @@ The rule that was broken is the one at the top of "No snapshots": every staged r
 
 **Teaching the simulator.** Its pages were small enough already. What it lacked was a connection that ends *between two pieces*, on a host that has the shape in memory. So a theme of its own gives all devices one home,
 and resets a device's connection after 30% of its pieces. With the fix taken out, that failed first at the theme's seed 738. Putting the hosts 8 to 100 ms apart, so that their bookmarks of each other lag, brought it to seed 189.
-That is the `stage-rows-as-they-are` mutant. It shows that the bug was real. It does not show that it was the one in that run, whose record is gone.
+That is now the fail point `piece-has-stale-rows`. It shows that the bug was real. It does not show that it was the one in that run, whose record is gone.
 
 The same theme files a device's rows one to eight at a time. No simulated shape had ever reached the usual 200, so filing in several steps had never been simulated. Two mutants of it fall at the first seed.
 With the fix in place, the theme has found nothing else.

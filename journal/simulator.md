@@ -16,7 +16,7 @@ a server and its device at the moment of a receipt, often with a power cut to al
 A seed takes about 0.1 s of one core, and simulates about 20 s.
 
 ## What it found
-Each was fixed at its root. The seeds are in `crates/sim/tests/failed-seeds.txt`.
+Each was fixed at its root. Their seeds have since become [scenes](fail-points.md).
 
 | what went wrong | how often | the fix |
 | --- | --- | --- |

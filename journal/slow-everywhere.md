@@ -14,7 +14,7 @@ one more group, a pending sale if there is stock, and waits for all to be done.
   that has healed, and one that alone has a slow disk would learn to keep its devices.
 - **Gossip how slow each server is, and stretch by the quickest neighbour (chosen).** See `lanes/slowdown.rs`. Below 250 ms of lag nothing changes.
 
-The 49 famines of the first 500 seeds, without stretching (the mutant `slowdown`) and with it:
+The 49 famines of the first 500 seeds, without stretching (now the fail point `timeouts-never-stretch`) and with it:
 
 | | fixed timeouts | stretched |
 | --- | --- | --- |

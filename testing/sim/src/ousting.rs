@@ -1,7 +1,7 @@
 //! Operators on both sides of a partition, each of whom takes the other side for dead.
 //!
 //! These are scripts, which fail if they cannot play their part. So they go on meaning the same whatever becomes of
-//! the simulator's draws, as a kept seed does not. They are written for [`crate::plan::Plan::in_two_regions`].
+//! the simulator's draws, as a seed does not. They are written for [`crate::plan::Plan::in_two_regions`].
 
 use seamline_core::{Scope, ServerId};
 use seamline_server::{Epoch, Order, Overview};

@@ -1,4 +1,4 @@
-//! A few hundred seeds, and every seed that ever failed. `seamline-sim --seed N` replays one.
+//! The first seeds of each theme. `seamline-sim --seed N` replays one.
 
 use rayon::prelude::*;
 use seamline_sim::{Coverage, Theme, run};
@@ -108,12 +108,6 @@ fn seams_go_on_at_a_vouch_after_power_cuts_and_rotten_logs_are_mended() {
         "server: went on from its state, past a lost batch",
     ];
     assert_theme(Theme::Outage, 40, &paths);
-}
-
-#[test]
-fn the_seeds_that_once_failed_are_clean() {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    assert_clean(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()).collect());
 }
 
 #[test]

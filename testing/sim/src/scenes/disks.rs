@@ -36,14 +36,14 @@ pub(crate) fn a_receipt_outlasts_its_server_its_device_and_a_power_cut_to_the_re
     Ok(())
 }
 
-/// The witness has the one other copy of an edit. If the operator were told to go on, that disk could be the next to go.
+/// A server that is cut off has the one copy left of an edit. If the operator were told to go on, that disk could be the next to go.
 #[cfg_attr(test, test)]
 pub(crate) fn a_wiped_server_is_not_repaired_until_it_has_what_it_acknowledged() -> Verdict {
     let mut plan = one_site(5, 1);
     plan.topology.scopes.insert(scope("root"), ids(&[3, 4, 5]));
     let mut world = stage(plan, 0)?;
     let origin = server_of(&world, 0).expect("the device is served");
-    // Server 5 votes only in the root, whose other voters will all be there to answer it.
+    // The origin must not vote with the victim, or the victim's seam would keep it from being repaired anyway.
     let origin = if origin == ServerId(3) { move_device_off(&mut world, origin)? } else { origin };
     let victim = ServerId(5);
     let rest: Vec<_> = all_but(&world, origin).into_iter().filter(|&it| it != victim).collect();
