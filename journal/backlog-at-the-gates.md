@@ -55,7 +55,7 @@ On an idle machine, three alternating runs of the whole `offline.toml` at `56a83
 the drain wrote 350 to 530 MB/s, which is all that the disk takes. A gate's row is about 100 bytes, and each cost the disk nearly 600: the journal, and then several pages of a B-tree at each of 450 places, twice.
 
 We reasoned about filing more at a time, which saves a third for four times the memory, and about sorted runs, which make every read look in several places. We built the simpler thing:
-SQLite's rows are now [blocks](../crates/device/src/shell/disk/block.rs) of neighbouring records, compressed with LZ4. Bytes written by all gates while one site drains, one run each:
+SQLite's rows are now [blocks](../crates/device-store/src/block.rs) of neighbouring records, compressed with LZ4. Bytes written by all gates while one site drains, one run each:
 
 | | written | a gate's database | gates' cores |
 | --- | --- | --- | --- |

@@ -10,8 +10,8 @@ use futures::future::join_all;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{Enrolment, Right};
 use seamline_core::{DeviceId, HolderId, Identity, Role, Scope, ServerId, codec};
-use seamline_device::RowSource;
 use seamline_server::{Contact, Finding, Inquiry, Presence, Ruling};
+use seamline_stock_report::RowSource;
 use serde::{Deserialize, Serialize};
 
 use crate::{Console, Error};

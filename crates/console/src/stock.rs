@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use seamline_core::protocol::{Page, Read};
 use seamline_core::rights::{ITEM_PREFIX, Item, SeatMap, Slice};
-use seamline_core::{Scope, Units, codec};
-use seamline_device::{Entry, HolderUnits, ItemReport, RowSource, report_on_items};
+use seamline_core::{Entry, Scope, Units, codec};
 use seamline_server::{Inquiry, Search, Sieve};
+use seamline_stock_report::{HolderUnits, ItemReport, RowSource, report_on_items};
 use serde::{Deserialize, Serialize};
 
 use crate::devices::Fleet;

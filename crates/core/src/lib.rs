@@ -7,6 +7,7 @@
 mod area;
 mod bounds;
 pub mod codec;
+mod entry;
 pub mod fail_points;
 mod group;
 mod id;
@@ -27,6 +28,7 @@ mod units;
 pub use area::{Area, InvalidArea};
 pub use bounds::{OverLimit, check_nesting};
 pub use bytes::Bytes;
+pub use entry::{Entry, Kind};
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
 pub use id::{
     DeviceId, Dot, HolderId, Identity, Issuance, LaneId, LifeId, Position, RunId, ServerId, WriterId,

@@ -67,6 +67,18 @@ pub enum Error {
     Enrolment(String),
 }
 
+impl From<seamline_device_store::Error> for Error {
+    fn from(error: seamline_device_store::Error) -> Self {
+        use seamline_device_store::Error as Files;
+        match error {
+            Files::Storage(error) => Self::Storage(error),
+            Files::InUse(directory) => Self::InUse(directory),
+            Files::UnknownFormat { found, supported } => Self::UnknownFormat { found, supported },
+            Files::Missing(directory) => Self::NotEnrolled(directory),
+        }
+    }
+}
+
 impl From<Malformed> for Error {
     fn from(error: Malformed) -> Self {
         Self::Storage(error.into())

@@ -30,7 +30,7 @@
 //! | `uplink` | choosing a host, talking to it, and when to leave it |
 //! | `wallet` | what the device holds, claims and prefetches, and pending sales |
 //! | `replica` | the state machine that routes between those four, and the rare cases: restore and salvage |
-//! | `shell` | the journal, SQLite, the witness file, sockets, and the `async` API |
+//! | `shell` | sockets and the `async` API, over the files of `seamline_device_store` |
 
 mod error;
 mod io;
@@ -44,23 +44,22 @@ mod view;
 mod wallet;
 
 pub use error::Error;
-pub use outbox::{GroupNumber, Witness};
-pub use output::{Event, Output, Signal, SyncFailure};
+pub use outbox::GroupNumber;
+pub use output::{Event, Output, Signal};
 pub use replica::{Committed, Indexer, Lookup, Replica, Setup, Status, WaitingFor};
 pub use seamline_core::protocol::{Bar, Read, ReadError};
 pub use seamline_core::rights::{Grant, Refusal, SeatMap, Spend, StockChange, StockError, Supply, Want};
 pub use seamline_core::{
-    Bytes, DeviceId, Dot, Forbidden, HolderId, Identity, InvalidGroup, Role, Row, Scope, ServerId, Shape,
-    Units, WriterId,
+    Bytes, DeviceId, Dot, Entry, Forbidden, HolderId, Identity, InvalidGroup, Kind, Role, Row, Scope,
+    ServerId, Shape, Units, WriterId,
 };
+pub use seamline_device_store::{SyncFailure, Witness};
 pub use seamline_link::{Proxy, Signatory, Token, Unproven};
-pub use shell::{
-    Basket, Commit, Device, Fetched, HolderUnits, Index, ItemReport, LiveQuery, Options, Outcome, RowSource,
-    Salvage, StockChanges, report_on_items,
-};
+pub use seamline_stock_report::{HolderUnits, ItemReport};
+pub use shell::{Basket, Commit, Device, Fetched, Index, LiveQuery, Options, Outcome, Salvage, StockChanges};
 pub use storage::{Record, Storage, StorageError, WriteBatch};
 pub use uplink::{ConnectionId, Reply};
-pub use view::{Changes, DetachedRows, Entry, Kind, QueryId, QueryStep, Transaction, View};
+pub use view::{Changes, DetachedRows, QueryId, QueryStep, Transaction, View};
 pub use wallet::{
     BasketId, Expect, Forecast, Holding, Need, Pending, PendingRow, PendingState, Refused, Spends,
 };

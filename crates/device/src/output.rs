@@ -30,15 +30,6 @@ pub enum Output {
     Event(Event),
 }
 
-/// Why an [`Output::Sync`] was not completed.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum SyncFailure {
-    /// Nobody knows what is on the disk now, and a second try could claim success falsely. The replica stops.
-    Database(String),
-    /// The witness is always written whole, so the replica tries again. Nothing is saved meanwhile.
-    Witness(String),
-}
-
 /// A hint that asking the replica again may now get a different answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Signal {

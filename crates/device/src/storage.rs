@@ -1,74 +1,10 @@
-//! What a replica needs from a disk, and where it keeps each thing.
-//!
-//! The interface is a bare ordered map, so that all the logic is above it and runs in the simulator too.
-//! Syncing is not part of it. A replica asks for that with [`crate::Output::Sync`], and goes on serving
-//! reads and commits meanwhile.
+//! Where a replica keeps each thing in its [`Storage`].
 
 use std::ops::Range;
 
-use seamline_core::codec::{self, Malformed};
-use serde::Serialize;
+use seamline_core::codec;
+pub use seamline_device_store::{Record, Storage, StorageError, WriteBatch};
 use serde::de::DeserializeOwned;
-
-/// An ordered map of bytes that survives a restart.
-///
-/// A crash may undo writes that were not yet synced, but only whole ones, and only from the newest back.
-pub trait Storage {
-    /// The value under a key.
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError>;
-
-    /// The first `limit` records in a range, in key order.
-    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError>;
-
-    /// Makes all of a batch's changes, or fails and makes none. It need not wait for the disk.
-    fn write(&mut self, batch: &WriteBatch) -> Result<(), StorageError>;
-}
-
-/// A key and its value.
-pub type Record = (Vec<u8>, Vec<u8>);
-
-/// Changes to make together.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct WriteBatch {
-    /// In order, each key with its new value, or with none to delete it.
-    pub changes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
-}
-
-/// Why the disk did not do as asked.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each message is its variant's documentation")]
-pub enum StorageError {
-    #[error("the disk is full: make room, then try again")]
-    Full,
-    #[error("the disk failed, or is full: {0}")]
-    Failed(String),
-    #[error(
-        "the device's files are damaged ({0}). Do not delete them: `seamline salvage`, or the library's `salvage`, \
-         uploads what can still be read"
-    )]
-    Damaged(String),
-}
-
-impl From<Malformed> for StorageError {
-    fn from(error: Malformed) -> Self {
-        Self::Damaged(error.to_string())
-    }
-}
-
-impl WriteBatch {
-    /// The size of its keys and values.
-    pub fn bytes(&self) -> usize {
-        self.changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
-    }
-
-    pub(crate) fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
-        self.changes.push((key, Some(codec::encode(value))));
-    }
-
-    pub(crate) fn delete(&mut self, key: Vec<u8>) {
-        self.changes.push((key, None));
-    }
-}
 
 /// The first byte of every key. Those that one commit or cut writes are neighbours, to share a page.
 #[derive(Debug, Clone, Copy)]

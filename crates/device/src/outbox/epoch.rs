@@ -12,26 +12,13 @@
 
 use seamline_core::rights::ClaimId;
 use seamline_core::{LifeId, RunId, fail_point};
+use seamline_device_store::Witness;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 
 /// Each run has this many bits of claim ids to itself, so that a claim needs no disk.
 const CLAIM_BITS_PER_RUN: u32 = 36;
-
-/// How far a device is known to have come. It must be kept where a backup of the database doesn't reach.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
-    run: RunId,
-    groups: u64,
-}
-
-impl Witness {
-    /// Whether this has come as far as another of the same run.
-    pub(super) fn reaches(self, other: Self) -> bool {
-        self.groups >= other.groups
-    }
-}
 
 /// The runs of a device that share one holder id: all from its enrolment, or from a restore, until the next restore.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -21,14 +21,13 @@ use seamline_core::{
 };
 
 pub(crate) use epoch::HolderEpoch;
-pub use epoch::Witness;
 pub use queue::GroupNumber;
 use queue::Queue;
 pub(crate) use queue::{Queued, read, read_all};
 
 use crate::io::{DISK_RETRY_INTERVAL, Io};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
-use crate::{Error, Event, Output, Signal, SyncFailure};
+use crate::{Error, Event, Output, Signal, SyncFailure, Witness};
 
 pub(crate) struct Outbox {
     queue: Queue,
@@ -139,7 +138,7 @@ impl Outbox {
     /// Whether the witness names this run. Until then, the run must not be heard of.
     pub fn has_begun(&self) -> bool {
         self.witnessed
-            .is_some_and(|witnessed| self.required.is_none_or(|required| witnessed.reaches(required)))
+            .is_some_and(|witnessed| self.required.is_none_or(|required| witnessed.groups >= required.groups))
     }
 
     /// How long ago the oldest group was committed.

@@ -16,7 +16,7 @@ use crate::outbox::Checked;
 use crate::storage::{Storage, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
 use crate::view::ViewState;
-use crate::wallet::{self, Groups};
+use crate::wallet::{self, EditLists};
 use crate::{
     BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
     QueryStep, Refused, Reply, Spends, Transaction, View,
@@ -234,7 +234,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Commits groups that the library itself has made, and returns the last.
-    pub(super) fn append_all(&mut self, now: Moment, groups: Groups) -> Result<Committed<()>, Error> {
+    pub(super) fn append_all(&mut self, now: Moment, groups: EditLists) -> Result<Committed<()>, Error> {
         let mut last = Committed { value: (), dot: None, number: self.outbox.committed() };
         for edits in groups {
             last = self.append(now, Draft { value: (), edits, batch: WriteBatch::default() })?;

@@ -23,7 +23,7 @@ use crate::Error;
 use crate::outbox::{HolderEpoch, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
-use crate::wallet::{Groups, Holder};
+use crate::wallet::{EditLists, Holder};
 
 /// Few enough that they fit a group, however scattered their units.
 const NOTICES_PER_GROUP: usize = 64;
@@ -102,7 +102,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Tells the seams what the outbox's sales sold. They see no spends, and may not know of these grants.
-    fn late_sales(&self) -> Result<Groups, Error> {
+    fn late_sales(&self) -> Result<EditLists, Error> {
         let mut sold = BTreeMap::<String, Units>::new();
         self.outbox.for_each(self.io.storage(), |group| {
             for Edit { key, op, .. } in group.edits {

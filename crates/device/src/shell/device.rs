@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use seamline_core::protocol::{Read, RequestId};
 use seamline_core::{Dot, HolderId, Identity, Moment, Scope, Shape, Topology, WriterId};
+use seamline_device_store::{Disk, Store};
 use seamline_link::{Dialer, Notary, Signatory, Unproven};
+use seamline_stock_report::RowSource;
 use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::task::JoinHandle;
 
-use super::RowSource;
-use super::disk::{Disk, Store};
 use super::driver::Driver;
 use super::shared::Shared;
 use crate::{

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use seamline_core::Moment;
 use seamline_core::protocol::ToDevice;
+use seamline_device_store::{Disk, Store};
 use seamline_link::Dialer;
 use tokio::sync::oneshot;
 use tokio::task::{self, JoinHandle};
 use tokio::time::{Instant, sleep_until};
 
 use super::connections::{Connections, News};
-use super::disk::{Disk, Store};
 use super::shared::Shared;
 use crate::{ConnectionId, Event, Output, Replica, Signal, SyncFailure};
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use seamline_core::{Bytes, Moment, Row, Scope};
+use seamline_device_store::Store;
 use tokio::time::timeout;
 
-use super::disk::Store;
 use super::{Commit, Device};
 use crate::{
     BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Refused, Replica, Signal, Spends,

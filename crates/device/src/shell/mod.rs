@@ -3,16 +3,13 @@
 
 mod connections;
 mod device;
-mod disk;
 mod driver;
 mod held;
 mod index;
 mod limited;
 mod live;
 mod open;
-mod report;
 mod shared;
-mod source;
 mod stock;
 
 pub use device::{Commit, Device, Fetched};
@@ -20,6 +17,4 @@ pub use index::Index;
 pub use limited::{Basket, Outcome};
 pub use live::LiveQuery;
 pub use open::{Options, Salvage};
-pub use report::{HolderUnits, ItemReport, report_on_items};
-pub use source::RowSource;
 pub use stock::StockChanges;

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use seamline_core::{Bytes, Moment};
+use seamline_device_store::{Disk, Store};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Notary, Proxy, Token, enrol};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::Device;
-use super::disk::{self, Disk, Store};
 use crate::replica::salvage;
 use crate::storage::{self, Table};
 use crate::{Error, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
@@ -80,7 +80,7 @@ impl Device {
         let is_witness_backed_up = options.witness.is_none();
         let Options { directory, token, proxy, .. } = options;
         let path = directory.clone();
-        let (mut store, disk, witness) = unblocked(move || Disk::open(&path, &witness_path)).await?;
+        let (mut store, disk, witness) = unblocked(move || Ok(Disk::open(&path, &witness_path)?)).await?;
         let witness = witness.filter(|_| !(is_witness_backed_up && disk.has_copied_witness));
 
         let Enrolled { credentials, topology } = match storage::load(&store, &Table::Credentials.key())? {
@@ -124,7 +124,9 @@ impl Device {
     /// damaged, it changes nothing and returns none.
     pub async fn salvage(options: &Options) -> Result<Option<Salvage>, Error> {
         let (directory, witness_path) = (options.directory.clone(), options.witness_path());
-        let salvaged = unblocked(move || disk::salvage(&directory, &witness_path, salvage::rebuild)).await?;
+        let salvaged =
+            unblocked(move || seamline_device_store::salvage(&directory, &witness_path, salvage::rebuild))
+                .await?;
         Ok(salvaged.map(|(damaged_files, tally)| Salvage {
             groups_kept: tally.kept,
             groups_lost: tally.lost,

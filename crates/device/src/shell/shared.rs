@@ -11,9 +11,9 @@ use std::task::{Poll, Waker};
 use std::time::Instant;
 
 use seamline_core::Moment;
+use seamline_device_store::Store;
 use tokio::sync::{Notify, broadcast};
 
-use super::disk::Store;
 use crate::{Error, Event, GroupNumber, Replica, Signal};
 
 /// How far a listener may fall behind before it misses events.

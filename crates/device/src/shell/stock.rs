@@ -1,9 +1,10 @@
-//! An operator's changes to stock.
+//! An operator's changes to stock, and reports on it.
 
 use futures::{StreamExt, stream};
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::rights::{StockChange, StockError, Supply, Want};
 use seamline_core::{Scope, codec};
+use seamline_stock_report::{ItemReport, report_on_item, report_on_scope};
 
 use super::Device;
 use crate::Error;
@@ -15,6 +16,17 @@ const PIPELINE_REQUESTS: usize = 4;
 pub type StockChanges = Vec<(String, StockChange)>;
 
 impl Device {
+    /// Reports on one item. None if there is no such item.
+    pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
+        report_on_item(self, scope, item).await
+    }
+
+    /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
+    /// free. It reads the scope's items and loans in pages.
+    pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
+        report_on_scope(self, scope, touched_only).await
+    }
+
     /// Creates an item. Creating it again with the same supply does nothing. Operators only, like every
     /// change to stock.
     pub async fn create_item(&self, scope: Scope, item: &str, supply: Supply) -> Result<(), Error> {

@@ -3,7 +3,6 @@
 //! [`ViewState`] owns all of it. A [`View`] borrows that state, to read it at one instant.
 
 mod detached;
-mod entry;
 mod overlay;
 mod queries;
 mod read;
@@ -12,13 +11,14 @@ mod state;
 mod transaction;
 
 pub use detached::DetachedRows;
-pub use entry::{Entry, Kind};
 use overlay::Overlay;
 pub use queries::{Changes, QueryId, QueryStep};
 pub use read::View;
 pub(crate) use shapes::Shapes;
 pub(crate) use state::ViewState;
 pub use transaction::Transaction;
+
+use crate::{Entry, Kind};
 
 /// A row's scope and key.
 type Place = (seamline_core::Scope, String);

@@ -40,7 +40,7 @@ use crate::view::ViewState;
 use crate::{Error, Signal, View};
 
 /// Edits to commit, each list as one group.
-pub(crate) type Groups = Vec<Vec<Edit>>;
+pub(crate) type EditLists = Vec<Vec<Edit>>;
 
 pub(crate) struct Wallet {
     holder: Holder,
@@ -272,7 +272,7 @@ impl Wallet {
 
     /// The groups that hand back recalled rights, and those granted for a basket that no longer needs them.
     /// Call [`Self::note_owed_returned`] once all are committed.
-    pub fn owed(&self) -> Groups {
+    pub fn owed(&self) -> EditLists {
         self.hand_back_groups(self.till.to_review.iter().filter(|key| self.till.holdings.owes(key)))
     }
 
@@ -286,13 +286,13 @@ impl Wallet {
         io: &mut Io<impl Storage>,
         scope: Scope,
         item: &str,
-    ) -> Result<Groups, Error> {
+    ) -> Result<EditLists, Error> {
         let shift_began = ClaimId(self.till.holdings.shift_began);
         self.give_up(io, shift_began, |other_scope, other| other_scope == scope && other == item)
     }
 
     /// Does that for every item. Whatever is granted later for a claim so far will go back too.
-    pub fn give_up_all(&mut self, io: &mut Io<impl Storage>) -> Result<Groups, Error> {
+    pub fn give_up_all(&mut self, io: &mut Io<impl Storage>) -> Result<EditLists, Error> {
         self.give_up(io, self.till.next_claim(), |_, _| true)
     }
 
@@ -372,7 +372,7 @@ impl Wallet {
         io: &mut Io<impl Storage>,
         shift_began: ClaimId,
         is_chosen: impl Fn(Scope, &str) -> bool,
-    ) -> Result<Groups, Error> {
+    ) -> Result<EditLists, Error> {
         let mut batch = WriteBatch::default();
         for item in self.till.demand.planned().filter(|(scope, name)| is_chosen(*scope, name)) {
             batch.delete(plan_key(item));
@@ -389,8 +389,8 @@ impl Wallet {
     }
 
     /// The return of these rights' unreserved units, in as few groups as will hold them.
-    fn hand_back_groups<'a>(&self, keys: impl Iterator<Item = &'a String>) -> Groups {
-        let mut groups = Groups::new();
+    fn hand_back_groups<'a>(&self, keys: impl Iterator<Item = &'a String>) -> EditLists {
+        let mut groups = EditLists::new();
         let mut bytes = 0;
         for pair in keys.filter_map(|key| self.till.holdings.hand_back_edits(self.holder.home(), key)) {
             if bytes > GROUP_BYTES_MAX / 4 || groups.last().is_none_or(|it| it.len() > GROUP_EDITS_MAX / 2) {

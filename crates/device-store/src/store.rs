@@ -1,7 +1,7 @@
 //! [`Storage`] on real files, arranged so that whoever holds the replica never waits for the disk.
 //!
 //! A sale or a cut touches a few rows that are far apart, and would cost SQLite a page for each. So a batch is only
-//! appended to the journal, and read from a copy in memory. When enough have gathered, a thread files them in the
+//! appended to the journal, and read from a copy in memory. When enough have gathered, a thread flushes them to the
 //! database. By then many rows share a page, and most of an outbox has come and gone.
 
 use std::ops::{Bound, Range};
@@ -20,32 +20,32 @@ use super::journal::{Files, Found, Journal};
 use crate::{Error, Record, Storage, StorageError, WriteBatch};
 
 pub(super) const DATABASE_NAME: &str = "device.db";
-/// How much is written between two filings, before compression. A gate's rows arrive at one place in the keys for each till of its
+/// How much is written between two flushes, before compression. A gate's rows arrive at one place in the keys for each till of its
 /// site, so it takes thousands before they share pages.
 #[cfg(not(test))]
-const UNFILED_BYTES: usize = 4 << 20;
+const UNFLUSHED_BYTES: usize = 4 << 20;
 #[cfg(test)]
-const UNFILED_BYTES: usize = 1 << 10;
+const UNFLUSHED_BYTES: usize = 1 << 10;
 /// The most that a change's lengths and tag take.
 const CHANGE_OVERHEAD_BYTES: usize = 6;
 
 /// A device's records.
 #[derive(Debug)]
-pub(in crate::shell) struct Store {
+pub struct Store {
     path: PathBuf,
     database: Database,
     journal: Journal,
     /// What the journal's current file comes to.
     recent: Changes,
     recent_bytes: usize,
-    /// When that file is due. The first is drawn, or a site's gates, which get the same rows, would file together.
+    /// When that file is due. The first is drawn, or a site's gates, which get the same rows, would flush together.
     recent_bytes_max: usize,
     /// Its other file, until the database is known to have that.
-    filing: Option<Filing>,
+    flush: Option<Flush>,
 }
 
 #[derive(Debug)]
-struct Filing {
+struct Flush {
     changes: Arc<Changes>,
     next: u64,
     /// None after a failure.
@@ -64,10 +64,10 @@ impl Store {
             take_in(&mut recovered, &decompress(&record)?.into())?;
         }
         let journal = Journal::open(directory, rand::random()).map_err(StorageError::from)?;
-        database.file(&recovered, journal.next)?;
+        database.flush(&recovered, journal.next)?;
         database.hold_snapshot(true)?;
         let (files, recent_bytes_max) =
-            (journal.files(), rand::random_range(UNFILED_BYTES / 8..UNFILED_BYTES));
+            (journal.files(), rand::random_range(UNFLUSHED_BYTES / 8..UNFLUSHED_BYTES));
         Ok((
             Self {
                 path,
@@ -76,54 +76,54 @@ impl Store {
                 recent: Changes::new(),
                 recent_bytes: 0,
                 recent_bytes_max,
-                filing: None,
+                flush: None,
             },
             files,
         ))
     }
 
-    /// Starts a filing when one is due. It waits, or fails, only if the one before has fallen a whole turn behind.
+    /// Starts a flush when one is due. It waits, or fails, only if the one before has fallen a whole turn behind.
     fn make_room(&mut self) -> Result<(), StorageError> {
-        let is_done = |filing: &Filing| filing.thread.as_ref().is_some_and(JoinHandle::is_finished);
-        if self.recent_bytes >= 2 * UNFILED_BYTES {
-            self.finish_filing()?;
-        } else if self.filing.as_ref().is_some_and(is_done)
-            && let Err(error) = self.finish_filing()
+        let is_done = |flush: &Flush| flush.thread.as_ref().is_some_and(JoinHandle::is_finished);
+        if self.recent_bytes >= 2 * UNFLUSHED_BYTES {
+            self.finish_flush()?;
+        } else if self.flush.as_ref().is_some_and(is_done)
+            && let Err(error) = self.finish_flush()
         {
             tracing::warn!(%error, "could not file the journal, which still has everything");
         }
-        if self.recent_bytes >= self.recent_bytes_max && self.filing.is_none() {
-            self.start_filing()?;
+        if self.recent_bytes >= self.recent_bytes_max && self.flush.is_none() {
+            self.start_flush()?;
         }
         Ok(())
     }
 
-    fn start_filing(&mut self) -> Result<(), StorageError> {
+    fn start_flush(&mut self) -> Result<(), StorageError> {
         self.database.hold_snapshot(false)?;
         let (changes, next) = (Arc::new(mem::take(&mut self.recent)), self.journal.next);
-        let (path, to_file) = (self.path.clone(), changes.clone());
-        let file = move || Database::connect(&path)?.file(&to_file, next);
-        let thread = thread::Builder::new().name("filing".into()).spawn(file).ok();
-        self.filing = Some(Filing { changes, next, thread });
+        let (path, to_flush) = (self.path.clone(), changes.clone());
+        let flush = move || Database::connect(&path)?.flush(&to_flush, next);
+        let thread = thread::Builder::new().name("flush".into()).spawn(flush).ok();
+        self.flush = Some(Flush { changes, next, thread });
         self.journal.change_files();
-        (self.recent_bytes, self.recent_bytes_max) = (0, UNFILED_BYTES);
+        (self.recent_bytes, self.recent_bytes_max) = (0, UNFLUSHED_BYTES);
         Ok(())
     }
 
-    /// Waits for the filing that is under way, or repeats the one that failed.
-    pub(super) fn finish_filing(&mut self) -> Result<(), StorageError> {
-        let Some(filing) = &mut self.filing else { return Ok(()) };
-        match filing.thread.take() {
-            Some(thread) => thread.join().map_err(|_| StorageError::Failed("filing panicked".into()))??,
-            None => self.database.file(&filing.changes, filing.next)?,
+    /// Waits for the flush that is under way, or repeats the one that failed.
+    pub(super) fn finish_flush(&mut self) -> Result<(), StorageError> {
+        let Some(flush) = &mut self.flush else { return Ok(()) };
+        match flush.thread.take() {
+            Some(thread) => thread.join().map_err(|_| StorageError::Failed("flush panicked".into()))??,
+            None => self.database.flush(&flush.changes, flush.next)?,
         }
-        self.filing = None;
+        self.flush = None;
         self.database.hold_snapshot(true)
     }
 
     /// The changes that are laid over the database, the newest first.
-    fn unfiled(&self) -> impl Iterator<Item = &Changes> {
-        iter::once(&self.recent).chain(self.filing.as_ref().map(|filing| &*filing.changes))
+    fn unflushed(&self) -> impl Iterator<Item = &Changes> {
+        iter::once(&self.recent).chain(self.flush.as_ref().map(|flush| &*flush.changes))
     }
 }
 
@@ -137,7 +137,7 @@ pub(super) fn take_in(changes: &mut Changes, record: &Bytes) -> Result<(), Stora
 
 impl Storage for Store {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        match self.unfiled().find_map(|changes| changes.get(key)) {
+        match self.unflushed().find_map(|changes| changes.get(key)) {
             Some(value) => Ok(value.as_deref().map(<[u8]>::to_vec)),
             None => self.database.get(key),
         }
@@ -145,25 +145,27 @@ impl Storage for Store {
 
     fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Result<Vec<Record>, StorageError> {
         let bounds = (Bound::Included(keys.start), Bound::Excluded(keys.end.max(keys.start)));
-        let by_age = self.unfiled().enumerate();
-        let mut unfiled = by_age
+        let by_age = self.unflushed().enumerate();
+        let mut unflushed = by_age
             .map(|(age, changes)| changes.range::<[u8], _>(bounds).map(move |(key, value)| (key, age, value)))
             .kmerge()
             .dedup_by(|newer, older| newer.0 == older.0)
             .peekable();
-        self.database.scan(keys, |filed| {
-            let (mut records, mut next_filed) = (Vec::new(), filed.next().transpose()?);
+        self.database.scan(keys, |flushed| {
+            let (mut records, mut next_flushed) = (Vec::new(), flushed.next().transpose()?);
             while records.len() < limit {
-                let filed_key = next_filed.as_ref().map(|(key, _)| &key[..]);
-                match unfiled.next_if(|(key, ..)| filed_key.is_none_or(|filed_key| &key[..] <= filed_key)) {
+                let flushed_key = next_flushed.as_ref().map(|(key, _)| &key[..]);
+                match unflushed
+                    .next_if(|(key, ..)| flushed_key.is_none_or(|flushed_key| &key[..] <= flushed_key))
+                {
                     Some((key, _, value)) => {
-                        if filed_key == Some(key) {
-                            next_filed = filed.next().transpose()?;
+                        if flushed_key == Some(key) {
+                            next_flushed = flushed.next().transpose()?;
                         }
                         records.extend(value.as_ref().map(|value| (key.to_vec(), value.to_vec())));
                     }
-                    None if next_filed.is_none() => break,
-                    None => records.extend(mem::replace(&mut next_filed, filed.next().transpose()?)),
+                    None if next_flushed.is_none() => break,
+                    None => records.extend(mem::replace(&mut next_flushed, flushed.next().transpose()?)),
                 }
             }
             Ok(records)
@@ -188,11 +190,11 @@ impl Storage for Store {
 /// A closed device's database has everything, so that a copy of that one file is a backup.
 impl Drop for Store {
     fn drop(&mut self) {
-        let filed = self.finish_filing().and_then(|()| {
+        let flushed = self.finish_flush().and_then(|()| {
             self.database.hold_snapshot(false)?;
-            self.database.file(&self.recent, self.journal.next)
+            self.database.flush(&self.recent, self.journal.next)
         });
-        if let Err(error) = filed {
+        if let Err(error) = flushed {
             tracing::warn!(%error, "could not file the journal, which still has everything");
         }
     }

@@ -31,20 +31,20 @@ const FAILURES_MAX: usize = 100_000;
 
 /// If a device's files are damaged, replaces them with the batch that `rebuild` makes of their readable records.
 /// Returns where the damaged files are kept, and what else `rebuild` returned.
-pub(in crate::shell) fn salvage<T>(
+pub fn salvage<T, E: From<Error> + From<StorageError>>(
     directory: &Path,
     witness_path: &Path,
-    rebuild: impl FnOnce(Vec<Record>) -> Result<(WriteBatch, T), Error>,
-) -> Result<Option<(PathBuf, T)>, Error> {
+    rebuild: impl FnOnce(Vec<Record>) -> Result<(WriteBatch, T), E>,
+) -> Result<Option<(PathBuf, T)>, E> {
     if !directory.join(DATABASE_NAME).exists() {
-        return Err(Error::NotEnrolled(directory.to_owned()));
+        return Err(Error::Missing(directory.to_owned()).into());
     }
     let _lock = Lock::take(directory)?;
     let witnessed =
         WitnessFile::open(witness_path).map(|(_, testimony)| testimony.records).unwrap_or_default();
     match read_through(directory, witnessed.clone()) {
         Ok(()) => return Ok(None),
-        Err(full @ Error::Storage(StorageError::Full)) => return Err(full),
+        Err(full @ Error::Storage(StorageError::Full)) => return Err(full.into()),
         Err(_) => {}
     }
     let in_directory = |error| failed(directory, error);
@@ -59,7 +59,7 @@ pub(in crate::shell) fn salvage<T>(
     let (batch, outcome) = rebuild(readable_records(&copy, &witnessed)?)?;
     let changes =
         batch.changes.into_iter().map(|(key, value)| (key.into(), value.map(Bytes::from))).collect();
-    Database::open(&new.join(DATABASE_NAME))?.file(&changes, rand::random())?;
+    Database::open(&new.join(DATABASE_NAME))?.flush(&changes, rand::random())?;
 
     let mut folders = (1..).map(|number| directory.join(format!("damaged-{number}")));
     let kept = folders.find(|folder| !folder.exists()).expect("the numbers never end");

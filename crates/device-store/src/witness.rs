@@ -21,11 +21,11 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use seamline_core::{Bytes, codec};
+use seamline_core::{Bytes, RunId, codec};
+use serde::{Deserialize, Serialize};
 
 use super::journal::{HEADER_BYTES, frames, header_of};
 use super::open_private;
-use crate::Witness;
 
 const FORMAT_VERSION: u8 = 2;
 /// A head is a version, a witness and a fingerprint, padded to this size, and then their checksum.
@@ -34,6 +34,15 @@ const HEAD_BYTES: usize = HEAD_BODY_BYTES + size_of::<u32>();
 const FILE_BYTES_MAX: usize = 64 << 10;
 /// More than this is cheaper to sync where it is.
 pub(super) const TAIL_BYTES_MAX: usize = 16 << 10;
+
+/// How far a device is known to have come. It must be kept where a backup of the database doesn't reach.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    /// The device's latest run.
+    pub run: RunId,
+    /// How many groups that run has committed which a restore must not forget.
+    pub groups: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct WitnessFile {

@@ -7,6 +7,8 @@
 //!
 //! An item of the root may also have been dealt out. Then each site's slice has rows of its own, in that site.
 
+mod source;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
@@ -15,11 +17,10 @@ use seamline_core::protocol::Read;
 use seamline_core::rights::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice, TWICE_PREFIX,
 };
-use seamline_core::{DeviceId, HolderId, Row, Scope, Units, codec};
+use seamline_core::{DeviceId, Entry, HolderId, Row, Scope, Units, codec};
 use serde::de::DeserializeOwned;
 
-use super::{Device, RowSource};
-use crate::{Entry, Error};
+pub use source::RowSource;
 
 /// Sites are far apart, so several are asked together.
 const READS_AT_ONCE: usize = 8;
@@ -120,29 +121,35 @@ impl Ledger {
     }
 }
 
-impl Device {
-    /// Reports on one item. None if there is no such item.
-    pub async fn item_report(&self, scope: Scope, item: &str) -> Result<Option<ItemReport>, Error> {
-        let read = |scope, start: &str| {
-            let name = format!("{start}{item}");
-            // A restore moves the loans of an item's slices to its own scope.
-            let moved = Loan::closed_prefix(&Slice::name(scope, item));
-            let prefixes = vec![Loan::open_prefix(&name), Loan::closed_prefix(&name), moved];
-            Read { scope, keys: vec![Item::key(&name), Item::twice_key(&name)], prefixes, after: None }
-        };
-        Ok(Stocktaking(self).run(scope, &read, &|_| true).await?.pop())
-    }
+/// Reports on one item. None if there is no such item.
+pub async fn report_on_item<S: RowSource>(
+    source: &S,
+    scope: Scope,
+    item: &str,
+) -> Result<Option<ItemReport>, S::Error> {
+    let read = |scope, start: &str| {
+        let name = format!("{start}{item}");
+        // A restore moves the loans of an item's slices to its own scope.
+        let moved = Loan::closed_prefix(&Slice::name(scope, item));
+        let prefixes = vec![Loan::open_prefix(&name), Loan::closed_prefix(&name), moved];
+        Read { scope, keys: vec![Item::key(&name), Item::twice_key(&name)], prefixes, after: None }
+    };
+    Ok(Stocktaking(source).run(scope, &read, &|_| true).await?.pop())
+}
 
-    /// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
-    /// free. It reads the scope's items and loans in pages.
-    pub async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>, Error> {
-        let read = |scope, start: &str| {
-            let prefixes = [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX, TWICE_PREFIX]
-                .map(|prefix| format!("{prefix}{start}"));
-            Read { scope, keys: Vec::new(), prefixes: prefixes.into(), after: None }
-        };
-        Stocktaking(self).run(scope, &read, &|item| !touched_only || item.free.len() != item.stock).await
-    }
+/// Reports on all of a scope's items in order of name, or with `touched_only` on those that are not wholly
+/// free. It reads the scope's items and loans in pages.
+pub async fn report_on_scope<S: RowSource>(
+    source: &S,
+    scope: Scope,
+    touched_only: bool,
+) -> Result<Vec<ItemReport>, S::Error> {
+    let read = |scope, start: &str| {
+        let prefixes =
+            [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX, TWICE_PREFIX].map(|prefix| format!("{prefix}{start}"));
+        Read { scope, keys: Vec::new(), prefixes: prefixes.into(), after: None }
+    };
+    Stocktaking(source).run(scope, &read, &|item| !touched_only || item.free.len() != item.stock).await
 }
 
 /// Reports on those of a few items that exist, in order of name. It reads no closed loans, so its cost does not grow

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use seamline_core::{Bytes, Row, Scope, key};
+use crate::{Bytes, Row, Scope, key};
 
 /// One row and where it lives.
 #[derive(Debug, Clone, PartialEq, Eq)]

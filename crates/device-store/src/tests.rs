@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use seamline_core::{RunId, codec};
+use seamline_core::RunId;
 use tempfile::TempDir;
 
 use super::witness::Testimony;
@@ -36,7 +36,7 @@ fn journal_paths(directory: &Path) -> [PathBuf; 2] {
 }
 
 fn witness(run: u64, groups: u64) -> Witness {
-    codec::decode(&codec::encode(&(RunId(run as _), groups))).unwrap()
+    Witness { run: RunId(run as _), groups }
 }
 
 impl Bench {
@@ -54,7 +54,7 @@ impl Bench {
 
     /// A copy of the files as they are, with no closing.
     fn copy(&mut self) -> TempDir {
-        self.store.finish_filing().unwrap();
+        self.store.finish_flush().unwrap();
         let copy = tempfile::tempdir().unwrap();
         for file in fs::read_dir(self.directory.path()).unwrap().map(Result::unwrap) {
             fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
@@ -225,7 +225,7 @@ fn an_old_copy_takes_no_record_from_beyond_a_gap() {
     assert_eq!((found, bench.records().len()), (Some(witness(1, 1)), 1));
 }
 
-/// The log has only the pages that the last filing changed. Over an older database, it would make that look current.
+/// The log has only the pages that the last flush changed. Over an older database, it would make that look current.
 #[test]
 fn a_restored_database_takes_nothing_from_the_log_of_the_one_that_it_replaces() {
     let close = |Bench { directory, .. }| directory;
@@ -244,7 +244,7 @@ fn a_restored_database_takes_nothing_from_the_log_of_the_one_that_it_replaces() 
 }
 
 #[test]
-fn a_filing_that_has_reached_only_the_log_is_kept() {
+fn a_flush_that_has_reached_only_the_log_is_kept() {
     let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
     put(&mut bench, 0);
     let killed = bench.copy();
@@ -311,7 +311,7 @@ fn after_a_power_cut_a_hole_is_damage_only_if_it_was_saved() {
 }
 
 /// A closed device of many blocks, its database's bytes, and its records.
-fn filed() -> (TempDir, Vec<u8>, Vec<Record>) {
+fn flushed() -> (TempDir, Vec<u8>, Vec<Record>) {
     let (mut bench, _) = Bench::open(tempfile::tempdir().unwrap());
     let changes = (0..40).map(|key| (vec![key], Some(noise(key, 10)))).collect();
     bench.store.write(&WriteBatch { changes }).unwrap();
@@ -323,7 +323,7 @@ fn filed() -> (TempDir, Vec<u8>, Vec<Record>) {
 
 #[test]
 fn damage_anywhere_in_the_database_never_reads_as_other_records() {
-    let (directory, intact, records) = filed();
+    let (directory, intact, records) = flushed();
     let path = directory.path().join(DATABASE_NAME);
     let is_in_use = |at: &usize| intact[at.saturating_sub(2)..=*at].iter().any(|byte| *byte != 0);
     for at in (0..intact.len()).filter(is_in_use) {
@@ -339,14 +339,17 @@ fn damage_anywhere_in_the_database_never_reads_as_other_records() {
 
 fn salvage_as_it_is(directory: &Path) -> Option<PathBuf> {
     let keep_all = |records: Vec<Record>| {
-        Ok((WriteBatch { changes: records.into_iter().map(|(key, value)| (key, Some(value))).collect() }, ()))
+        Ok::<_, Error>((
+            WriteBatch { changes: records.into_iter().map(|(key, value)| (key, Some(value))).collect() },
+            (),
+        ))
     };
     salvage(directory, &directory.join("witness"), keep_all).unwrap().map(|(kept, ())| kept)
 }
 
 #[test]
 fn a_salvage_needs_neither_the_header_nor_the_index_and_keeps_the_damaged_file() {
-    let (directory, intact, records) = filed();
+    let (directory, intact, records) = flushed();
     assert_eq!(salvage_as_it_is(directory.path()), None);
     // Its pages are the header, the blocks, their index, and its place in the journal.
     for page in [0, 2, 3] {

@@ -1,7 +1,7 @@
 //! The SQLite database: every record, in [blocks](super::block) that cover all keys, as of some point in the journal.
 //!
 //! SQLite lays a log over whatever file has the database's name. If a backup has taken that name since a kill, the
-//! result is old rows at a current point in the journal, which the witness would vouch for. So each filing draws a
+//! result is old rows at a current point in the journal, which the witness would vouch for. So each flush draws a
 //! *tag* for the file's header and records the one before. A log is kept only if the file has one of the two.
 
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ const FORMAT_OFFSET: u64 = 60;
 /// Where a file's header has SQLite's `application_id`, which serves as the tag.
 const TAG_OFFSET: u64 = 68;
 
-/// The log is copied into the database after each filing, and then reused. The cache is small because the operating
+/// The log is copied into the database after each flush, and then reused. The cache is small because the operating
 /// system has the same pages. On Apple's systems only a full sync outlasts a power cut.
 const SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
@@ -97,7 +97,7 @@ impl Database {
         Ok(transaction.commit()?)
     }
 
-    /// Whether what SQLite shows is the file with this tag, or the next filing after it.
+    /// Whether what SQLite shows is the file with this tag, or the next flush after it.
     fn follows(&self, tag: i32) -> Result<bool, StorageError> {
         let select = "SELECT ? IN (previous_tag, application_id) FROM journal, pragma_application_id";
         Ok(self.0.query_row(select, [tag], |row| row.get(0))?)
@@ -118,8 +118,8 @@ impl Database {
     }
 
     /// Makes the changes of the records before `next`, all or none, and syncs.
-    pub fn file(&mut self, changes: &Changes, next: u64) -> Result<(), StorageError> {
-        // The file must never be two filings behind its log.
+    pub fn flush(&mut self, changes: &Changes, next: u64) -> Result<(), StorageError> {
+        // The file must never be two flushes behind its log.
         if self.0.query_row("PRAGMA wal_checkpoint(FULL)", [], |is_busy| is_busy.get(0))? {
             return Err(StorageError::Failed("another program is reading the database".into()));
         }
@@ -131,7 +131,7 @@ impl Database {
         Ok(transaction.commit()?)
     }
 
-    /// Keeps one snapshot open, or lets it go. With one, a read takes no file locks, but nothing may be filed.
+    /// Keeps one snapshot open, or lets it go. With one, a read takes no file locks, but nothing may be flushed.
     pub fn hold_snapshot(&self, is_held: bool) -> Result<(), StorageError> {
         if is_held == self.0.is_autocommit() {
             self.0.execute_batch(if is_held { "BEGIN" } else { "ROLLBACK" })?;

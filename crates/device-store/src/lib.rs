@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `journal` | the latest batches, whole and in order | for an edit that uses no right |
 //! | `witness` | the witness, and a copy of the journal's unsynced end | for an edit that does |
-//! | `database` | all earlier batches, filed by key in compressed `block`s | in the background, every few megabytes |
+//! | `database` | all earlier batches, sorted by key in compressed `block`s | in the background, every few megabytes |
 //!
 //! So saving anything takes one sync, of about one page. `store` reads through all three as one ordered map.
 //!
@@ -14,6 +14,7 @@ mod block;
 mod database;
 mod journal;
 mod salvage;
+mod storage;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -22,24 +23,48 @@ mod witness;
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-pub(super) use salvage::salvage;
-pub(super) use store::Store;
+pub use salvage::salvage;
+pub use storage::{Record, Storage, StorageError, WriteBatch};
+pub use store::Store;
+pub use witness::Witness;
 
 use self::database::Database;
 use self::store::DATABASE_NAME;
 use self::witness::WitnessFile;
-use crate::{Error, StorageError, SyncFailure, Witness};
 
 /// Makes a [`Store`]'s writes durable, from any thread, and keeps others out of its directory while it lives.
-pub(super) struct Disk {
+pub struct Disk {
     journal: Arc<journal::Files>,
     witness: Mutex<WitnessFile>,
     /// Whether the witness file was a copy, when it was opened.
     pub has_copied_witness: bool,
     _lock: Lock,
+}
+
+/// Why a device's files could not be opened.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is its variant's documentation")]
+pub enum Error {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("{} is already open", .0.display())]
+    InUse(PathBuf),
+    #[error("the files have format {found}, and this release reads only format {supported}")]
+    UnknownFormat { found: u32, supported: u32 },
+    #[error("{} has no database", .0.display())]
+    Missing(PathBuf),
+}
+
+/// Why a sync was not completed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SyncFailure {
+    /// Nobody knows what is on the disk now, and a second try could claim success falsely. The replica stops.
+    Database(String),
+    /// The witness is always written whole, so the replica tries again. Nothing is saved meanwhile.
+    Witness(String),
 }
 
 /// Keeps others out of a device's directory.

@@ -1,15 +1,14 @@
-//! Detached reads, as all that a report needs of a device. A console has no device, and reads from servers instead.
+//! Where a report gets its rows: a device makes detached reads, and the console asks servers.
 
+use seamline_core::Entry;
 use seamline_core::protocol::Read;
-
-use crate::Entry;
 
 /// Whatever can read the rows of any scope, a page at a time.
 pub trait RowSource: Sync {
     /// Why a read has no answer.
     type Error: Send;
 
-    /// See [`crate::Device::fetch_page`].
+    /// One page, all from one cut. If there may be more, also the next page's [`Read::after`].
     fn fetch_page(
         &self,
         read: &Read,
