@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use seamline_core::{InvalidGroup, Shape, codec};
-use seamline_device::{Device, Dot, Identity, Outcome, Pending, Refused, Spends, Transaction, View};
+use seamline_device::{Bar, Device, Dot, Identity, Outcome, Pending, Refused, Spends, Transaction, View};
 
 use crate::books::row::{self, Nested};
 use crate::books::write::{Exchange, Writer, stamp, write_note};
@@ -256,6 +256,9 @@ impl Till {
         gate: &GateList,
         lines: &[Line<Purchase>],
     ) -> Result<Vec<Code>, Error> {
+        if let Some(revoked @ Bar::Revoked) = self.device.status()?.barred {
+            return Err(seamline_device::Error::Barred(revoked).into());
+        }
         // The view shows a group before it is saved. With no edits, this waits for all that it shows.
         self.device.transact(|_| Ok::<_, Error>(())).await?;
         code::sign(&self.device, sale, gate, lines)

@@ -22,6 +22,8 @@ pub enum Rule {
     Alarm,
     #[error("a sale has one outcome, and it is final")]
     OneOutcome,
+    #[error("a device that knows that it is revoked confirms no sale")]
+    RevokedStops,
     #[error("only what was sold is refused as sold")]
     TrueRefusal,
     #[error("every unit is free, held or sold")]

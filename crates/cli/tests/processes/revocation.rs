@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Bar, Goodbye, Read, RequestId, ToServer};
 use seamline_device::{Device, Error, Options};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -107,6 +107,41 @@ async fn quarantined_groups_outlast_a_crash_and_are_accepted_once_each_in_order(
 }
 
 #[tokio::test]
+async fn a_device_that_knows_it_is_revoked_confirms_and_signs_nothing_even_offline_after_a_restart() {
+    let cluster = Cluster::start(3).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    for (name, is_discarded) in [("found", false), ("stolen", true)] {
+        let mut till = Staff::join(&cluster, name, north()).await;
+        let (sold, held) = if is_discarded { ("2A", "2B") } else { ("1A", "1B") };
+        till.sell(sold, &[line(sold, 100)]).await;
+        till.hold(held).await;
+        till.sync().await;
+        till.go_offline(&cluster).await;
+        cluster.order(&format!("revoke {name}")).await;
+        if is_discarded {
+            cluster.order(&format!("discard {name}")).await;
+        }
+        cluster.let_name_reach(name, &[1, 2, 3]);
+        till.until(json!({ "op": "status" }), json!({ "barred": "revoked" })).await;
+        cluster.let_name_reach(name, &[]);
+        // An edit with no stock limit is never refused, and saving it saves what came before.
+        till.ask(json!({ "op": "commit", "edits": [{ "add": "taps", "amount": 1 }] })).await;
+
+        let mut till = till.restart(&cluster, || ()).await;
+        let sell = |line| json!({ "op": "sell", "sale": sale(held), "lines": [line], "pending": true });
+        let beer = json!({ "item": "beer", "price": 6, "unlimited": true });
+        for request in [sell(line(held, 100)), sell(beer), json!({ "op": "codes", "sale": sale(sold) })] {
+            assert_eq!(till.error(request).await, "rejected");
+        }
+        if !is_discarded {
+            cluster.order("reinstate found").await;
+            till.go_online(&cluster, &[1, 2, 3]).await;
+            till.sell(held, &[line(held, 100)]).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn nothing_that_is_discarded_frees_a_unit() {
     let cluster = Cluster::start(3).await;
     let (office, stolen) =
@@ -117,9 +152,11 @@ async fn nothing_that_is_discarded_frees_a_unit() {
     in_time("a cut", office.sync()).await.unwrap();
     let before = office.item_report(north(), "shirt").await.unwrap();
 
+    cluster.let_reach(&stolen, &[]);
     cluster.order("revoke stolen").await;
-    until_barred(&stolen, Some(Bar::Revoked)).await;
     let spend = sell_held_shirt(&stolen, north()).await.value;
+    cluster.let_reach(&stolen, &[1, 2, 3]);
+    until_barred(&stolen, Some(Bar::Revoked)).await;
     let refund = stolen.transact(|tx| {
         tx.refund(&spend);
         Ok::<_, Error>(())

@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use rand::Rng;
-use seamline_core::protocol::{Read, ReadError, RequestId, ToServer};
+use seamline_core::protocol::{Bar, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{
-    Dot, Edit, HolderId, Identity, Moment, Permit, Scope, Shape, Topology, WriterId, codec, invariant,
+    Dot, Edit, HolderId, Identity, Moment, Permit, Scope, Shape, Topology, WriterId, codec, fail_point,
+    invariant,
 };
 
 use super::status::waiting_for;
@@ -73,6 +74,18 @@ impl<S: Storage> Replica<S> {
         self.io.check_running()
     }
 
+    /// Why the device may only deliver its outbox, if it knows of a reason. A revocation is known after a restart too.
+    pub fn bar(&self) -> Option<Bar> {
+        let is_revoked = self.topology.revoked.contains(&self.identity.device);
+        is_revoked.then_some(Bar::Revoked).or(self.uplink.bar())
+    }
+
+    /// An operator may discard whatever a revoked device sells, so it must tell no customer that a sale is final.
+    fn check_may_confirm(&self) -> Result<(), Error> {
+        let is_revoked = self.bar() == Some(Bar::Revoked) && !fail_point!("revoked-device-confirms");
+        if is_revoked { Err(Error::Barred(Bar::Revoked)) } else { Ok(()) }
+    }
+
     /// Whether the device has no server, and is not just changing to another.
     pub fn is_offline(&self, now: Moment) -> bool {
         self.uplink.is_offline(now)
@@ -96,7 +109,7 @@ impl<S: Storage> Replica<S> {
             pending: self.wallet.pending_count(),
             last_error: self.io.last_error(),
             restored: self.restores.is_restored_copy(),
-            barred: self.uplink.bar(),
+            barred: self.bar(),
         }
     }
 
@@ -289,6 +302,7 @@ impl<S: Storage> Replica<S> {
     pub fn reserve(&mut self, now: Moment, needs: &[Need], wait: Duration) -> Result<BasketId, Error> {
         Need::check_all(needs, &self.topology)?;
         self.io.check_running()?;
+        self.check_may_confirm()?;
         self.wallet.reserve(now, &self.uplink, needs, wait)
     }
 
@@ -313,7 +327,9 @@ impl<S: Storage> Replica<S> {
         basket: BasketId,
         transaction: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
-        let committed = if let Some(Ok(spends)) = self.wallet.decision(basket) {
+        let committed = if let Err(revoked) = self.check_may_confirm() {
+            Err(revoked.into())
+        } else if let Some(Ok(spends)) = self.wallet.decision(basket) {
             let spending = self.wallet.spend_edits(&spends);
             self.draft(|draft| transaction(draft, spends)).and_then(|mut draft| {
                 draft.edits.extend(spending);
@@ -401,6 +417,7 @@ impl<S: Storage> Replica<S> {
         now: Moment,
         transaction: impl FnOnce(&mut Transaction<'_>, &Pending, Result<Spends, Refused>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
+        self.check_may_confirm()?;
         let settlement = self.wallet.next_settlement(self.io.storage())?;
         let draft = self.draft(|draft| {
             settlement.write_row(draft, self.identity.home);

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use seamline_core::protocol::{Cut, Hello, ToDevice};
+use seamline_core::protocol::{Cut, Goodbye, Hello, ToDevice};
 use seamline_core::{Bytes, Identity, LifeId, Moment, RunId, Topology, fail_point};
 
 pub use calls::Committed;
@@ -283,6 +283,12 @@ impl<S: Storage> Replica<S> {
             }
             ToDevice::Goodbye(goodbye) => {
                 self.uplink.note_goodbye(&goodbye);
+                // No server will send it another topology, and it must still know after a restart.
+                if goodbye == Goodbye::Discarded && self.topology.revoked.insert(self.identity.device) {
+                    let mut batch = WriteBatch::default();
+                    batch.put(Table::Topology.key(), &self.topology);
+                    self.io.save(&batch)?;
+                }
                 self.leave(now, goodbye);
             }
         }

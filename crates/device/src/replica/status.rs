@@ -31,7 +31,8 @@ pub struct Status {
     pub last_error: Option<String>,
     /// Whether this run found the database to be a restored copy, and so gave up the rights in it.
     pub restored: bool,
-    /// Set if a server has said in this run that the device is revoked or expired, and none has welcomed it since.
+    /// Set while the device knows that it is revoked, and then it confirms no sale. Or if a server has said in this run that
+    /// its certificate has expired, and none has welcomed it since.
     pub barred: Option<Bar>,
 }
 

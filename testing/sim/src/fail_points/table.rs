@@ -64,6 +64,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("upload-before-causes", General, &[Causality, Exactness]),
     // A device drops the shapes that a new role forbids as soon as it hears of that role.
     Guard::scene("forbidden-shape-announced", devices::a_device_announces_no_shape_that_its_new_role_forbids, &[Soundness]),
+    // A device that knows that it is revoked confirms no sale.
+    Guard::seeds("revoked-device-confirms", Access, &[RevokedStops]),
     // A device is never sent a cut that lacks its position.
     Guard::seeds("cut-behind-device", General, &[Causality, Exactness]),
     // A new shape gets all its rows, not just those changed since the device's last cut.

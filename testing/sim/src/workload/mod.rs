@@ -247,7 +247,10 @@ impl App<'_> {
                 self.coverage.note("access: the library refused a call");
                 Ok(None)
             }
-            Err(Error::Barred(_)) if self.run.replica.status(self.now).barred.is_some() => Ok(None),
+            Err(Error::Barred(_)) if self.run.replica.status(self.now).barred.is_some() => {
+                self.coverage.note("access: a barred device refused a call");
+                Ok(None)
+            }
             Err(Error::Busy) if self.run.is_waiting() => Ok(None),
             Err(error) => Err(Rule::NeverRefused.broken(error.to_string())),
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::Bytes;
 use seamline_core::rights::{Refusal, Right, Spend, StockChange, Supply, Want};
-use seamline_device::{BasketId, Committed, Error, Expect, Forecast, Need, Pending, Spends};
+use seamline_device::{Bar, BasketId, Committed, Error, Expect, Forecast, Need, Pending, Spends};
 
 use super::edits::carry_out;
 use super::{App, Request};
@@ -223,7 +223,11 @@ impl App<'_> {
         needs: &[Need],
         spends: Spends,
     ) -> Verdict {
-        let is_offline = self.run.replica.is_offline(self.now);
+        let replica = &self.run.replica;
+        let is_revoked = replica.topology().revoked.contains(&replica.identity().device)
+            || replica.status(self.now).barred == Some(Bar::Revoked);
+        Rule::RevokedStops.require(!is_revoked, || format!("{:?} is a sale", committed.dot))?;
+        let is_offline = replica.is_offline(self.now);
         self.coverage.note(if is_offline { "sale: made offline" } else { "sale: made online" });
         self.coverage
             .add("sale: across two seams", u64::from(needs.iter().any(|need| need.scope != needs[0].scope)));
