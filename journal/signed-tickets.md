@@ -49,6 +49,11 @@ A version byte would have cost every row one, and tags one for each field.
 On the sale that [was measured before](ticket-stamps.md#names), the ledger's value went from 21 bytes to 18, the stock's from 23 to 22, and the gate list's stayed at 16. The order's was not compared, since the customer differed: it drops at least its last byte.
 The keys are as they were, and are over half of the 248. They could shrink only by a shorter stamp, which would collide sooner.
 
+## Moving a device
+
+Changing the home in a certificate would mean moving a bookmark, rights and an outbox between two sets of hosts, for something that happens once a week in the lorry. So a device empties itself and enrols as a new one.
+It reuses its key, so that nothing has to be saved before the token is spent, and one rename replaces its database.
+
 ## What judges it
 
 The checker's rules took the new cases in, and `workloads/gates.toml` drives them under faults. The simulator does not run the ticket layer, whose stamps and clocks are not seeded. It judges only that a device which knows that it is revoked confirms nothing.

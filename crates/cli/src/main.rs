@@ -9,6 +9,7 @@ mod export;
 mod gateway;
 mod import;
 mod init;
+mod moving;
 mod open_files;
 mod password;
 mod release_frozen;
@@ -62,6 +63,8 @@ enum Command {
     Device(device::Arguments),
     /// Upload what can still be read of a damaged device, and make it usable again
     Salvage(salvage::Arguments),
+    /// Sync a device, and make it the one that a token for another site is for
+    Move(moving::Arguments),
     /// Serve HTTP and JSON to a web shop or a back office
     Gateway(gateway::Arguments),
     /// Write one cut of a scope as CSV or JSON lines
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         Command::ReleaseFrozen(arguments) => release_frozen::run(&arguments),
         Command::Token(arguments) => token::run(&arguments),
         Command::Device(arguments) => device::run(arguments),
+        Command::Move(arguments) => moving::run(arguments),
         Command::Salvage(arguments) => salvage::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Export(arguments) => export::run(arguments),

@@ -17,7 +17,7 @@ use super::database::{self, Changes, Database, END_KEY};
 use super::journal::{self, Found};
 use super::store::{DATABASE_NAME, take_in};
 use super::witness::WitnessFile;
-use super::{Lock, Store, create_private_directory, failed, open_private, sync_directory_of};
+use super::{Disk, Lock, Store, create_private_directory, failed, open_private, sync_directory_of};
 use crate::{Error, Record, Storage, StorageError, WriteBatch};
 
 const LOG_NAME: &str = "device.db-wal";
@@ -57,15 +57,34 @@ pub fn salvage<T, E: From<Error> + From<StorageError>>(
     drop(Database::open(&new.join(DATABASE_NAME))?);
     replace_first_page(&copy.join(DATABASE_NAME), &new.join(DATABASE_NAME)).map_err(in_directory)?;
     let (batch, outcome) = rebuild(readable_records(&copy, &witnessed)?)?;
-    let changes =
-        batch.changes.into_iter().map(|(key, value)| (key.into(), value.map(Bytes::from))).collect();
-    Database::open(&new.join(DATABASE_NAME))?.flush(&changes, rand::random())?;
+    fill(&new, batch)?;
 
     let mut folders = (1..).map(|number| directory.join(format!("damaged-{number}")));
     let kept = folders.find(|folder| !folder.exists()).expect("the numbers never end");
     copy_files(directory, &kept).and_then(|()| install(&new, directory)).map_err(in_directory)?;
     fs::remove_dir_all(&scratch).ok();
     Ok(Some((kept, outcome)))
+}
+
+impl Disk {
+    /// Replaces all of a healthy device's records with a batch, in one step, as a salvage does. This keeps no copy.
+    pub fn replace(self, store: Store, directory: &Path, batch: WriteBatch) -> Result<(), Error> {
+        drop(store);
+        let new = directory.join(SCRATCH_NAME);
+        fs::remove_dir_all(&new).ok();
+        create_private_directory(&new).map_err(|error| failed(directory, error))?;
+        fill(&new, batch)?;
+        install(&new, directory).map_err(|error| failed(directory, error))?;
+        fs::remove_dir_all(&new).ok();
+        Ok(())
+    }
+}
+
+/// Writes a batch into the database of a scratch directory.
+fn fill(new: &Path, batch: WriteBatch) -> Result<(), Error> {
+    let changes =
+        batch.changes.into_iter().map(|(key, value)| (key.into(), value.map(Bytes::from))).collect();
+    Ok(Database::open(&new.join(DATABASE_NAME))?.flush(&changes, rand::random())?)
 }
 
 /// Fails unless every record can be read.

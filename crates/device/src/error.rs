@@ -63,6 +63,11 @@ pub enum Error {
     KeyLost,
     #[error("{} holds no enrolled device: give a token to enrol one", .0.display())]
     NotEnrolled(PathBuf),
+    #[error(
+        "the device's home is {home}, and the token is for {other}: leave the token out, \
+         or move the device first with `seamline move` or the library's `move_to`"
+    )]
+    OtherHome { home: Scope, other: Scope },
     #[error("could not enrol: {0}")]
     Enrolment(String),
 }

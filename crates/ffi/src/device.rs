@@ -40,11 +40,33 @@ pub async fn raw_open(
     proxy: Option<String>,
 ) -> Result<RawDevice> {
     raw_check_unlocked()?;
+    let options = options(directory, token, witness, proxy)?;
+    Ok(RawDevice { device: Guarded::new(Device::open(options).await?), runtime: Handle::current() })
+}
+
+/// Makes a closed device the one that the token is for, once it has handed back its rights and synced.
+#[uniffi::export(async_runtime = "tokio")]
+pub async fn raw_move_to(
+    directory: String,
+    token: String,
+    witness: Option<String>,
+    proxy: Option<String>,
+) -> Result<()> {
+    raw_check_unlocked()?;
+    Ok(Device::move_to(&options(directory, Some(token), witness, proxy)?).await?)
+}
+
+fn options(
+    directory: String,
+    token: Option<String>,
+    witness: Option<String>,
+    proxy: Option<String>,
+) -> Result<Options> {
     let mut options = Options::new(directory);
     options.token = token.map(|token| parse(token.trim())).transpose()?;
     options.witness = witness.map(Into::into);
     options.proxy = proxy.as_deref().map(parse).transpose()?;
-    Ok(RawDevice { device: Guarded::new(Device::open(options).await?), runtime: Handle::current() })
+    Ok(options)
 }
 
 /// What was made of a damaged device.

@@ -69,7 +69,7 @@ impl From<DeviceError> for SeamlineError {
             E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_)) => Self::Unavailable,
             E::Storage(_) | E::InUse(_) | E::KeyLost | E::UnknownFormat { .. } => Self::Storage,
             E::Stopped(_) => Self::Stopped,
-            E::NotEnrolled(_) | E::Enrolment(_) => Self::Enrolment,
+            E::NotEnrolled(_) | E::OtherHome { .. } | E::Enrolment(_) => Self::Enrolment,
             _ => Self::Rejected,
         };
         variant(error.to_string())

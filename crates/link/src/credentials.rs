@@ -53,6 +53,12 @@ impl Credentials {
         }
     }
 
+    /// The device's key, with which to enrol again.
+    pub fn key(&self) -> Result<DeviceKey, InvalidCredentials> {
+        let key = KeyPair::try_from(self.key.as_slice()).map_err(InvalidCredentials::because)?;
+        Ok(DeviceKey { private: self.key.clone(), public: key.subject_public_key_info() })
+    }
+
     /// The same key with a renewed certificate; none if that is not for the same device and key.
     pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
         let (Caller::Device(old), Caller::Device(new)) =

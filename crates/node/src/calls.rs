@@ -44,6 +44,7 @@ enum Handle {
 enum Call {
     Open(Opening),
     Salvage(Opening),
+    MoveTo(Opening),
     Close {},
 
     Read {},
@@ -91,6 +92,7 @@ impl Calls {
                 let dialogue = Dialogue::start(device, self.output.clone()).await?;
                 self.dialogue.set(dialogue).map(done).map_err(|_| Failure::bad_request("it is open already"))
             }
+            Call::MoveTo(opening) => Ok(Device::move_to(&opening.into_options()?).await.map(done)?),
             Call::Salvage(opening) => {
                 Ok(Device::salvage(&opening.into_options()?).await?.map(salvaged).into())
             }
@@ -107,7 +109,7 @@ impl Calls {
         let lend =
             |transaction: &mut Transaction<'_>| lend_transaction(id, commands, transaction, &Value::Null);
         match call {
-            Call::Open(_) | Call::Salvage(_) => unreachable!("these need no open device"),
+            Call::Open(_) | Call::Salvage(_) | Call::MoveTo(_) => unreachable!("these need no open device"),
             Call::Close {} => Ok(device.close().map(done).await),
 
             Call::Read {} => device.read(|view| lend_view(id, view)).map(done),

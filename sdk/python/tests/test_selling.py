@@ -161,3 +161,10 @@ def test_a_damaged_device_is_salvaged_and_its_pending_sale_abandoned(tmp_path: P
         till.sync(DEADLINE)
     device.sync(DEADLINE)
     device.abandon("north", name).received(DEADLINE)
+
+
+def test_a_device_becomes_the_one_that_a_new_token_is_for(tmp_path: Path, name: str) -> None:
+    Device(tmp_path, token=token("gate")).close()
+    Device.move_to(tmp_path, token("operator"))
+    with Device(tmp_path) as device:
+        device.create_item("north", name, stock=1)

@@ -65,6 +65,15 @@ export class Device<Rows = AnyRows> implements AsyncDisposable {
   }
 
   /**
+   * Makes a closed device the one that the token is for, at another site. Open it afterwards. It needs a network, and
+   * first hands back its rights and syncs. It keeps none of its rows or its own takings.
+   */
+  static async moveTo(directory: string, options: OpenOptions & { token: string }): Promise<void> {
+    const native = new Native();
+    await native.ask({ call: "move_to", directory, ...options }).finally(() => native.close());
+  }
+
+  /**
    * Makes a closed device with damaged files usable again, or resolves to null if nothing is damaged. It keeps the
    * groups that can still be read, and gives up the device's rights. Open it afterwards, and let it sync.
    */

@@ -16,6 +16,7 @@ mod gateway_changes;
 mod harness;
 mod hostile;
 mod identity;
+mod moving;
 mod on_site;
 mod placement;
 mod races;

@@ -8,6 +8,7 @@ mod held;
 mod index;
 mod limited;
 mod live;
+mod moving;
 mod open;
 mod shared;
 mod stock;

@@ -27,7 +27,7 @@ pub struct Options {
     /// restored database, and a directory that was copied to new files, but not a snapshot of the disk that is rolled
     /// back, nor files that are overwritten in place.
     pub witness: Option<PathBuf>,
-    /// Needed, with a network, the first time only. After that it is ignored.
+    /// Needed, with a network, the first time only. After that one for another home is an error: see [`Device::move_to`].
     pub token: Option<Token>,
     /// Carries all its connections.
     pub proxy: Option<Proxy>,
@@ -45,7 +45,7 @@ pub struct Salvage {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Membership {
+pub(super) enum Membership {
     /// Saved before the token is used, since a token works again only with the key that first used it.
     Applying(DeviceKey),
     Enrolled(Enrolled),
@@ -67,7 +67,7 @@ impl Options {
         Self { witness: Some(path.into()), ..self }
     }
 
-    fn witness_path(&self) -> PathBuf {
+    pub(super) fn witness_path(&self) -> PathBuf {
         self.witness.clone().unwrap_or_else(|| self.directory.join("witness"))
     }
 }
@@ -86,11 +86,11 @@ impl Device {
         let Enrolled { credentials, topology } = match storage::load(&store, &Table::Credentials.key())? {
             Some(Membership::Enrolled(enrolled)) => enrolled,
             earlier => {
-                let token = token.ok_or(Error::NotEnrolled(directory))?;
+                let token = token.as_ref().ok_or(Error::NotEnrolled(directory))?;
                 let key =
                     if let Some(Membership::Applying(key)) = earlier { key } else { DeviceKey::generate() };
                 save(&mut store, &disk, &Membership::Applying(key.clone()))?;
-                let enrolled = enrol_patiently(&token, &key, proxy.as_ref()).await?;
+                let enrolled = enrol_patiently(token, &key, proxy.as_ref()).await?;
                 save(&mut store, &disk, &Membership::Enrolled(enrolled.clone()))?;
                 enrolled
             }
@@ -102,6 +102,9 @@ impl Device {
         let notary = Notary::new(&credentials).map_err(|error| damaged(error.to_string()))?;
         let identity =
             credentials.identity().ok_or_else(|| damaged("the certificate is not a device's".into()))?;
+        if let Some(other) = token.map(|token| token.identity().home).filter(|home| *home != identity.home) {
+            return Err(Error::OtherHome { home: identity.home, other });
+        }
 
         let started = Instant::now();
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -135,17 +138,27 @@ impl Device {
     }
 }
 
+impl Membership {
+    pub fn batch(&self) -> WriteBatch {
+        let mut batch = WriteBatch::default();
+        batch.put(Table::Credentials.key(), self);
+        batch.put(Table::SpareCredentials.key(), self);
+        batch
+    }
+}
+
 fn save(store: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
-    let mut batch = WriteBatch::default();
-    batch.put(Table::Credentials.key(), membership);
-    batch.put(Table::SpareCredentials.key(), membership);
-    store.write(&batch)?;
+    store.write(&membership.batch())?;
     disk.sync(None)
         .map_err(|(SyncFailure::Database(error) | SyncFailure::Witness(error))| StorageError::Failed(error))
 }
 
 /// A cluster that is just starting, or changing a seam's leader, cannot enrol anyone for a moment.
-async fn enrol_patiently(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) -> Result<Enrolled, Error> {
+pub(super) async fn enrol_patiently(
+    token: &Token,
+    key: &DeviceKey,
+    proxy: Option<&Proxy>,
+) -> Result<Enrolled, Error> {
     let deadline = Instant::now() + ENROLMENT_TIME;
     let mut pause = ENROLMENT_RETRY_MAX / 16;
     loop {
@@ -158,7 +171,7 @@ async fn enrol_patiently(token: &Token, key: &DeviceKey, proxy: Option<&Proxy>) 
     }
 }
 
-async fn unblocked<T: Send + 'static>(
+pub(super) async fn unblocked<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
     spawn_blocking(work).await.map_err(|error| Error::Stopped(error.to_string()))?

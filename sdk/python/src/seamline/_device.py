@@ -82,6 +82,14 @@ class Device:
         """The scope that every server hosts."""
 
     @staticmethod
+    def move_to(directory: Path, token: str, *, witness: Path | None = None, proxy: str | None = None) -> None:
+        """Makes a closed device the one that the token is for, at another site. Open it afterwards.
+
+        It needs a network, and first hands back its rights and syncs. It keeps none of its rows or its own takings.
+        """
+        wait_for(native.raw_move_to(os.fspath(directory), token, None if witness is None else os.fspath(witness), proxy))
+
+    @staticmethod
     def salvage(directory: Path, *, witness: Path | None = None) -> Salvage | None:
         """Makes a closed device with damaged files usable again, or returns `None` if nothing is damaged.
 

@@ -35,6 +35,14 @@ class Device private constructor(internal val raw: RawDevice) {
             offload { Device(rawOpen(directory.path, token, witness?.path, proxy)) }
 
         /**
+         * Makes a closed device the one that the [token] is for, at another site. Open it afterwards.
+         *
+         * It needs a network, and first hands back its rights and syncs. It keeps none of its rows or its own takings.
+         */
+        suspend fun moveTo(directory: File, token: String, witness: File? = null, proxy: String? = null) =
+            offload { rawMoveTo(directory.path, token, witness?.path, proxy) }
+
+        /**
          * Makes a closed device with damaged files usable again, or returns null if nothing is damaged.
          *
          * It keeps the groups that can still be read, and gives up the device's rights. Open it afterwards, and let it sync.

@@ -63,6 +63,13 @@ class SellingTest : ClusterTest() {
     }
 
     @Test
+    fun `a device becomes the one that a new token is for`() = withDevices { _, _ ->
+        val directory = enrolled()
+        Device.moveTo(directory, token("operator"))
+        Device.open(directory).use { it.createItem("north", name, stock = 1) }
+    }
+
+    @Test
     fun `a customer finds a pending sale before and after it settles`() = withDevices { _, _ ->
         val directory = enrolled { Till(it).watchOrders(name) }
         suspend fun Till.states() = ordersByCustomer("name", name).use { it.find("Ada") }.map { it.state }

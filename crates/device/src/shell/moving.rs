@@ -1,0 +1,74 @@
+//! Moving a device to another site.
+//!
+//! A device's home is in its certificate, and its rights, bookmark and shapes all belong to that home. So nothing is
+//! carried over. It hands everything back, waits until the servers have all that it wrote, and becomes a new device.
+//!
+//! The old files are replaced in one step, and only after the new certificate has come. The token is used with the
+//! device's old key, so a move that was interrupted at any point is finished by asking again.
+
+use std::time::Duration;
+
+use seamline_device_store::Disk;
+use tokio::time::timeout;
+
+use super::open::{Membership, enrol_patiently, unblocked};
+use super::{Device, Options};
+use crate::storage::{self, Table};
+use crate::{Error, Storage, StorageError};
+
+const SYNC_TIME: Duration = Duration::from_secs(60);
+
+impl Device {
+    /// Makes a closed device the one that `options.token` is for, which may have another home or role. Open it afterwards.
+    ///
+    /// It needs the servers of both homes. It first hands back all its rights and syncs, and if that fails it stays as it
+    /// was, less its rights. Afterwards it has none of its rows, shapes or memos. Asking again changes nothing.
+    pub async fn move_to(options: &Options) -> Result<(), Error> {
+        let missing = || Error::InvalidArgument("give a token for the site to move to".into());
+        let token = options.token.as_ref().ok_or_else(missing)?;
+        let old = Self::open(Options { token: None, ..options.clone() }).await?;
+        let has_moved = old.identity() == token.identity();
+        let emptied = if has_moved { Ok(()) } else { old.empty().await };
+        old.close().await;
+        if has_moved || emptied.is_err() {
+            return emptied;
+        }
+
+        let (directory, witness_path) = (options.directory.clone(), options.witness_path());
+        let (store, disk, _) = unblocked(move || Ok(Disk::open(&directory, &witness_path)?)).await?;
+        // Another process may have used the device since it was closed.
+        for table in [Table::Outbox, Table::Pending] {
+            if !store.scan(&table.key()..&table.key_at(u64::MAX, ""), 1)?.is_empty() {
+                return Err(Error::InUse(options.directory.clone()));
+            }
+        }
+        let Some(Membership::Enrolled(old)) = storage::load(&store, &Table::Credentials.key())? else {
+            return Err(Error::NotEnrolled(options.directory.clone()));
+        };
+        let key = old.credentials.key().map_err(|error| StorageError::Damaged(error.to_string()))?;
+        let batch = Membership::Enrolled(enrol_patiently(token, &key, options.proxy.as_ref()).await?).batch();
+        let directory = options.directory.clone();
+        unblocked(move || Ok(disk.replace(store, &directory, batch)?)).await
+    }
+
+    /// Waits until the device holds no right, and has nothing that the servers lack.
+    async fn empty(&self) -> Result<(), Error> {
+        let emptying = async {
+            while self.status()?.pending == 0 {
+                self.end_shift().await?;
+                self.sync().await?;
+                if self.holdings()?.is_empty() {
+                    return Ok(());
+                }
+            }
+            Err(Error::InvalidArgument(
+                "the device has pending sales: open it, and let them settle first".into(),
+            ))
+        };
+        match (timeout(SYNC_TIME, emptying).await, self.status()?.barred) {
+            (_, Some(bar)) => Err(Error::Barred(bar)),
+            (Ok(emptied), None) => emptied,
+            (Err(_), None) => Err(Error::Offline),
+        }
+    }
+}
