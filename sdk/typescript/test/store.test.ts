@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Device, SeamlineError, type Transaction, randomName } from "../src/index.js";
-import { NO_NETWORK, PATIENT, directory, enrol, first } from "./cluster.js";
+import { NO_NETWORK, PATIENT, directory, enrol, first, token } from "./cluster.js";
 
 test("a group reaches another device whole", async () => {
   await using device = await enrol();
@@ -146,4 +146,12 @@ test("an index follows the view", async () => {
   await device.transact((tx) => tx.putBytes("north", `${name}/3`, Uint8Array.of(255)));
   await assert.rejects(byOwner.find("ada"), SyntaxError);
   await assert.rejects(byOwner.find("ada"), SyntaxError);
+});
+
+test("a device becomes the one that a new token is for", async () => {
+  const where = directory();
+  await (await enrol("gate", where)).close();
+  await Device.moveTo(where, { token: token("operator") });
+  await using device = await Device.open(where);
+  await device.createItems("north", [{ item: randomName(), count: 1 }], PATIENT);
 });

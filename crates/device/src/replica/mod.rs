@@ -102,7 +102,7 @@ impl<S: Storage> Replica<S> {
         });
         let epoch = HolderEpoch::resume(stored_epoch, witness, run, LifeId(random.random()));
         let stored_topology: Option<Topology> = storage::load(&storage, &Table::Topology.key())?;
-        let topology = stored_topology.filter(|stored| stored.supersedes(&topology)).unwrap_or(topology);
+        let topology = stored_topology.filter(|stored| !topology.supersedes(stored)).unwrap_or(topology);
         let mut view = ViewState::open(&storage, tidy_step_rows)?;
         let outbox = Outbox::open(&storage, identity.device, run, epoch, (now, unix_time), |group| {
             view.note_group(group)
