@@ -153,5 +153,5 @@ test("a device becomes the one that a new token is for", async () => {
   await (await enrol("gate", where)).close();
   await Device.moveTo(where, { token: token("operator") });
   await using device = await Device.open(where);
-  await device.createItems("north", [{ item: randomName(), count: 1 }], PATIENT);
+  await device.stock.create("north", [{ item: randomName(), count: 1 }], PATIENT);
 });
