@@ -73,8 +73,8 @@ class Driver:
         return saved()
 
     def scan(self, sale, scan):
-        verdict = self.gate.scan(sale, id=scan)
-        return {"verdict": "unknown"} if verdict is None else saved(verdict=verdict.name.lower())
+        scanned = self.gate.scan_sale(sale, id=scan)
+        return {"verdict": "unknown"} if scanned is None else saved(verdict=scanned.verdict.name.lower())
 
     def read(self, prefixes):
         entries = self.device.read(lambda view: [entry for shape in prefixes for entry in view.scan(**shape)])

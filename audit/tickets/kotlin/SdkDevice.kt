@@ -75,7 +75,7 @@ class Driver(val device: Device, val tasks: CoroutineScope) {
             "upgrade" -> return shown(till.upgrade(sale, getJSONObject("to").offer(), getString("line"), wait))
             "refund" -> return till.refund(sale, strings("lines")).let { saved() + ("total" to -it.total) }
             "note" -> return till.note(sale, getString("text"), getString("note")).let { saved() }
-            "scan" -> return gate.scan(sale, getString("scan"))?.let { saved() + ("verdict" to it.name.lowercase()) } ?: mapOf("verdict" to "unknown")
+            "scan" -> return gate.scanSale(sale, id = getString("scan"))?.let { saved() + ("verdict" to it.verdict.name.lowercase()) } ?: mapOf("verdict" to "unknown")
             "read" -> {
                 val rows = device.read { objects("prefixes").flatMap { scan(it.getString("scope"), it.getString("prefix")) } }
                 return mapOf("rows" to rows.map(::shown))
