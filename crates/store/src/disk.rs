@@ -105,4 +105,8 @@ pub trait Store: Snapshot {
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
     /// The map as it is now, unaffected by later changes.
     fn snapshot(&self) -> Box<dyn Snapshot>;
+    /// How many deleted keys its scans have stepped over in all. No visitor sees that work.
+    fn skipped_keys(&self) -> usize {
+        0
+    }
 }

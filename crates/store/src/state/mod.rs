@@ -48,6 +48,9 @@ use crate::frontier::Frontier;
 pub const UNWATCHABLE_PREFIXES: [&str; 5] =
     [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX, NOTICE_PREFIX, orphans::NOTES_PREFIX];
 
+/// Stepping over a deleted key costs about as much as reading this many bytes.
+const SKIPPED_KEY_BYTES: usize = 16;
+
 /// A cut that changes this row of a scope voids what any device was shown of it before. See `keeping::mend`.
 pub const MENDED_KEY: &str = "$mended";
 /// So does a cut that removes this row. See `keeping::doubt`.
@@ -235,6 +238,7 @@ impl State {
             self.meter.count(1, stored.bytes());
             visit(stored)
         };
+        let skipped_bytes = self.measure_skipping();
         let mut outcome = Ok(ControlFlow::Continue(()));
         for (from, to) in ranges.into_iter().filter(|(from, to)| from < to) {
             if outcome == Ok(ControlFlow::Continue(())) {
@@ -245,6 +249,13 @@ impl State {
                 })?;
             }
         }
+        self.meter.count(0, skipped_bytes());
         outcome.map(drop)
+    }
+
+    /// Like [`Meter::start`], for just the part of scans that finds nothing: stepping over keys that were deleted.
+    pub fn measure_skipping(&self) -> impl Fn() -> usize {
+        let before = self.store.skipped_keys();
+        move || (self.store.skipped_keys() - before) * SKIPPED_KEY_BYTES
     }
 }

@@ -3,6 +3,7 @@
 //! Most of what a server writes is soon read and written again: marks, rights, items, loans. Here a key is kept
 //! once however often it changes, and RocksDB later gets only its last value, in key order.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::{Bound, ControlFlow};
@@ -104,6 +105,8 @@ impl Layer {
 pub(super) struct Layered<'a> {
     pub base: &'a dyn Snapshot,
     pub layers: &'a [Arc<Layer>],
+    /// Counts the layers' deletions that scans meet.
+    pub skipped_keys: &'a Cell<usize>,
 }
 
 /// The latest change to a key, if any of the layers has one.
@@ -120,6 +123,7 @@ impl Snapshot for Layered<'_> {
         let Some((top, layers)) = self.layers.split_last() else { return self.base.scan(from, to, visit) };
         let mut changes = top.changes_from(from).take_while(|(key, _)| *key < to).peekable();
         let mut offer = |(key, value): (&[u8], Option<&[u8]>)| {
+            self.skipped_keys.update(|count| count + usize::from(value.is_none()));
             value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
         let mut visit_through = |key: &[u8], value: &[u8]| {
@@ -129,7 +133,7 @@ impl Snapshot for Layered<'_> {
             offer(changes.next_if(|(changed, _)| *changed == key).unwrap_or((key, Some(value))))
         };
         let mut flow = ControlFlow::Continue(());
-        Layered { base: self.base, layers }.scan(from, to, &mut |key, value| {
+        Layered { layers, ..*self }.scan(from, to, &mut |key, value| {
             flow = visit_through(key, value);
             flow
         })?;

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel, Options, ReadOptions, WriteBatch,
-    WriteOptions,
+    BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel, Options, PerfContext, PerfMetric,
+    ReadOptions, WriteBatch, WriteOptions,
 };
 
 use super::layer::Layer;
@@ -21,6 +21,8 @@ const BACKGROUND_THREADS: i32 = 3;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
 const MANIFEST_BYTES_MIN: usize = 16 << 10;
 const INFO_LOG_BYTES_MAX: usize = 4 << 20;
+/// A file is compacted at once if it has so many deleted keys among twice as many. A scan cannot stop among those.
+pub(super) const DELETIONS_MAX: usize = 1 << 16;
 
 pub(super) struct Rocks(Arc<DB>);
 
@@ -90,6 +92,7 @@ fn options() -> Options {
     // With a single writer, each insert starts from the one before, which makes keys that come in order cheap.
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_background_jobs(BACKGROUND_THREADS);
+    options.add_compact_on_deletion_collector_factory(2 * DELETIONS_MAX, DELETIONS_MAX, 0.0);
     options.set_compression_type(DBCompressionType::Lz4);
     // A large file written all at once would hold up the lane log's syncs behind it.
     options.set_bytes_per_sync(1 << 20);
@@ -135,6 +138,11 @@ fn scan(database: &DB, mut options: ReadOptions, from: &[u8], to: &[u8], visit: 
         cursor.next();
     }
     cursor.status().map_err(failed)
+}
+
+/// How many deleted keys this thread's scans have stepped over in all.
+pub(super) fn skipped_keys() -> usize {
+    PerfContext::default().metric(PerfMetric::InternalDeleteSkippedCount) as usize
 }
 
 /// Only what is certain to last counts as damage: a bad checksum, or a file that is gone. RocksDB also reports

@@ -6,13 +6,14 @@
 //!
 //! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one.
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
 use super::layer::{self, Layer, Layered};
-use super::rocks::{Frozen, Rocks};
+use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
 use crate::disk::{DiskError, Result, Snapshot, Store, Visit};
 
@@ -20,6 +21,8 @@ pub struct Database {
     shared: Arc<Shared>,
     /// The last filing that a write started.
     filer: Option<JoinHandle<Result<()>>>,
+    /// Those in the layers. RocksDB counts its own.
+    skipped_keys: Cell<usize>,
 }
 
 struct Shared {
@@ -39,7 +42,7 @@ impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         create_private_directory(path).map_err(failed_at(path))?;
         let shared = Shared { rocks: Rocks::open(path)?, layers: Mutex::default(), filing: Mutex::default() };
-        Ok(Self { shared: Arc::new(shared), filer: None })
+        Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
 
     pub fn syncer(&self) -> Syncer {
@@ -121,6 +124,10 @@ impl Store for Database {
         let layers = self.shared.layers().clone();
         Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
     }
+
+    fn skipped_keys(&self) -> usize {
+        self.skipped_keys.get() + rocks::skipped_keys()
+    }
 }
 
 impl Snapshot for Database {
@@ -131,17 +138,19 @@ impl Snapshot for Database {
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
         let layers = self.shared.layers().clone();
-        Layered { base: &self.shared.rocks, layers: &layers }.scan(from, to, visit)
+        Layered { base: &self.shared.rocks, layers: &layers, skipped_keys: &self.skipped_keys }
+            .scan(from, to, visit)
     }
 }
 
 impl Snapshot for DatabaseSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Layered { base: &self.base, layers: &self.layers }.get(key)
+        layer::latest(&self.layers, key).map_or_else(|| self.base.get(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        Layered { base: &self.base, layers: &self.layers }.scan(from, to, visit)
+        Layered { base: &self.base, layers: &self.layers, skipped_keys: &Cell::default() }
+            .scan(from, to, visit)
     }
 }
 
@@ -164,6 +173,34 @@ mod tests {
             ControlFlow::Continue(())
         })?;
         Ok(keys)
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it waits for a thread of RocksDB's")]
+    fn a_scan_counts_the_deleted_keys_that_it_steps_over_until_many_are_compacted_away() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        let deletions = |count| (0..count).map(|number| (format!("c{number}").into(), None)).collect();
+        let skipped_by_a_scan = |database: &Database| {
+            let before = database.skipped_keys();
+            keys(database).map(|_| database.skipped_keys() - before)
+        };
+        database.write(set("az"))?;
+        database.syncer()()?;
+        database.write(deletions(1000))?;
+        assert_eq!(skipped_by_a_scan(&database)?, 1000);
+        database.syncer()()?;
+        assert_eq!(skipped_by_a_scan(&database)?, 1000);
+
+        database.write(deletions(2 * rocks::DELETIONS_MAX))?;
+        database.syncer()()?;
+        for _ in 0..600 {
+            if skipped_by_a_scan(&database)? == 0 {
+                return Ok(());
+            }
+            thread::sleep(std::time::Duration::from_millis(100));
+        }
+        panic!("the deleted keys are still there");
     }
 
     #[derive(Debug, Clone)]

@@ -57,6 +57,8 @@ pub(crate) struct Cuts {
     listeners: HashMap<WriterId, Vec<SessionId>>,
     schedule: BTreeSet<(Moment, SessionId)>,
     scans: VecDeque<SessionId>,
+    /// What scans have cost beyond their pages, in bytes read, until their devices are charged.
+    pub skipping: Vec<(SessionId, usize)>,
     /// The latest cut as devices of each home know it, made once.
     latest: BTreeMap<Scope, Age>,
     tuning: Tuning,
@@ -71,6 +73,7 @@ impl Cuts {
             listeners: HashMap::default(),
             schedule: BTreeSet::new(),
             scans: VecDeque::new(),
+            skipping: Vec::new(),
             latest: BTreeMap::new(),
             tuning,
         }
@@ -284,7 +287,11 @@ impl Cuts {
             feed.is_scanning = false;
             if feed.has_room() {
                 let (latest, mut left_bytes) = (latest(&mut self.latest, feed.home, context), page_bytes);
+                let state = context.state;
+                let skipped_bytes = state.measure_skipping();
                 feed.scan(&mut self.watches, latest, &mut left_bytes, context)?;
+                self.skipping.push((session, skipped_bytes()));
+                spent_bytes += skipped_bytes();
                 spent_bytes += (page_bytes - left_bytes).max(page_bytes.div_ceil(SHORT_SCANS_PER_PAGE));
                 reschedule(&mut self.schedule, session, feed, context.now);
             }
