@@ -347,6 +347,31 @@ fn a_new_leader_is_sent_all_that_the_old_one_left_unanswered_and_grants_it_once(
 }
 
 #[test]
+fn no_claims_of_one_device_keep_another_waiting_at_its_desk() {
+    let waits_for_a_recall = Want::Count(100);
+    let every_seat = Want::Seats((0..100).map(|number| format!("seat {number}")).collect());
+    let hopeless = Want::Seats(vec!["no such seat".into(); 10]);
+    for want in [waits_for_a_recall, every_seat, hopeless] {
+        let mut fleet = Fleet::with_seats(100, DESKS);
+        fleet.claim(seat(0), true);
+        fleet.run(500);
+        // All are one device's, and come to the desk of the next customer.
+        for number in 0..50 {
+            let ((claimant, claim), now) = (claim_of(7 + 3000 * number, want.clone(), false), fleet.now());
+            let hosted = Some(Hosted { rows: &fleet.rows, mark: fleet.mark });
+            fleet.desks[1].claim(now, fleet.customers.len(), claimant, claim, hosted);
+            fleet.customers.push(Customer { asked_ms: fleet.ms, answer: None });
+        }
+        while fleet.customers.len() % DESKS != 1 {
+            fleet.customers.push(Customer { asked_ms: fleet.ms, answer: None });
+        }
+        fleet.claim(seat(50), false);
+        fleet.run(2 * ONE_WAY_MS + SETTLE_MS + 10);
+        assert_eq!(fleet.told(fleet.customers.len() - 1), Some(Answer::Granted), "{want:?}");
+    }
+}
+
+#[test]
 fn a_rush_for_one_seat_is_not_all_kept_waiting() {
     let mut fleet = Fleet::with_seats(1, DESKS);
     (0..100 * DESKS).for_each(|_| fleet.claim(Want::Count(1), false));

@@ -3,11 +3,11 @@
 //! It judges the claim by the leader's own rule, against what it [believes](super::belief) of the item. A filter can only
 //! refuse or delay. Whatever it gets wrong, no unit is granted that the seam didn't grant.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_core::Moment;
 use seamline_core::rights::{Claim, LastUnits, Refusal, SeatMap, Want};
+use seamline_core::{DeviceId, Moment};
 use seamline_escrow::{Booked, Seatings, Shelf, Verdict, decided_value};
 
 use super::belief::{Belief, Hosted};
@@ -16,6 +16,8 @@ use crate::message::Docket;
 
 /// Customers stop waiting to hear whether an item is sold out when one unit has kept them this long.
 const SETTLE_WAIT: Duration = Duration::from_millis(1000);
+/// More units than this are more than one customer's party.
+const PARTY_UNITS_MAX: usize = 16;
 
 /// What to do with a claim.
 #[derive(Debug, PartialEq, Eq)]
@@ -43,7 +45,10 @@ pub struct Filter {
 pub struct Forwarded {
     claims: usize,
     units: u128,
-    seats: BTreeSet<String>,
+    seats: BTreeMap<String, DeviceId>,
+    /// Each device's part of the units, and the same in order of size.
+    shares: BTreeMap<DeviceId, u128>,
+    by_size: BTreeSet<(u128, DeviceId)>,
 }
 
 impl Filter {
@@ -51,7 +56,7 @@ impl Filter {
     pub fn triage(
         &mut self,
         now: Moment,
-        claim: &Claim,
+        (device, claim): (DeviceId, &Claim),
         hosted: Option<Hosted<'_>>,
         seatings: &mut Seatings,
     ) -> Triage {
@@ -63,7 +68,7 @@ impl Filter {
         if may_check && self.belief.has_ageing_hint(now) {
             return Triage::Forward;
         }
-        let triage = self.judge(now, claim, hosted, seatings);
+        let triage = self.judge(now, (device, claim), hosted, seatings);
         // A claim for no units only stocks up, so there is no customer behind it.
         if claim.want.count() > 0 && matches!(triage, Triage::Refuse(_)) {
             self.crowd.note_refusal(now);
@@ -86,14 +91,19 @@ impl Filter {
     fn judge(
         &mut self,
         now: Moment,
-        claim: &Claim,
+        (device, claim): (DeviceId, &Claim),
         hosted: Option<Hosted<'_>>,
         seatings: &mut Seatings,
     ) -> Triage {
         // The item may have been created just now, so only the leader can say that there is none.
         let Some((item, awaited)) = self.belief.item(hosted) else { return Triage::Forward };
         let supply = item.free.len() + Shelf::recallable(item);
-        let in_turn = self.forwarded.forward_or_park(claim, supply);
+        // A parked claim is judged again at every decision, which a long list of seats makes too dear.
+        let in_turn = if seats(claim).len() > PARTY_UNITS_MAX {
+            Triage::Forward
+        } else {
+            self.forwarded.forward_or_park(device, claim, supply)
+        };
 
         let needs_seating = item.seated && !matches!(claim.want, Want::Count(_));
         let seating = (hosted.filter(|_| needs_seating)).and_then(|cut| {
@@ -135,17 +145,30 @@ impl Filter {
 }
 
 impl Forwarded {
-    pub fn add(&mut self, claim: &Claim) {
+    pub fn add(&mut self, device: DeviceId, claim: &Claim) {
+        let units = u128::from(claim.want.count());
         self.claims += 1;
-        self.units += u128::from(claim.want.count());
-        self.seats.extend(seats(claim).iter().cloned());
+        self.units += units;
+        self.change_share(device, |share| share + units);
+        self.seats.extend(seats(claim).iter().map(|seat| (seat.clone(), device)));
     }
 
-    pub fn remove(&mut self, claim: &Claim) {
+    pub fn remove(&mut self, device: DeviceId, claim: &Claim) {
+        let units = u128::from(claim.want.count());
         self.claims -= 1;
-        self.units -= u128::from(claim.want.count());
+        self.units -= units;
+        self.change_share(device, |share| share - units);
         for seat in seats(claim) {
             self.seats.remove(seat);
+        }
+    }
+
+    fn change_share(&mut self, device: DeviceId, change: impl FnOnce(u128) -> u128) {
+        let old = self.shares.remove(&device).unwrap_or(0);
+        self.by_size.remove(&(old, device));
+        if let new @ 1.. = change(old) {
+            self.shares.insert(device, new);
+            self.by_size.insert((new, device));
         }
     }
 
@@ -154,9 +177,16 @@ impl Forwarded {
     }
 
     /// Forwards a claim only if it is the first, or if `supply` units could meet it along with all those ahead of it.
-    fn forward_or_park(&self, claim: &Claim, supply: u64) -> Triage {
-        let fits = self.units + u128::from(claim.want.count()) <= u128::from(supply);
-        let has_rival = seats(claim).iter().any(|seat| self.seats.contains(seat));
+    ///
+    /// Claims can be made to fail, or to wait, at no cost to their device. So the device that asks for most keeps only
+    /// its own claims back.
+    fn forward_or_park(&self, device: DeviceId, claim: &Claim, supply: u64) -> Triage {
+        let greediest =
+            self.by_size.last().filter(|&&(share, other)| other != device && share > PARTY_UNITS_MAX as u128);
+        let ahead = self.units - greediest.map_or(0, |(share, _)| *share);
+        let fits = ahead + u128::from(claim.want.count()) <= u128::from(supply);
+        let mut rivals = seats(claim).iter().filter_map(|seat| self.seats.get(seat));
+        let has_rival = rivals.any(|rival| greediest.is_none_or(|(_, greedy)| greedy != rival));
         if self.is_empty() || (fits && !has_rival) { Triage::Forward } else { Triage::Park }
     }
 }

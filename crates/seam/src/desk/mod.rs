@@ -129,7 +129,7 @@ impl<Client> Desk<Client> {
         let filter = self.filters.entry(claim.item.clone()).or_default();
         filter.used_at = now;
         let (docket, mut sent_at) = (Docket(self.next_docket), None);
-        match filter.triage(now, &claim, hosted, &mut self.seatings) {
+        match filter.triage(now, (claimant.device, &claim), hosted, &mut self.seatings) {
             Triage::Refuse(refusal) => {
                 return self.replies.push((client, Some(refuse(claimant, &claim, hosted, refusal))));
             }
@@ -138,7 +138,7 @@ impl<Client> Desk<Client> {
                 self.crowded.insert(claim.item.clone());
             }
             Triage::Forward => {
-                filter.forwarded.add(&claim);
+                filter.forwarded.add(claimant.device, &claim);
                 sent_at = Some(now);
             }
         }
@@ -262,12 +262,12 @@ impl<Client> Desk<Client> {
             let triage = if filter.belief.is_sold_through(&item, sequence, hosted) {
                 Triage::Refuse(Refusal::SoldOut)
             } else {
-                filter.triage(now, claim, hosted, &mut self.seatings)
+                filter.triage(now, (claimant.device, claim), hosted, &mut self.seatings)
             };
             match triage {
                 Triage::Park => filter.parked.push_back((docket, sequence)),
                 Triage::Forward => {
-                    filter.forwarded.add(claim);
+                    filter.forwarded.add(claimant.device, claim);
                     pending.sent_at = Some(now);
                     self.unsent.push(docket);
                 }
@@ -330,14 +330,14 @@ impl<Client> Desk<Client> {
     fn release(&mut self, docket: Docket) -> Option<Pending<Client>> {
         let pending = self.pending.remove(&docket)?;
         self.pending_bytes -= PENDING_OVERHEAD_BYTES + codec::encoded_len(&pending.request);
-        if let Request::Claim(Claimant { holder, .. }, claim) = &pending.request {
+        if let Request::Claim(Claimant { device, holder, .. }, claim) = &pending.request {
             let claims = self.claims.entry(*holder).or_default();
             claims.remove(&claim.id);
             if claims.is_empty() {
                 self.claims.remove(holder);
             }
             if pending.sent_at.is_some() {
-                self.filter(&claim.item).forwarded.remove(claim);
+                self.filter(&claim.item).forwarded.remove(*device, claim);
             }
         }
         Some(pending)
