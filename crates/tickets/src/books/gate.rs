@@ -105,7 +105,7 @@ impl Ticket {
 
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
         let basket: Vec<Admission> = page.get(&Slot::Sale)?.unwrap_or_default();
-        let lines = page.lines(basket.into_iter().map(|admission| (admission.count, admission)))?;
+        let lines = page.lines(basket.into_iter().map(|admission| (admission.count, admission)));
         let (listed, scans) = (page.has(&Slot::Sale), replay(&page, &lines));
         let needs_a_line = page.has_endings() || scans.iter().any(|scan| scan.trust.is_none());
         if !listed && lines.is_empty() && needs_a_line {

@@ -97,7 +97,7 @@ impl Account {
                 added,
                 ended,
             };
-        let rows = page.all(Slot::Payment)?.into_iter();
+        let rows = page.readable(Slot::Payment).into_iter();
         let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
         later.sort_by_key(|payment| (payment.clock_ms, payment.group));
         Ok(Self { sale: payment(Slot::Sale, page.head()?), later })

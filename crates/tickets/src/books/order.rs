@@ -123,7 +123,7 @@ impl Order {
             Some(PendingRow { state: PendingState::Confirmed, .. }) | None => {
                 let OrderRow { basket, gate, customer } = page.head()?;
                 let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
-                (State::Confirmed, gate, customer, page.lines(basket)?)
+                (State::Confirmed, gate, customer, page.lines(basket))
             }
         };
         let gate = gate.unwrap_or_else(|| GateList::of(&page.sale));

@@ -71,32 +71,18 @@ impl Page {
         self.slots[slot].dot
     }
 
-    /// The rows of one kind, such as [`Slot::Added`], by id.
-    pub fn all<T: DeserializeOwned>(&self, kind: fn(Name) -> Slot) -> Result<BTreeMap<Name, T>, Broken> {
-        self.each(kind).collect()
-    }
-
-    /// The same for notes and scans, less any that make no sense. Many devices may add those to a sale, and none
-    /// must be able to break it.
+    /// The rows of one kind, such as [`Slot::Added`], by id, less any that make no sense. Other devices may add those
+    /// to a sale, and none must be able to break it.
     pub fn readable<T: DeserializeOwned>(&self, kind: fn(Name) -> Slot) -> BTreeMap<Name, T> {
-        self.each(kind).flatten().collect()
-    }
-
-    fn each<T: DeserializeOwned>(
-        &self,
-        kind: fn(Name) -> Slot,
-    ) -> impl Iterator<Item = Result<(Name, T), Broken>> {
-        self.slots.iter().filter_map(move |(slot, version)| {
+        let rows = self.slots.iter().filter_map(|(slot, version)| {
             let id = slot.id().filter(|&id| kind(id.clone()) == *slot)?;
-            Some(self.decode(&version.value).map(|row| (id.clone(), row)))
-        })
+            Some((id.clone(), self.decode(&version.value).ok()?))
+        });
+        rows.collect()
     }
 
     /// The basket's lines, from the count of units and the detail of each, and then those that upgrades added.
-    pub fn lines<T: DeserializeOwned>(
-        &self,
-        basket: impl Iterator<Item = (u64, T)>,
-    ) -> Result<Vec<Line<T>>, Broken> {
+    pub fn lines<T: DeserializeOwned>(&self, basket: impl Iterator<Item = (u64, T)>) -> Vec<Line<T>> {
         let mut endings = BTreeMap::<_, Ending>::new();
         for (slot, version) in &self.slots {
             if let Some(line) = slot.ended_line() {
@@ -105,14 +91,14 @@ impl Page {
             }
         }
         let mut lines = Line::basket(basket);
-        let added = self.all::<AddedRow<T>>(Slot::Added)?.into_iter();
+        let added = self.readable::<AddedRow<T>>(Slot::Added).into_iter();
         lines.extend(added.map(|(id, row)| Line::new(id, row.places, row.detail)));
         for line in &mut lines {
             if let Some(ending) = endings.get(&line.id) {
                 line.end(ending);
             }
         }
-        Ok(lines)
+        lines
     }
 
     pub fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> Result<T, Broken> {
@@ -140,7 +126,7 @@ mod tests {
 
     use super::*;
     use crate::books::OrderRow;
-    use crate::{Customer, Order, State};
+    use crate::{Account, Customer, Order, State};
 
     fn entry(slot: &str, value: Vec<u8>) -> Entry {
         let (mut row, dot) = (Row::default(), Dot { writer: WriterId([0; 10]), sequence: 1 });
@@ -149,13 +135,16 @@ mod tests {
     }
 
     #[test]
-    fn a_sale_is_read_despite_new_fields_new_rows_and_a_damaged_pending_row() {
+    fn a_sale_is_read_despite_new_fields_new_rows_and_senseless_later_rows() {
         let row = OrderRow { basket: Vec::new(), gate: None, customer: Customer::new() };
         let entries = [
             entry("", codec::encode(&(row, "a later release's field"))),
             entry("gift/1", vec![1, 2, 3]),
             entry("pending", vec![255]),
+            entry("add/aaaaaa0cccccc", vec![127; 3]),
         ];
         assert_eq!(Order::read_all(&entries).next().unwrap().unwrap().state, State::Confirmed);
+        let ledger = [entry("", Vec::new()), entry("pay/aaaaaa0cccccc", vec![127; 3])];
+        assert_eq!(Account::read_all(&ledger).next().unwrap().1.unwrap().later, []);
     }
 }

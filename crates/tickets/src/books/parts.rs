@@ -70,5 +70,5 @@ fn stock_lines(page: Page) -> Result<Vec<Line<Taken>>, Broken> {
     let StockRow { basket, unlimited } = page.head()?;
     let counted =
         |(index, taken): (usize, Taken)| (unlimited.get(&index).copied().unwrap_or(taken.units.len()), taken);
-    page.lines(basket.into_iter().enumerate().map(counted))
+    Ok(page.lines(basket.into_iter().enumerate().map(counted)))
 }
