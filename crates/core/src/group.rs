@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{GROUP_BYTES_MAX, GROUP_DOTS_MAX, GROUP_EDITS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use crate::rights::{REFUND_PREFIX, RIGHT_PREFIX, Return};
+use crate::rights::{Grant, REFUND_PREFIX, RIGHT_PREFIX, Return};
 use crate::{Dot, Scope, Topology, Units, codec, key};
 
 /// Edits, in any scopes, that every replica shows all at once.
@@ -132,7 +132,7 @@ pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<u
         if matches!(&edit.op, Op::Write { value, .. } if value.len() > VALUE_BYTES_MAX) {
             return Err(InvalidGroup::ValueTooLarge(edit.key.clone()));
         }
-        if !device_may_make(edit, edits.get(index + 1), home) {
+        if !device_may_make(edit, edits.get(index + 1), home, topology) {
             return Err(InvalidGroup::Reserved(edit.key.clone()));
         }
     }
@@ -142,12 +142,16 @@ pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<u
     }
 }
 
-fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope) -> bool {
+fn device_may_make(edit: &Edit, next: Option<&Edit>, home: Scope, topology: &Topology) -> bool {
     match &edit.op {
         Op::Spend(_) | Op::HandBack(_) => edit.scope == home && edit.key.starts_with(RIGHT_PREFIX),
-        Op::Write { value, .. } if key::is_system(&edit.key) => {
+        Op::Write { replaces, value } if key::is_system(&edit.key) => {
             codec::decode::<Return>(value).is_ok_and(|returned| {
-                if edit.key.starts_with(REFUND_PREFIX) {
+                let Grant { scope, lender, .. } = returned.grant;
+                // Two devices' returns can share a key, so one that replaced anything could erase the other.
+                if !replaces.is_empty() || edit.scope != lender || !topology.scopes.contains_key(&scope) {
+                    false
+                } else if edit.key.starts_with(REFUND_PREFIX) {
                     returned.refund_key() == edit.key && !returned.closes && returned.sold.is_empty()
                 } else {
                     returned.key() == edit.key && is_holders_word(&returned, next)

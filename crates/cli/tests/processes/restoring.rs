@@ -367,7 +367,9 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_befor
         assert!(reason.contains("cannot have sold"), "{reason}");
     }
     let misdirected = Edit { scope: tour(), ..sell_out(raw.id, north(), "shirt", 1) };
-    let edits = vec![misdirected, sell_out(raw.id, north(), "new", 2), sell_out(raw.id, north(), "old", 3)];
+    let reason = raw.upload(&cluster, 1, vec![misdirected]).await.unwrap_err();
+    assert!(reason.contains("cannot be edited that way"), "{reason}");
+    let edits = vec![sell_out(raw.id, north(), "new", 2), sell_out(raw.id, north(), "old", 3)];
     raw.upload(&cluster, 1, edits).await.unwrap();
     office.until_stock("north", "old", json!({ "sold": 5 })).await;
     office.until_stock("north", "new", json!({ "free": 5 })).await;

@@ -2,8 +2,8 @@
 
 use seamline_core::limits::SCATTER_MAX;
 use seamline_core::protocol::ToServer;
-use seamline_core::rights::{Claim, ClaimId, Return, Right, Want};
-use seamline_core::{Edit, Op, Scope, Units};
+use seamline_core::rights::{Claim, ClaimId, Grant, Return, Right, Want};
+use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId};
 use seamline_device::{Device, Supply};
 
 use crate::harness::*;
@@ -95,4 +95,23 @@ async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made
     refused(4, vec![scattered_sale(&made_up, 1 << 21, 1)], "too many runs").await;
     let several = (1..=5).map(|number| scattered_sale(&format!("{real}{number}"), 0, SCATTER_MAX));
     refused(4, several.collect(), "the rights that one group uses").await;
+}
+
+#[tokio::test]
+async fn a_return_goes_only_to_its_lender_and_replaces_no_other() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let Right { grant, units, .. } = right_to_all(&cluster, &office, &raw, north(), 1).await;
+    let refund = |grant: Grant| Return::new(grant, units.clone(), false).refund_edit();
+    let mut replacing = refund(grant.clone());
+    if let Op::Write { replaces, .. } = &mut replacing.op {
+        replaces.push(Dot { writer: WriterId([1; 10]), sequence: 1 });
+    }
+    let elsewhere = Edit { scope: tour(), ..refund(grant.clone()) };
+    let of_nowhere = refund(Grant { scope: "nowhere".parse().unwrap(), ..grant.clone() });
+    for edit in [replacing, elsewhere, of_nowhere] {
+        let reason = raw.upload(&cluster, 1, vec![edit]).await.unwrap_err();
+        assert!(reason.contains("cannot be edited that way"), "{reason}");
+    }
+    raw.upload(&cluster, 1, vec![refund(grant)]).await.unwrap();
 }

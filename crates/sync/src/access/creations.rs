@@ -6,7 +6,7 @@
 //! | the row has | which is | so the group is |
 //! | --- | --- | --- |
 //! | nothing, or this very group | a sale, or the same one uploaded again | taken |
-//! | an earlier write of the same run | what the library never saves | refused |
+//! | another write of the same run | what the library never saves | refused |
 //! | a write of another run | tampering, or a rolled-back device that settles a pending sale again | taken, with an alarm |
 //!
 //! This only decides what enters a lane. Merging knows nothing of it, so hosts converge whatever each has seen. The
@@ -30,7 +30,7 @@ pub(crate) fn check_creations(
     let mut created_twice = None;
     for Edit { scope, key, .. } in creations.iter().filter(|edit| context.state.hosts(edit.scope)) {
         let versions = context.state.dots(*scope, key, VERSIONS_MAX)?;
-        let is_replaced = |version: &Dot| version.writer == dot.writer && version.sequence < dot.sequence;
+        let is_replaced = |version: &Dot| version.writer == dot.writer && version.sequence != dot.sequence;
         if versions.len() >= VERSIONS_MAX || versions.iter().any(is_replaced) {
             return Ok(Err(Forbidden::Change(identity.role, *scope, key.clone())));
         }
