@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::balance::Balances;
 use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
+use super::scatter::Postponed;
 use super::seating::{Seating, Seatings};
 use super::{Booked, Rows};
 
@@ -34,6 +35,7 @@ pub struct Book {
     written: VecDeque<(u64, Vec<String>)>,
     seatings: Seatings,
     pub(super) loan_counts: LoanCounts,
+    pub(super) postponed: Postponed,
     /// What the last decision had no room to recall.
     pub(super) unfinished_recalls: BTreeMap<String, Recall>,
 }
@@ -50,6 +52,8 @@ pub struct Draft<'a> {
     confirmations: BTreeMap<(Scope, String), Units>,
     pub(super) balances: Balances,
     pub(super) bytes: usize,
+    /// The item for whose sake the return in hand is to be postponed.
+    pub(super) scattered_item: Option<String>,
     grants: u16,
     /// Whether it is to be committed even if it changes nothing.
     is_needed: bool,
@@ -70,6 +74,7 @@ impl Book {
             written,
             seatings,
             loan_counts,
+            postponed: Postponed::new(),
             unfinished_recalls,
         }
     }
@@ -119,6 +124,7 @@ impl Book {
             confirmations,
             balances: Balances::default(),
             bytes: 0,
+            scattered_item: None,
             grants: 0,
             is_needed: false,
             recalls,

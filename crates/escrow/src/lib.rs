@@ -23,6 +23,7 @@ mod recalls;
 mod refunds;
 mod returns;
 mod rows;
+mod scatter;
 mod seating;
 #[cfg(test)]
 mod slice_tests;

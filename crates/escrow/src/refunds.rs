@@ -12,6 +12,7 @@ use seamline_core::rights::{EARLY_REFUND_PREFIX, Return, Right};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::Draft;
+use super::scatter::is_too_scattered;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
@@ -21,10 +22,11 @@ impl Draft<'_> {
             let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
             let units = &refund.units | &kept;
             let (sold, early) = (&units & &row.usage.unwrap_or_default().spent, &units & &left);
-            if early != kept && !fail_point!("early-refund-dropped") {
-                self.keep_early_refund(key, &Return::new(refund.grant.clone(), early, false));
+            self.vouch_for(&Return { units: sold, ..refund.clone() });
+            let can_keep = self.scattered_item.is_none() && !is_too_scattered(&early);
+            if early != kept && can_keep && !fail_point!("early-refund-dropped") {
+                self.keep_early_refund(key, &Return::new(refund.grant, early, false));
             }
-            self.vouch_for(&Return { units: sold, ..refund });
         } else if let Some((loan, is_open)) = self.loan(&refund.grant)
             && !(&refund.units & &loan.out).is_empty()
         {
@@ -54,6 +56,7 @@ impl Draft<'_> {
             self.keep_early_refund(key.to_owned(), &Return { units: Units::default(), ..early });
         } else {
             self.take_refund(early);
+            self.note_if_postponed(key);
         }
     }
 

@@ -16,6 +16,7 @@ use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::claims::{count_in, count_out};
 use super::dealing::{Outlook, withhold};
+use super::scatter::is_too_scattered;
 use super::stock::is_item_name;
 use super::{Booked, Draft};
 
@@ -38,7 +39,8 @@ impl Draft<'_> {
             if self.is_full() && !replaces.is_empty() {
                 break;
             }
-            replaces.push(version.dot);
+            // Reading it is work too, whatever comes of it.
+            self.bytes += version.value.len();
             if key.starts_with(NOTICE_PREFIX) {
                 Notice::decode_in(self.cut, key, &version.value)
                     .into_iter()
@@ -56,8 +58,13 @@ impl Draft<'_> {
                     self.confirm_hand_back(home, &returned.grant, &freed);
                 }
             }
+            if !self.note_if_postponed(key) {
+                replaces.push(version.dot);
+            }
         }
-        self.edit(self.scope(), key.to_owned(), Op::Remove { replaces });
+        if !replaces.is_empty() {
+            self.edit(self.scope(), key.to_owned(), Op::Remove { replaces });
+        }
     }
 
     /// A grant's loan, and whether it is open.
@@ -90,6 +97,13 @@ impl Draft<'_> {
         let out = if fail_point!("return-frees-twice") && !was_open { &returned.units } else { &loan.out };
         let freed = &returned.units & out;
         if freed.is_empty() && !(was_open && returned.closes) {
+            return None;
+        }
+        if !freed.is_empty() && self.must_postpone(name) {
+            return None;
+        }
+        if is_too_scattered(&freed) || is_too_scattered(&(&loan.out - &freed)) {
+            tracing::warn!(grant = ?returned.grant, "a return splits its loan too finely, so its units stay sold");
             return None;
         }
 

@@ -368,6 +368,34 @@ fn a_refund_frees_only_what_was_sold() {
 }
 
 #[test]
+fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
+    const RUNS: u64 = crate::scatter::FREE_RUNS_MAX as u64;
+    let mut seam = Seam::with(Supply::Count(8 * RUNS));
+    seam.claim(1, &claim(1, Want::Count(8 * RUNS)));
+    let Right { grant, units, .. } = seam.right(1);
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units) });
+    let refund = |part: u64| {
+        let units = (2 * part * RUNS..).step_by(2).take(RUNS as usize).collect();
+        Return::new(grant.clone(), units, false).refund_edit()
+    };
+    (0..3).for_each(|part| seam.upload(refund(part)));
+    assert_eq!(seam.item().free.len(), RUNS);
+
+    // The first fits once there is room. The second would leave the loan itself in too many runs.
+    for (till, free) in [(2, RUNS), (3, 0)] {
+        let resumed = seam.decide(|draft| {
+            draft.claim(claimant(till), &claim(1, Want::Count(RUNS)), 0);
+            draft.resume_returns()
+        });
+        assert!(!resumed.is_empty());
+        resumed.iter().for_each(|key| seam.decide(|draft| draft.take_returns(key)));
+        assert_eq!(seam.item().free.len(), free);
+    }
+    assert_eq!(seam.values::<Return>(RETURN_PREFIX), []);
+    seam.audit();
+}
+
+#[test]
 fn a_refund_of_another_homes_sale_is_checked_there_unless_its_loan_is_closed() {
     let mut seam = Seam::with(Supply::Count(2));
     let stranger = Claimant { home: "elsewhere".parse().unwrap(), ..claimant(1) };

@@ -196,6 +196,7 @@ impl Leader {
             let asked = Asked { sender, request, sequence, until: now + RECALL_WAIT };
             requests.decide(now, &mut draft, asked);
         }
+        requests.returns.extend(draft.resume_returns());
         requests.is_anyone_waiting &= requests.has_work();
         for item in draft.recalled_items() {
             requests.wait_for(item, now).ends_at = now + RECALL_WAIT;
