@@ -16,6 +16,7 @@ pub(crate) use cost::Cost;
 use foldhash::HashMap;
 use seamline_cluster::{SessionId, Tuning};
 use seamline_core::protocol::{ToServer, Upload};
+use seamline_core::rights::{StockChange, Supply, Want};
 use seamline_core::{DeviceId, Moment, RunId, WriterId};
 use seamline_store::Surcharge;
 use serde::{Deserialize, Serialize};
@@ -253,16 +254,36 @@ impl Account {
 
 /// A message, and about how much memory it takes.
 fn weighed(message: ToServer) -> (ToServer, usize) {
-    let edits = if let ToServer::Upload(upload) = &message { &upload.groups[..] } else { &[] };
-    let edits_bytes: usize = edits.iter().map(|edits| size_of_val(&edits[..]) / 4).sum();
-    let bytes = Cost::of_message(&message).bytes + edits_bytes;
+    let bytes = Cost::of_message(&message).bytes + lists_bytes(&message) / 4;
     (message, bytes.max(HELD_MESSAGE_BYTES_MIN))
+}
+
+/// What a message's lists take in memory, which can be many times what they took on the wire.
+fn lists_bytes(message: &ToServer) -> usize {
+    let labels_bytes =
+        |want: &Want| if let Want::Seats(labels) = want { size_of_val(&labels[..]) } else { 0 };
+    let change_bytes = |(_, change): &(String, StockChange)| match change {
+        StockChange::Create(Supply::Seats(map)) | StockChange::Add(Supply::Seats(map)) => {
+            (map.0.len() + change.seats()) * size_of::<String>()
+        }
+        _ => change.seats() * size_of::<String>(),
+    };
+    match message {
+        ToServer::Upload(upload) => upload.groups.iter().map(|edits| size_of_val(&edits[..])).sum(),
+        ToServer::Claims(claims) => {
+            size_of_val(&claims[..]) + claims.iter().map(|claim| labels_bytes(&claim.want)).sum::<usize>()
+        }
+        ToServer::Stock(request) => {
+            size_of_val(&request.changes[..]) + request.changes.iter().map(change_bytes).sum::<usize>()
+        }
+        _ => 0,
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use seamline_core::limits::{GROUP_EDITS_MAX, SEATS_MAX, VALUE_BYTES_MAX};
-    use seamline_core::rights::{Claim, ClaimId, Want};
+    use seamline_core::rights::{Claim, ClaimId};
     use seamline_core::{Edit, Op, RunId};
 
     use super::*;
@@ -327,6 +348,15 @@ mod tests {
             Moment::default(),
         );
         assert!(matches!(admitted, Ok(Some(ToServer::Claims(claims))) if claims.len() <= 3));
+    }
+
+    #[test]
+    fn empty_labels_are_held_by_what_they_take_in_memory() {
+        let (scope, want) = ("north".parse().unwrap(), Want::Seats(vec![String::new(); 2_000_000]));
+        let claim = Claim { id: ClaimId(1), scope, item: "arena".into(), want, extra: 0, for_later: false };
+        let mut budgets = Budgets::new(&Tuning::default());
+        budgets.charge(THIEF.1, Cost::of_bytes(64 << 20), Moment::default());
+        assert!(budgets.admit(THIEF, ToServer::Claims(vec![claim]), Moment::default()).is_err());
     }
 
     #[test]
