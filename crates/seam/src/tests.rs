@@ -372,6 +372,17 @@ fn no_claims_of_one_device_keep_another_waiting_at_its_desk() {
 }
 
 #[test]
+fn a_device_gets_no_more_room_at_a_desk_by_claiming_to_be_many_lives() {
+    let mut desk = Desk::new(0);
+    for life in 0..=limits::CLAIMS_MAX {
+        let (claimant, claim) = claim_of(0, Want::Count(1), false);
+        let holder = HolderId::of_life(claimant.device, LifeId(life as u64));
+        desk.claim(Moment::default(), life, Claimant { holder, ..claimant }, claim, None);
+    }
+    assert_eq!(desk.take_replies(), [(limits::CLAIMS_MAX, None)]);
+}
+
+#[test]
 fn a_rush_for_one_seat_is_not_all_kept_waiting() {
     let mut fleet = Fleet::with_seats(1, DESKS);
     (0..100 * DESKS).for_each(|_| fleet.claim(Want::Count(1), false));

@@ -15,7 +15,7 @@ pub(super) use belief::Hosted;
 use seamline_cluster::Epoch;
 use seamline_core::limits::CLAIMS_MAX;
 use seamline_core::rights::{Claim, ClaimId, Loan, Refusal, Want};
-use seamline_core::{HolderId, Moment, ServerId, codec};
+use seamline_core::{DeviceId, HolderId, Moment, ServerId, codec};
 use seamline_escrow::{Claimant, Seatings};
 
 use self::filter::{Filter, Triage};
@@ -44,6 +44,8 @@ pub(super) struct Desk<Client> {
     pending_bytes: usize,
     /// The pending claims, so that a repeat is known for one.
     claims: BTreeMap<HolderId, BTreeMap<ClaimId, Docket>>,
+    /// How many of those each device has, whatever lives it claims to be.
+    claim_counts: BTreeMap<DeviceId, usize>,
     filters: BTreeMap<String, Filter>,
     /// The items that have parked claims.
     crowded: BTreeSet<String>,
@@ -77,6 +79,7 @@ impl<Client> Desk<Client> {
             pending: BTreeMap::new(),
             pending_bytes: 0,
             claims: BTreeMap::new(),
+            claim_counts: BTreeMap::new(),
             filters: BTreeMap::new(),
             crowded: BTreeSet::new(),
             reviewed_mark: None,
@@ -122,7 +125,7 @@ impl<Client> Desk<Client> {
             return;
         }
         if self.pending_bytes >= PENDING_BYTES_MAX
-            || holders_claims.is_some_and(|claims| claims.len() >= CLAIMS_MAX)
+            || self.claim_counts.get(&claimant.device).is_some_and(|&count| count >= CLAIMS_MAX)
         {
             return self.replies.push((client, None));
         }
@@ -143,6 +146,7 @@ impl<Client> Desk<Client> {
             }
         }
         self.claims.entry(claimant.holder).or_default().insert(claim.id, docket);
+        *self.claim_counts.entry(claimant.device).or_default() += 1;
         self.hold(Pending { client, request: Request::Claim(claimant, claim), taken_at: now, sent_at });
     }
 
@@ -335,6 +339,9 @@ impl<Client> Desk<Client> {
             claims.remove(&claim.id);
             if claims.is_empty() {
                 self.claims.remove(holder);
+            }
+            if let Some(count @ 2..) = self.claim_counts.remove(device) {
+                self.claim_counts.insert(*device, count - 1);
             }
             if pending.sent_at.is_some() {
                 self.filter(&claim.item).forwarded.remove(*device, claim);
