@@ -93,3 +93,4 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Checking dependencies](dependencies.md)
 - [Signed tickets, places and takings](signed-tickets.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
+- [What one device could still do](second-attack.md)

@@ -1,8 +1,10 @@
 //! Backing up a cluster while it runs, losing it, and selling on from the backup without selling anything twice.
 
 use std::fs;
+use std::ops::Range;
 use std::time::Duration;
 
+use seamline_core::protocol::{Hello, ToDevice, ToServer, Upload};
 use seamline_core::rights::{ClaimId, Grant, Return};
 use seamline_core::{DeviceId, Edit, HolderId, LifeId, Scope};
 use seamline_device::{Device, Error, Options};
@@ -374,6 +376,23 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_befor
     office.until_stock("north", "old", json!({ "sold": 5 })).await;
     office.until_stock("north", "new", json!({ "free": 5 })).await;
     office.until_stock("tour", "shirt", json!({ "frozen": 10 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_late_group_has_created_cannot_be_rewritten_under_a_lower_number() {
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\ncreate = [\"@home:\"]\n").await;
+    let raw = RawDevice::join_as(&cluster, north(), "clerk").await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    let late = Hello { late_runs: vec![Range { start: 9, end: 10 }], ..hello(vec![RUN]) };
+    let (mut session, _) = raw.greeted_with(&cluster, 1, &late).await;
+    let groups = vec![vec![blind_write(north(), "sale", b"paid".into())]];
+    session.sender.send(&ToServer::Upload(Upload { run: RUN, first: 9, groups })).await.unwrap();
+    session.until(|message| matches!(message, ToDevice::Receipt(_))).await.unwrap();
+    let reason = raw.upload(&cluster, 1, vec![blind_write(north(), "sale", Vec::new())]).await.unwrap_err();
+    assert!(reason.contains("may only create"), "{reason}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -18,7 +18,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 pub use self::cluster::Cluster;
-pub use self::raw::{RawDevice, RawSession, add, blind_write, hello};
+pub use self::raw::{RUN, RawDevice, RawSession, add, blind_write, hello};
 pub use self::shop::{Answer, Events, Gateway, Shop};
 pub use self::staff::{Staff, assert_has, has, line, sale};
 pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up};

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::{Cluster, eventually, in_time};
 
-const RUN: RunId = RunId(1);
+pub const RUN: RunId = RunId(1);
 
 pub struct RawDevice {
     pub id: DeviceId,
