@@ -29,6 +29,8 @@ pub struct HostTimings {
     pub host: usize,
     pub cores: usize,
     pub setup_s: f64,
+    /// From the end of traffic until the last of the final reads was answered.
+    pub closing_s: f64,
     /// How far this host's clock may have been from the first host's, after correction.
     pub clock_uncertainty_s: f64,
     /// What had to be scaled down.
@@ -95,6 +97,8 @@ pub struct Action {
     pub taken: Vec<(ItemIndex, u64)>,
     /// Each unit that it gave back: the sale that had it, its item, and its number.
     pub returned: Vec<ReturnedUnit>,
+    /// The item that its till stopped offering on being told that it had sold out, and when.
+    pub told_sold_out: Option<(ItemIndex, f64)>,
     /// The site whose gates a sale is for, or whose order is refunded, if that is not the device's own.
     pub other_site: Option<SiteIndex>,
 }
@@ -218,6 +222,7 @@ impl Action {
             has_claimed: None,
             taken: Vec::new(),
             returned: Vec::new(),
+            told_sold_out: None,
             other_site: None,
         }
     }

@@ -2,11 +2,12 @@
 //!
 //! Gates print most of the lines, so names are borrowed from the line and never copied.
 
+use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::timings::{ItemUnits, Reason};
-use crate::world::Catalog;
+use crate::world::{Catalog, ItemIndex};
 
 /// An answer or an event.
 #[derive(Deserialize)]
@@ -119,4 +120,28 @@ pub(super) fn items_in<'a>(all: &'a [Units], catalog: &'a Catalog) -> impl Itera
             units.units.iter().filter_map(move |&(first, count)| Some((unseated?, first..first + count))),
         )
     })
+}
+
+/// The one unit of each of some lines. A refund that named none would never be seen to lie idle, so that is an error.
+pub(super) fn unit_of_each(lines: &[Units], catalog: &Catalog) -> Result<Vec<(ItemIndex, u64)>> {
+    let units: Vec<_> = items_in(lines, catalog).map(|(item, units)| (item, units.start)).collect();
+    ensure!(units.len() == lines.len(), "each line must name its one unit of the catalog");
+    Ok(units)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::world::{Line, example_world};
+
+    #[test]
+    fn a_line_that_hides_its_unit_is_an_error() {
+        let catalog = example_world("smoke").catalog;
+        let item = catalog.indices().find(|&item| catalog[item].seat.is_none()).unwrap();
+        let name = catalog.listing(Line::Item(item)).item;
+        let line = |item, units| [Units { line: None, replaces: None, item, units, seats: Vec::new() }];
+        assert_eq!(unit_of_each(&line(&name, vec![(7, 1)]), &catalog).unwrap(), [(item, 7)]);
+        assert!(unit_of_each(&line(&name, Vec::new()), &catalog).is_err());
+        assert!(unit_of_each(&line("other", vec![(7, 1)]), &catalog).is_err());
+    }
 }

@@ -174,6 +174,7 @@ impl Host {
         self.timings.setup_s = self.venue.progress.elapsed_s();
         (self.timings.targets, self.timings.stranded) = self.direct(earliest_start_unix_s).await?;
         self.close().await?;
+        self.timings.closing_s = self.venue.clock.now_s() - self.venue.world.workload.duration_s;
 
         let left_over = self.board.measure_offset(&self.venue.clock).await?;
         self.timings.clock_uncertainty_s = left_over.offset_s.abs() + left_over.uncertainty_s;

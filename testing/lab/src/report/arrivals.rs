@@ -72,7 +72,7 @@ impl Arrivals {
             let mut arrivals = Vec::new();
             let backlog_s =
                 worst(gates.into_iter().map(|gate| at_gate(run, &excuses, gate, actions, &mut arrivals)));
-            arrivals.sort_unstable_by(|one, other| one.tapped_s.total_cmp(&other.tapped_s));
+            sort_by_tap(&mut arrivals);
             (arrivals, backlog_s)
         };
         let (by_site, backlog_s): (_, Vec<_>) = bound_for.par_iter().enumerate().map(at_site).unzip();
@@ -126,24 +126,38 @@ impl Arrivals {
             Figure(self.backlog_visible_s.and_then(|at_s| run.since_backlog_returned(at_s)));
     }
 
-    /// Tap to gate, if each of some requests that were denied had been a sale that never arrived.
-    pub fn served_p99_ms<'a>(&self, run: &Run, denied: impl Iterator<Item = &'a Request<'a>>) -> Option<f64> {
+    /// Adds the figures of tap to gate in which each of some requests that were denied is a sale that never arrived.
+    pub fn add_served<'a>(
+        &self,
+        run: &Run,
+        denied: impl Iterator<Item = &'a Request<'a>>,
+        report: &mut Report,
+    ) {
         let gates: Vec<_> = (0..self.by_site.len()).map(|site| timed_gates(run, site)).collect();
         let windows = run.excused_windows();
-        let mut never_arrived = vec![0; self.by_site.len()];
+        let mut by_site = self.by_site.clone();
         for &Request { till, action, .. } in denied {
             let is_excused = |device| self.is_excused(device, &waiting(action));
-            let is_for_own_gates = action.kind == Kind::Sale && action.other_site.is_none();
-            if is_for_own_gates && !is_excused(till) && !touches(&windows, &waiting(action)) {
+            if action.kind == Kind::Sale && action.other_site.is_none() && !is_excused(till) {
+                let never = Arrival {
+                    tapped_s: action.scheduled_s as f32,
+                    wait_s: f32::INFINITY,
+                    what: What::Sale(action.source),
+                    is_in_window: touches(&windows, &waiting(action)),
+                    has_claimed: None,
+                    longest_leg: Leg::Rights,
+                };
                 let site = run.world.fleet[till].site.0;
-                never_arrived[site] += gates[site].iter().filter(|&&gate| !is_excused(gate)).count();
+                by_site[site].extend(gates[site].iter().filter(|&&gate| !is_excused(gate)).map(|_| never));
             }
         }
-        let at_site = |(arrivals, never_arrived): (&Vec<Arrival>, usize)| {
-            let sales = arrivals.iter().filter(|arrival| !arrival.is_in_window && arrival.is_sale());
-            percentile_ms(waits_s(sales).chain(std::iter::repeat_n(f64::INFINITY, never_arrived)), 0.99)
-        };
-        worst(self.by_site.par_iter().zip(never_arrived).map(at_site).collect::<Vec<_>>())
+        by_site.par_iter_mut().for_each(|arrivals| sort_by_tap(arrivals));
+        let served = Self { by_site, backlog_visible_s: None, excuses: Vec::new() };
+        report.served_p99_ms =
+            Figure(served.at_worst_site(0.99, |arrival| !arrival.is_in_window && arrival.is_sale()));
+        let in_windows =
+            run.fault_windows().into_iter().map(|window| served.worst_span(&window, run.duration_s()));
+        report.note_figure("served_fault_window_p99_ms", worst(in_windows));
     }
 
     /// Whether tap to gate leaves out what a device was doing in a span of time, because of a fault of its own.
@@ -176,6 +190,10 @@ impl Arrivals {
         let at_site = |arrivals: &Vec<Arrival>| worst((0..=steps).map(|step| in_span(arrivals, step)));
         worst(self.by_site.par_iter().map(at_site).collect::<Vec<_>>())
     }
+}
+
+fn sort_by_tap(arrivals: &mut [Arrival]) {
+    arrivals.sort_unstable_by(|one, other| one.tapped_s.total_cmp(&other.tapped_s));
 }
 
 fn timed_gates(run: &Run, site: usize) -> Vec<DeviceIndex> {

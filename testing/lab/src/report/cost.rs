@@ -35,6 +35,7 @@ pub(super) fn add_figures(run: &Run, report: &mut Report) {
     let written = hosts_total(run, |sample| sample.machine_written_bytes, &(0.0..run.duration_s()));
     report.note_figure("disk_written_mb_per_s", written.map(|bytes| bytes / BYTES_PER_MB / run.duration_s()));
     report.note_figure("setup_s", worst(run.hosts.iter().map(|host| Some(host.setup_s))));
+    report.note_figure("closing_s", worst(run.hosts.iter().map(|host| Some(host.closing_s))));
     report.note_figure(
         "clock_uncertainty_ms",
         worst(run.hosts.iter().map(|host| Some(host.clock_uncertainty_s * 1e3))),

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, catch_up, cost, legs, refusals, strain, tills};
+use super::{Arrivals, Run, catch_up, cost, legs, refusals, sold_out, strain, tills};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -36,6 +36,7 @@ pub struct Report {
     pub idle_refusals: Figure,
     pub due_refused: Figure,
     pub passed_over_p99_ms: Figure,
+    pub false_sold_out: usize,
     pub stranded_units: Option<u64>,
     pub leaked_units: Option<u64>,
     pub flash_sold: Figure,
@@ -108,6 +109,7 @@ impl Report {
         self.missed = missed
             .map(|(key, bound)| format!("{key} is {}, expected {bound}", show(&figures[key])))
             .collect();
+        self.missed.extend(sold_out::complaint(self));
         self.missed.extend(strain::complaint(self));
     }
 

@@ -14,6 +14,7 @@ mod page;
 mod reach;
 mod refusals;
 mod run;
+mod sold_out;
 mod stock;
 mod strain;
 mod tills;

@@ -12,7 +12,7 @@ use super::figures::Figure;
 use super::reach::{Counting, Reach};
 use super::run::{GRACE_S, waiting};
 use super::stock::StockHistory;
-use super::{Arrivals, Report, Run, percentile_ms, ratio, share_of, worst};
+use super::{Arrivals, Report, Run, percentile_ms, ratio, share_of, sold_out, worst};
 use crate::timings::{Action, Answer, Reason, Source};
 use crate::workload::Harm;
 use crate::world::{Kind, Line};
@@ -25,6 +25,7 @@ const PASSED_OVER_UNITS_MIN: usize = 100;
 pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let stock = StockHistory::new(run);
     report.note("stranded_units_unknown_to_their_tills", stock.unknown_to_tills);
+    sold_out::add_figures(run, &stock, report);
     let mut requests = replay(run, &stock);
     requests.retain(|request| request.action.kind != Kind::Backlog);
     report.note(
@@ -42,7 +43,7 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
     let denied = requests.iter().filter(|request| request.is_due).filter(|Request { action, .. }| {
         !action.is_confirmed() && reach.had_some(&action.wanted, &waiting(action))
     });
-    report.served_p99_ms = Figure(arrivals.served_p99_ms(run, denied));
+    arrivals.add_served(run, denied, report);
 
     requests.retain(|request| run.is_connected(request.till, request.action));
     report.due_refused = Figure(due_refused(&requests));

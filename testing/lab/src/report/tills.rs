@@ -140,7 +140,7 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
             is_loser(action) == are_losers
                 && run.was_under(id.device, waiting(action), |_| true) == are_under_fault
         });
-        percentile_ms(asked.map(|(_, action)| action.answered_s - action.scheduled_s), 0.99)
+        percentile_ms(asked.map(|(_, action)| decided_s(action) - action.scheduled_s), 0.99)
     };
     let sold = sold_s.len() as f64 / seats().count() as f64;
     let (winners, losers) = (p99_ms(false, false), p99_ms(true, false));
@@ -148,7 +148,11 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
     report.flash_winner_p99_ms.0 = worst([report.flash_winner_p99_ms.0, winners]);
     report.flash_loser_p99_ms.0 = worst([report.flash_loser_p99_ms.0, losers]);
     let sold_out_after_s = sold_out_s - run.world.workload.flashes[number - 1].at_s;
+    let round_trip_s = run.world.workload.network.device_ms / 1e3;
+    let unasked =
+        share_of(requests.iter().map(|(_, action)| action.answered_s - action.issued_s < round_trip_s));
     let own = [
+        ("answered_with_no_server", unasked),
         ("sold", Some(sold)),
         ("sold_out_s", Some(sold_out_after_s)),
         ("winner_p99_ms", winners),
@@ -157,6 +161,11 @@ fn add_flash(run: &Run, number: usize, sections: &[u32], requests: &Actions, rep
         ("loser_under_fault_p99_ms", p99_ms(true, true)),
     ];
     own.into_iter().for_each(|(name, figure)| report.note_figure(&format!("flash_{number}_{name}"), figure));
+}
+
+/// When a flash request had its answer. It may not be left pending, so saying that ends no wait.
+fn decided_s(action: &Action) -> f64 {
+    if action.answer == Answer::Pending { action.confirmed_s } else { action.answered_s }
 }
 
 fn add_backlog(run: &Run, sales: &Actions, report: &mut Report) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde_json::value::RawValue;
 
 use super::{Driver, Purpose};
-use crate::device::output::{Code, Failure, Outcome, Output, Rights, items_in};
+use crate::device::output::{Code, Failure, Outcome, Output, Rights, items_in, unit_of_each};
 use crate::host::Count;
 use crate::timings::{Answer, Holdings, Reason};
 use crate::workload::Cause;
@@ -148,8 +148,8 @@ impl Driver {
                 (&outcome.lines[..], &outcome.ended)
             };
             action.returned =
-                items_in(ended, catalog).map(|(item, units)| (sale, item, units.start)).collect();
-            let taken: Vec<_> = items_in(taken, catalog).map(|(item, units)| (item, units.start)).collect();
+                unit_of_each(ended, catalog)?.into_iter().map(|(item, unit)| (sale, item, unit)).collect();
+            let taken = unit_of_each(taken, catalog)?;
             // A till knows that a seat is gone when it has sold it itself.
             if let Some(shelf) = self.trader.shelf().filter(|_| is_trade) {
                 let seats = taken.iter().filter(|&&(item, _)| catalog[item].seat.is_some());
@@ -162,7 +162,7 @@ impl Driver {
             // A pending sale that is declined names no line. With only one, there is no doubt.
             let index = outcome.index.or((action.wanted.len() == 1).then_some(0));
             if let Some(&line) = index.and_then(|index| action.wanted.get(index)) {
-                self.heed_refusal(line, reason, now_s);
+                self.heed_refusal(number, line, reason, now_s);
             }
         }
         for Code { code } in &outcome.codes {

@@ -44,11 +44,14 @@ impl Driver {
     }
 
     /// Does with a line of an ordinary sale or upgrade what its refusal calls for.
-    pub(super) fn heed_refusal(&mut self, line: Line, reason: Reason, now_s: f64) {
+    pub(super) fn heed_refusal(&mut self, number: u32, line: Line, reason: Reason, now_s: f64) {
         let is_connected = self.is_connected();
         let (Some(shelf), Line::Item(item)) = (self.trader.shelf(), line) else { return };
         match reason {
-            Reason::SoldOut | Reason::SeatTaken => shelf.withdraw(item),
+            Reason::SoldOut | Reason::SeatTaken => {
+                shelf.withdraw(item);
+                self.timings.actions[number as usize].told_sold_out = Some((item, now_s));
+            }
             Reason::NoneNow if is_connected => shelf.take_off(item, now_s),
             _ => {}
         }

@@ -327,3 +327,53 @@ fn a_till_on_a_slow_link_is_timed_apart_in_a_rush_and_left_out_of_live_answers()
     assert_eq!(report.details["flash_1_winner_under_fault_p99_ms"], 600.0);
     assert_eq!(rounded(report.tap_to_answer_p99_ms), Some(600.0));
 }
+
+#[test]
+fn one_false_sold_out_is_a_miss_though_it_ends_the_demand_that_would_have_shown_it() {
+    // The last shirt is sold after the answer, or before it, or may have been by a till that never answered.
+    for (last_tap_s, is_answered, lies) in [(30.0, true, 1), (19.0, true, 0), (19.0, false, 0)] {
+        let mut run = shop(1000);
+        let till = run.till(0, 0);
+        customers(0..999).for_each(|(unit, at_s)| _ = run.sell_shirt(till, at_s, unit, QUICK_S));
+        // A unit that is sold twice is still only one of the thousand.
+        run.refund_shirt(till, 16.0, 0);
+        run.sell_shirt(till, 17.0, 0, QUICK_S);
+        match is_answered {
+            true => _ = run.sell_shirt(till, last_tap_s, 999, QUICK_S),
+            false => run.refuse_shirt(till, last_tap_s).answer = Answer::None,
+        }
+        run.refuse_shirt(till, 20.0).told_sold_out = Some((SHIRT, 20.01));
+        let mut report = run.report();
+        report.compare_with(&Default::default());
+        assert!(report.idle_refusals.0 < Some(0.01));
+        assert_eq!([report.false_sold_out, report.missed.len()], [lies; 2]);
+    }
+}
+
+#[test]
+fn refusing_whatever_a_server_fault_would_slow_down_shows_in_its_window() {
+    let mut run = shop(1000);
+    let kill = Fault { at_s: 10.0, for_s: Some(10.0), harm: Harm::Kill, target: Target::Server, count: 1 };
+    run.world.workload.faults.push(kill);
+    let till = run.till(0, 0);
+    run.sell_shirt(till, 5.0, 0, QUICK_S);
+    run.sell_shirt(till, 11.0, 1, QUICK_S);
+    run.refuse_shirt(till, 12.0);
+    let report = run.report();
+    assert_eq!([report.fault_window_p99_ms, report.served_p99_ms].map(rounded), [Some(50.0); 2]);
+    assert_eq!(report.details["served_fault_window_p99_ms"], f64::MAX);
+}
+
+#[test]
+fn a_flash_request_is_not_answered_by_saying_pending_and_one_that_no_server_saw_is_counted() {
+    let mut run = shop(10);
+    let (till, section) = (run.till(0, 0), run.world.catalog.flash_sections[0][0]);
+    let seat = run.world.catalog.sections[section as usize].seats[0];
+    let request = run.ask(till, Kind::Flash(0), 1.0, Line::AnySeat(section), Some(seat));
+    request.answer = Answer::Pending;
+    request.confirmed_s = 3.0;
+    run.ask(till, Kind::Flash(0), 1.0, Line::AnySeat(section), None).answered_s = 1.5;
+    let report = run.report();
+    assert_eq!(rounded(report.flash_winner_p99_ms), Some(2000.0));
+    assert_eq!(report.details["flash_1_answered_with_no_server"], 0.5);
+}
