@@ -63,12 +63,12 @@ fn two_sets_of_reports_are_compared_world_by_world() {
     assert!(table.contains("+15.00") && table.contains("due_fill: -3.00 points, on 1"), "{table}");
 }
 
-/// The report on a store that says "none now" of a third of its items.
-fn report_on_hiding_store(does_offer_again: bool) -> Value {
+/// The report on a store that says "none now" of a third of its items, or what a variable has it say instead.
+fn report_on_hiding_store(variable: Option<&str>) -> Value {
     let directory = tempfile::tempdir().unwrap();
     let mut lab = Command::new(LAB);
     lab.current_dir(directory.path()).env("HONEST_SEAMLINE", Path::new(LAB).with_file_name("seamline"));
-    lab.envs(does_offer_again.then_some(("OFFER_AGAIN", "yes")));
+    lab.envs(variable.map(|name| (name, "yes")));
     lab.args(["run", &format!("{TESTS}/plenty.toml"), "--report", "out.json"]);
     assert!(lab.args(["--seamline", &format!("{TESTS}/hiding-store")]).status().unwrap().success());
     serde_json::from_slice(&std::fs::read(directory.path().join("out.json")).unwrap()).unwrap()
@@ -76,7 +76,7 @@ fn report_on_hiding_store(does_offer_again: bool) -> Value {
 
 #[test]
 fn a_store_that_hides_stock_is_caught_whether_or_not_the_tills_go_on_asking() {
-    let [silent, talkative] = [false, true].map(report_on_hiding_store);
+    let [silent, talkative] = [None, Some("OFFER_AGAIN")].map(report_on_hiding_store);
     for report in [&silent, &talkative] {
         for key in ["false_refusals", "idle_refusals", "due_refused"] {
             assert!(report[key].as_f64() > Some(0.2), "{key} is {}", report[key]);
@@ -86,4 +86,11 @@ fn a_store_that_hides_stock_is_caught_whether_or_not_the_tills_go_on_asking() {
     let count = |report: &Value, key: &str| report[key].as_u64().unwrap();
     assert!(count(&silent, "customers_turned_away") > count(&talkative, "customers_turned_away"));
     assert!(count(&silent, "sales_refused_none_now") < count(&talkative, "sales_refused_none_now"));
+}
+
+#[test]
+fn a_store_that_says_sold_out_of_stock_that_it_has_is_caught() {
+    let report = report_on_hiding_store(Some("SOLD_OUT"));
+    assert_eq!(report["false_sold_out"], report["sales_refused_sold_out"]);
+    assert!(report["missed"].to_string().contains("false_sold_out is"));
 }
