@@ -15,7 +15,7 @@ pub use self::counters::{Addition, Counter, Counts};
 pub use self::devices::Device;
 pub use self::sales::{
     Change, Changes, Fact, Goods, Item, Name, Names, Place, SaleId, Sales, SiteDay, SoldLine, Units,
-    unit_count, units,
+    unit_count, units, unstamped,
 };
 pub use self::views::{Extent, Look, Shape, Source, View};
 use crate::findings::{Citation, Findings};

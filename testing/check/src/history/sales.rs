@@ -3,8 +3,10 @@
 //! The books only ever gain rows, so any state of any replica is a set of [`Fact`]s, and a later state is a
 //! superset. The one exception is that `Pending` gives way to `Sold` or `Declined`.
 
+use foldhash::quality::FixedState;
 use range_set_blaze::RangeSetBlaze;
 use smallvec::SmallVec;
+use std::hash::BuildHasher;
 use string_interner::symbol::SymbolU32;
 use string_interner::{DefaultStringInterner, Symbol};
 
@@ -38,7 +40,7 @@ impl Names {
 
 /// A name without the stamp that a device adds. A recorder asks for each name once, so that is enough to tell them apart,
 /// and it is all that is known of a request that was never answered.
-fn unstamped(name: &str) -> &str {
+pub fn unstamped(name: &str) -> &str {
     const STAMP_BYTES_MIN: usize = 13;
     name.rsplit_once('~').filter(|(_, stamp)| stamp.len() >= STAMP_BYTES_MIN).map_or(name, |(asked, _)| asked)
 }
@@ -105,6 +107,10 @@ pub struct Sale {
     /// How many lines it was sold with, if that is known. They are named "1", "2" and so on.
     pub first_line_count: Option<u32>,
     pub preloaded: bool,
+    /// A hash of the first whole name that it was given.
+    whole_name: Option<u64>,
+    /// Whether it has had two. They are then two sales to the store, though it was asked for one.
+    pub has_two_stamps: bool,
     pub acts: SmallVec<[ActId; 2]>,
     /// Every version of every line that anyone was told or shown. An honest store gives one version of each.
     pub lines: Vec<SoldLine>,
@@ -161,9 +167,15 @@ impl Sales {
                 place,
                 first_line_count: None,
                 preloaded: false,
+                whole_name: None,
+                has_two_stamps: false,
                 acts: SmallVec::new(),
                 lines: Vec::new(),
             });
+        }
+        if unstamped(name) != name {
+            let (sale, hash) = (&mut self.sales[id.index()], FixedState::default().hash_one(name));
+            sale.has_two_stamps |= *sale.whole_name.get_or_insert(hash) != hash;
         }
         id
     }

@@ -1,12 +1,17 @@
 //! What must hold among the scans of one ticket, in any one read.
 
-use crate::history::{Units, units};
+use crate::history::{Units, units, unstamped};
 use crate::record::traffic::{Gate, Scan};
 
 /// Replays the scans in the order in which they are listed, and says which is the first with a wrong flag.
 pub fn wrong_flags(gate: &Gate) -> Option<String> {
     if gate.scans.iter().any(|scan| scan.places.is_none()) {
-        return wrong_flags_by_sale(gate);
+        let is_of_older_build = unstamped(&gate.sale) == gate.sale;
+        return if is_of_older_build {
+            wrong_flags_by_sale(gate)
+        } else {
+            Some("a scan that lists no places".to_owned())
+        };
     }
     let admitting = || gate.lines.iter().filter(|line| line.admits != Some(false));
     let sold = units(admitting().flat_map(|line| &line.places));
@@ -46,7 +51,7 @@ pub fn wrong_flags(gate: &Gate) -> Option<String> {
     None
 }
 
-/// For builds that admit a whole sale at once.
+/// For builds from before stamps, which admit a whole sale at once.
 fn wrong_flags_by_sale(gate: &Gate) -> Option<String> {
     let is_valid = gate.lines.iter().any(|line| !line.ended && line.admits != Some(false));
     // The documents leave open whether a scan that was turned away as void counts as the first.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::admissions::wrong_flags;
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
-use crate::history::SaleId;
+use crate::history::{SaleId, unstamped};
 use crate::record::DeviceNumber;
 use crate::record::reader::Moment;
 use crate::record::traffic::{BookLine, Gate, Ledger, Order, Parts, Payment};
@@ -45,7 +45,7 @@ impl Judge<'_> {
                 self.require(Rule::WholeGroups, id, sale, missing_half(order, parts));
                 self.require(Rule::ExactlyOnce, id, sale, repeated(&order.lines, |line| &line.line));
                 if let Some(ledger) = ledger {
-                    self.require(Rule::LedgerBalances, id, sale, imbalance(order, ledger));
+                    self.require(Rule::LedgerBalances, id, sale, imbalance(sale, order, ledger));
                 }
             }
             Some(order) => {
@@ -145,7 +145,11 @@ fn missing_half(order: &Order, parts: &Parts) -> Option<String> {
     Some(flaw.to_owned())
 }
 
-fn imbalance(order: &Order, ledger: &Ledger) -> Option<String> {
+fn imbalance(sale: &str, order: &Order, ledger: &Ledger) -> Option<String> {
+    // Only a build from before stamps may leave them out. Any other would escape the stricter rule by doing so.
+    if ledger.payments.is_none() && unstamped(sale) != sale {
+        return Some("a ledger that lists no payments".to_owned());
+    }
     let amount = |line: &BookLine| i128::from(line.price) * i128::from(line.count);
     let sum = |counts: fn(&BookLine) -> bool| {
         order.lines.iter().filter(|line| counts(line)).map(amount).sum::<i128>()

@@ -27,6 +27,9 @@ impl Loader {
         let Some((sale, deed)) = self.deed(request) else { return };
         let outcome = match reply {
             Some(&(told, Ok(Answer::Written(ref written)))) => {
+                if let Some(whole_name) = &written.sale {
+                    self.sale(whole_name);
+                }
                 let outcome = self.outcome(sale, &deed, told, written);
                 if let Outcome::Saved(saved) = &outcome {
                     self.match_request(origin, sale, request, saved, written);

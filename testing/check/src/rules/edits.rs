@@ -8,6 +8,11 @@ use crate::findings::{Findings, Subject, because};
 use crate::history::{Act, Change, Deed, Fact, Fate, History, Outcome, SaleId};
 
 pub fn judge(history: &History, ending: &Ending, sale: SaleId, findings: &mut Findings) {
+    if history.sales[sale].has_two_stamps {
+        findings.require(Rule::ExactlyOnce, false, Subject::Sale(sale), || {
+            because(format!("{} was given two stamps", history.sales.name(sale)), history.cite_sale(sale))
+        });
+    }
     for act in history.acts_on(sale) {
         if !history.devices[&act.device].was_cut_short(act.run) && history.quiet.is_some() {
             findings.require(

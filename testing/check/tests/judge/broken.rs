@@ -343,3 +343,20 @@ fn a_live_till_never_answers() {
     story.before("quiet").send("lost", AUDIT_TILL, request("leeds/d1/north/lost", &shirts(8, 1)));
     story.assert_breaks(&[Answered]);
 }
+
+#[test]
+fn a_build_with_stamps_leaves_out_the_payments_so_as_to_be_judged_by_the_older_rule() {
+    let mut story = doctored("final audit", "/ok/sales/0/sale", format!("{SEAT}~aaaaaa0bbbbbb"));
+    story.assert_passes();
+    *story.at("final audit", "/ok/sales/0/ledger/payments") = Value::Null;
+    story.assert_breaks(&[LedgerBalances]);
+}
+
+#[test]
+fn a_sale_is_shown_under_another_stamp_than_its_customer_was_given() {
+    let mut story = doctored("final audit", "/ok/sales/0/sale", format!("{SEAT}~aaaaaa0bbbbbb"));
+    story.at("refund", "/ok")["sale"] = json!(format!("{SEAT}~aaaaaa0bbbbbb"));
+    story.assert_passes();
+    story.at("refund", "/ok")["sale"] = json!(format!("{SEAT}~aaaaaa1bbbbbb"));
+    story.assert_breaks(&[ExactlyOnce]);
+}
