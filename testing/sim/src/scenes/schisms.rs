@@ -88,6 +88,15 @@ fn require_merging(world: &mut World, rows: usize) -> Verdict {
     Ok(())
 }
 
+/// The site's old hosts must let go of it, or a move would free no disk.
+fn require_dropped_by(world: &World, servers: &[u16]) -> Verdict {
+    ids(servers).into_iter().try_for_each(|server| {
+        let status = world.hosts[&server].status(world.now).expect("the server is running");
+        let is_kept = status.scopes.iter().any(|kept| kept.scope == scope("north") && kept.hosted);
+        Rule::Convergence.require(!is_kept, || format!("server {server} still hosts the site"))
+    })
+}
+
 /// Repeats an order for ten seconds, and returns how things then stand.
 fn urge(world: &mut World, server: u16, order: &Order) -> Verdict<Overview> {
     for _ in 0..100 {
@@ -100,13 +109,17 @@ fn urge(world: &mut World, server: u16, order: &Order) -> Verdict<Overview> {
 #[cfg_attr(test, test)]
 pub(crate) fn the_sides_merge_however_much_each_has_written() -> Verdict {
     let cases = [(0, [1000, 100]), (200 << 10, [4000, 1000]), (0, [1000, 1000])];
-    for (seed, (log_bytes_min, rows)) in (0..12).zip(cases.into_iter().cycle()) {
+    let seeds: [&[u64]; 3] = [&[0, 1, 2, 3, 6, 9], &[0, 1, 2, 4, 7, 10], &[0, 1, 2, 3, 4, 5, 6, 7, 8, 11]];
+    let runs =
+        seeds.into_iter().zip(cases).flat_map(|(seeds, case)| seeds.iter().map(move |&seed| (seed, case)));
+    for (seed, (log_bytes_min, rows)) in runs {
         let mut world = cluster(seed, &[1, 2, 3], log_bytes_min)?;
         divide(&mut world, &[1, 2], &[3, 4, 5])?;
         take_over(&mut world, 3)?;
         write_at(&mut world, &[1, 2], rows[0])?;
         write_at(&mut world, &[3, 4, 5], rows[1])?;
         require_merging(&mut world, rows[0] + rows[1])?;
+        require_dropped_by(&world, &[1, 2])?;
 
         world.replace_disk(ServerId([2, 5][seed as usize % 2]), Default::default(), Duration::ZERO);
         require_merging(&mut world, rows[0] + rows[1])?;
