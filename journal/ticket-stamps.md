@@ -58,3 +58,14 @@ Readers skip unknown keys, and unknown bytes at the end of a row. None of the fo
 | a refund of one ticket in four | the units in the ending's row, which is empty today. An older app would take the whole line as ended, so it would never pay twice. |
 | signed tickets | The stamp names the signer. A scan's key needs only the sale's name, so a gate can write it before the sale arrives, once readers accept that. |
 | a new field of each line | a list at the end of the row, since a line inside a row cannot grow |
+
+## A note by a typed name
+
+With stamps, a note by a name without its stamp first had to find the sale. Offline, on a device that had not seen the sale, it was refused, which breaks promise 5. The audit of tickets caught that,
+and its workload was changed to use whole names. That was the wrong fix, and is undone.
+
+| option | what is wrong with it |
+| --- | --- |
+| Refuse, and ask for the whole name | Staff who are told an order's number over the radio have only that. |
+| Keep the note on the device until it sees the sale | It has no group and no receipt meanwhile, and dies with the device. |
+| **Write it under the name as typed, and let readers attach it** | Chosen, and the only one built. If two sales share the name, both show the note. |

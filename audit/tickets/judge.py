@@ -10,7 +10,7 @@ from . import limits
 from .history import BULK_ROWS, History
 from .views import FOUR, View, books_agree, one_admission
 
-STAMP = re.compile(r"~[0-9A-Za-z]{13,28}")
+STAMP = re.compile(r"~[0-9A-Za-z]{13,28}|~(?=/note/)")
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
 ONLY_NOTES = "only notes on it have arrived"
 UNBROKEN = "no part is broken, but by a note on a sale that its writer had not seen"

@@ -67,7 +67,9 @@ class Workload:
         elif op == "upgrade" and lines:
             self.remember(client.call(op, sale=sale, line=lines[0], to=self.offer(client.home), wait_ms=300))
         elif op == "note" and sale:
-            client.call(op, sale=sale, text="note", note=str(next(self.numbers)))
+            # Staff type a name without its stamp, and that too must work on a device that never saw the sale.
+            number = next(self.numbers)
+            client.call(op, sale=sale.partition("~")[0] if number % 4 else sale, text="note", note=str(number))
         elif op == "scan" and sale:
             client.call(op, sale=sale, scan=str(next(self.numbers)))
         elif op == "hold":

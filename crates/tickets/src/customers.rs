@@ -1,11 +1,12 @@
 //! Finding orders by their buyer, for the customer who has lost the ticket.
 
+use std::collections::BTreeSet;
 use std::slice;
 
 use seamline_device::{Device, Entry, Index};
 
-use crate::books::Book;
-use crate::{Error, News, Order, Sample};
+use crate::open::held_rows;
+use crate::{Broken, Error, News, Order, Sample};
 
 /// An index of some orders by one field of their [`crate::Customer`]. The device must watch those orders.
 #[derive(Debug)]
@@ -21,12 +22,15 @@ impl OrdersByCustomer {
     /// The confirmed and pending orders whose field is exactly this, in order of name. It needs no network.
     pub async fn find(&self, value: &str) -> Result<Vec<Order>, Error> {
         let orders = self.0.read(|lookup| {
-            let mut rows = Vec::new();
+            let (mut rows, mut sales) = (Vec::new(), BTreeSet::new());
             for (sale, _) in lookup.find(value)?.iter().filter_map(News::of) {
-                let shape = Book::Orders.shape(&sale);
-                rows.extend(lookup.view.scan(shape.scope, &shape.prefix)?);
+                rows.extend(held_rows(&lookup.view, &sale)?.into_iter().flatten());
+                sales.insert(sale);
             }
-            Ok(Order::read_all(&rows).collect::<Result<_, _>>()?)
+            let is_found = |order: &Result<Order, Broken>| match order {
+                Ok(Order { sale, .. }) | Err(Broken { sale, .. }) => sales.contains(sale),
+            };
+            Ok(Order::read_all(&rows).filter(is_found).collect::<Result<_, _>>()?)
         });
         orders.await
     }

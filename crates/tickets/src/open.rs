@@ -3,7 +3,7 @@
 //! A till decides by the order as it stands *inside* the transaction, whether its rows are in the view or came from a
 //! server. Both show all that this device has committed, and transactions take turns. So one till never ends a line twice.
 
-use seamline_core::Units;
+use seamline_core::{Shape, Units};
 use seamline_device::{DetachedRows, Device, Entry, View};
 
 use crate::books::Book;
@@ -19,14 +19,12 @@ pub struct OpenOrder {
 
 impl OpenOrder {
     pub(crate) async fn find(device: &Device, name: &SaleName) -> Result<Self, Error> {
-        let shape = Book::Orders.shape(name);
-        let held = device.read(|view| {
-            view.holds(shape.scope, &shape.prefix).then(|| view.scan(shape.scope, &shape.prefix)).transpose()
-        })?;
+        let held = device.read(|view| held_rows(view, name))?;
         let (entries, detached) = match held {
             Some(entries) => (entries, None),
             None => {
-                let rows = device.fetch_for_update(shape.scope, &shape.prefix).await?;
+                let Shape { scope, prefix } = Book::Orders.shape(&name.unstamped());
+                let rows = device.fetch_for_update(scope, &prefix).await?;
                 (rows.entries(), Some(rows))
             }
         };
@@ -41,19 +39,36 @@ impl OpenOrder {
 
     /// The order as it stands now.
     pub fn read(&self, view: &View<'_>) -> Result<Order, Error> {
-        let shape = Book::Orders.shape(&self.sale);
-        let mut entries = match &self.detached {
-            Some(rows) if !view.holds(shape.scope, &shape.prefix) => rows.entries(),
-            _ => view.scan(shape.scope, &shape.prefix)?,
+        let mut entries = match (held_rows(view, &self.sale)?, &self.detached) {
+            (Some(entries), _) => entries,
+            (None, Some(rows)) => rows.entries(),
+            // It is no longer watched, which this reports.
+            (None, None) => scan(view, &Book::Orders.shape(&self.sale))?,
         };
-        entries.retain(|entry| shape.covers(entry.scope, &entry.key));
+        let is_its = |owner: SaleName| owner == self.sale || owner == self.sale.unstamped();
+        entries.retain(|entry| Books::sale_of(entry).is_some_and(is_its));
         Ok(Order::read_all(&entries).next().ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
     }
 }
 
-/// The sale whose rows were found under a name. A name without its stamp may have found several.
+/// A sale's rows in the order book, if the device watches them. With them come its loose notes and its namesakes.
+pub(crate) fn held_rows(view: &View<'_>, sale: &SaleName) -> Result<Option<Vec<Entry>>, Error> {
+    let shapes = [Book::Orders.shape(&sale.unstamped()), Book::Orders.shape(sale)];
+    shapes
+        .iter()
+        .find(|shape| view.holds(shape.scope, &shape.prefix))
+        .map(|shape| scan(view, shape))
+        .transpose()
+}
+
+fn scan(view: &View<'_>, shape: &Shape) -> Result<Vec<Entry>, Error> {
+    Ok(view.scan(shape.scope, &shape.prefix)?)
+}
+
+/// The sale that a name means, among those of some rows. A name without its stamp may fit several.
 pub(crate) fn only_sale(name: &SaleName, entries: &[Entry]) -> Result<Option<SaleName>, Error> {
-    only(name, entries.iter().filter_map(Books::sale_of))
+    let fits = |sale: &SaleName| sale.id.is_stamped() && (sale == name || sale.unstamped() == *name);
+    only(name, entries.iter().filter_map(Books::sale_of).filter(fits))
 }
 
 /// The lines with these ids, or with no ids all that are valid. Never none.

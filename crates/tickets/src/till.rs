@@ -14,7 +14,7 @@ use seamline_device::{Bar, Device, Dot, Identity, Outcome, Pending, Refused, Spe
 use crate::books::row::{self, Nested};
 use crate::books::write::{Exchange, Writer, stamp, write_note};
 use crate::books::{Book, CUSTOMER_BYTES_MAX, Intent, Slot, parse};
-use crate::open::{valid_lines, valid_places};
+use crate::open::{held_rows, only_sale, valid_lines, valid_places};
 use crate::sale::basket;
 use crate::{
     Answer, Code, Error, GateList, Line, Name, OpenOrder, Order, Purchase, Receipt, Refund, Sale, SaleName,
@@ -219,13 +219,16 @@ impl Till {
         Ok(answer(outcome.await?))
     }
 
-    /// Adds a note to an order of any site, and returns the group. Given the sale's whole name, it needs neither a
-    /// network nor the order.
+    /// Adds a note to an order of any site, and returns the group. It needs neither a network nor the order.
+    ///
+    /// If the name has no stamp, and the device does not see just one sale that fits, the note goes to all that do.
     pub async fn note(&self, sale: &SaleName, id: &Name, text: &str) -> Result<Dot, Error> {
-        let sale = if sale.id.is_stamped() { sale.clone() } else { self.open(sale).await?.sale().clone() };
         let author = self.device.identity().device;
         let commit = self.device.transact(|transaction| {
-            write_note(transaction, author, &sale, id, text).map(|()| transaction.dot())
+            let rows = held_rows(transaction, sale)?.unwrap_or_default();
+            let sale = only_sale(sale, &rows).ok().flatten().unwrap_or_else(|| sale.clone());
+            write_note(transaction, author, &sale, id, text)?;
+            Ok::<_, Error>(transaction.dot())
         });
         Ok(commit.await?.value)
     }
@@ -348,11 +351,16 @@ fn answer(outcome: Outcome<Receipt>) -> Answer {
 /// A sale that was asked for under this name, if the device made one or can see one.
 fn sold_as(view: &View<'_>, name: &SaleName) -> Result<Option<SaleName>, Error> {
     let Shape { scope, prefix } = Book::Orders.shape(name);
-    let key = match view.first_memo(&prefix)? {
+    let keys = match view.first_memo(&prefix)? {
         None if view.holds(scope, &prefix) => {
-            view.scan_after(scope, &prefix, None, 1)?.pop().map(|entry| entry.key)
+            view.scan(scope, &prefix)?.into_iter().map(|entry| entry.key).collect()
         }
-        memo => memo,
+        memo => Vec::from_iter(memo),
     };
-    Ok(key.and_then(|key| parse(scope, &key)).map(|(sale, _)| sale))
+    // A loose note is no sale.
+    Ok(keys
+        .iter()
+        .filter_map(|key| parse(scope, key))
+        .map(|(sale, _)| sale)
+        .find(|sale| sale.id.is_stamped()))
 }

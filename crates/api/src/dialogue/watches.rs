@@ -106,7 +106,7 @@ impl Dialogue {
             Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
             Subject::Audit(sample) => {
                 let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
-                let shapes: Vec<_> = sales.iter().flat_map(|sale| Sample::sale(sale).all_books()).collect();
+                let shapes: Vec<_> = sales.iter().flat_map(|sale| sample.around(sale).all_books()).collect();
                 ("audit", audit(sample, &self.commands.scan_all(&shapes)?))
             }
         };

@@ -60,7 +60,7 @@ impl Table {
             for entry in page {
                 if self == Self::Rows {
                     sheet.write(show::row(&entry), flat_row)?;
-                } else if let Some(owner) = Books::sale_of(&entry) {
+                } else if let Some(owner) = Books::sale_of(&entry).map(|sale| sale.unstamped()) {
                     if sale.replace(owner.clone()) != Some(owner) {
                         self.write_sale(&mem::take(&mut together), sheet)?;
                     }

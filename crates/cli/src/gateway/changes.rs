@@ -229,16 +229,23 @@ fn whole_sales(feed: &Feed, followed: &[Shape], changed: &[Entry]) -> Result<Vec
         followed.iter().any(|shape| shape.covers(orders.scope, &orders.prefix))
     };
     let mut sales = Vec::new();
-    for sale in BTreeSet::from_iter(changed.iter().filter_map(own_sale).filter(is_followed)) {
-        let sample = Sample::sale(&sale);
+    let changed = BTreeSet::from_iter(changed.iter().filter_map(own_sale).filter(is_followed));
+    // A loose note changes all the sales of its name.
+    for name in BTreeSet::from_iter(changed.iter().map(SaleName::unstamped)) {
+        let sample = Sample::sale(&name);
         let books =
             sample.all_books().iter().map(|book| feed.scan(&book.prefix)).collect::<Result<Vec<_>>>()?;
-        let gone = || Parts { sale: sale.clone(), order: None, stock: None, ledger: None, gate: None };
-        sales.push(
-            show::parts(Parts::read_all(&sample, &books.concat()).pop().unwrap_or_else(gone)).to_string(),
+        let found = Parts::read_all(&sample, &books.concat());
+        sales.extend(
+            found.into_iter().filter(|parts| changed.contains(&parts.sale) || changed.contains(&name)),
         );
     }
-    Ok(sales)
+    let shown: BTreeSet<_> =
+        sales.iter().flat_map(|parts| [parts.sale.clone(), parts.sale.unstamped()]).collect();
+    let gone =
+        |sale: &SaleName| Parts { sale: sale.clone(), order: None, stock: None, ledger: None, gate: None };
+    sales.extend(changed.difference(&shown).map(gone));
+    Ok(sales.into_iter().map(|parts| show::parts(parts).to_string()).collect())
 }
 
 #[cfg(test)]

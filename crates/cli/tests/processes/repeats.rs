@@ -143,3 +143,29 @@ async fn two_offline_tills_that_choose_one_name_make_two_sales() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_note_by_a_typed_name_is_saved_offline_and_finds_a_sale_that_its_writer_never_saw() {
+    let cluster = Cluster::start(3).await;
+    let (mut ada, mut ben) =
+        tokio::join!(Staff::open_shop(&cluster, "ada", north()), Staff::join(&cluster, "ben", north()));
+    ben.hold("1B").await;
+    ben.go_offline(&cluster).await;
+    let sold = ada.ask(sell("17", "1A", 100)).await;
+    ada.ask(json!({ "op": "watch_audit", "day": "fri", "stall": "main" })).await;
+    for (id, note) in [("17", "late"), ("18", "early")] {
+        ben.ask(json!({ "op": "note", "sale": sale(id), "note": note, "text": "step-free" })).await;
+    }
+    // A note does not use a name up.
+    let own = ben.ask(sell("18", "1B", 100)).await;
+    ben.go_online(&cluster, ALL).await;
+
+    let noted = |note: &str| json!({ "order": { "state": "confirmed", "notes": { note: "step-free" } } });
+    assert_has(&sales(&mut ben).await, json!([noted("late"), noted("early")]));
+    ben.ask(json!({ "op": "forget_day", "day": "fri" })).await;
+    for staff in [&mut ada, &mut ben] {
+        for (name, note) in [(&sold["sale"], "late"), (&json!(sale("17")), "late"), (&own["sale"], "early")] {
+            staff.until(json!({ "op": "order", "sale": name }), noted(note)).await;
+        }
+    }
+}

@@ -14,6 +14,9 @@
 //! add/<line>~<stamp>   end/<line>/<stamp>   pay/<stamp>   note/<id>~<stamp>   scan/<id>~<stamp>
 //! ```
 //!
+//! A note whose writer knew only the sale's name without its stamp is *loose*: its `<id>` is `17~`, and it belongs to
+//! every sale that was asked for as `17`. So no note has to wait for a server, or be refused.
+//!
 //! A payment for an order of another day or site also has a copy, at `ledger/<day>/~/<stamp>` in the paying till's site.
 //! So one prefix has all of a day's takings.
 
@@ -153,6 +156,12 @@ impl Sample {
         Self { site: sale.site, day: sale.day.clone(), rest: format!("{}/{}{end}", sale.stall, sale.id) }
     }
 
+    /// What to read of this sample for all of one sale, loose notes included. It may have others of the same name.
+    pub fn around(&self, sale: &SaleName) -> Self {
+        let namesakes = Self::sale(&sale.unstamped());
+        if namesakes.rest.starts_with(&self.rest) { namesakes } else { Self::sale(sale) }
+    }
+
     /// Their orders.
     pub fn orders(&self) -> Shape {
         self.shape(Book::Orders)
@@ -199,7 +208,8 @@ impl Books {
         [self.orders(), self.shape("stock"), self.ledger(), self.shape("gate")]
     }
 
-    /// The sale that a row of any book belongs to. In one book, a sale's rows are next to each other.
+    /// The sale that a row of any book belongs to. A loose note's has no stamp. In one book, the rows of all sales of
+    /// one name are next to each other.
     pub fn sale_of(entry: &Entry) -> Option<SaleName> {
         parse(entry.scope, &entry.key).map(|(sale, _)| sale)
     }
@@ -223,7 +233,8 @@ impl<'a> Book<'a> {
     /// The scope and key of one row.
     pub fn place(self, sale: &SaleName, slot: &Slot) -> (Scope, String) {
         let Shape { scope, prefix } = self.shape(sale);
-        (scope, format!("{prefix}{slot}"))
+        let end_of_id = if sale.id.is_stamped() { "" } else { "/" };
+        (scope, format!("{prefix}{end_of_id}{slot}"))
     }
 
     /// The edit that would enter a sale like this one, had that device made it.
@@ -261,7 +272,10 @@ pub(crate) fn parse(scope: Scope, key: &str) -> Option<(SaleName, Slot)> {
         ["scan", id] => Slot::Scan(id.parse().ok()?),
         _ => return None,
     };
-    let id = id.parse().ok().filter(Name::is_stamped)?;
+    let id = match (id.strip_suffix(STAMP_SIGN), &slot) {
+        (Some(chosen), Slot::Note(_)) => chosen.parse().ok().filter(|id: &Name| !id.is_stamped())?,
+        _ => id.parse().ok().filter(Name::is_stamped)?,
+    };
     Some((SaleName { site, day: day.parse().ok()?, stall: stall.parse().ok()?, id }, slot))
 }
 

@@ -1,6 +1,6 @@
 //! One sale's rows in one book, decoded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::{Dot, Version};
 use seamline_device::Entry;
@@ -38,7 +38,25 @@ impl Page {
                 page.slots.insert(slot, version.clone());
             }
         }
+        Self::attach_loose_notes(&mut pages);
         pages
+    }
+
+    /// Gives each loose note to every sale of its name. Until there is one, such notes have a page of their own.
+    fn attach_loose_notes(pages: &mut BTreeMap<SaleName, Self>) {
+        if pages.keys().all(|sale| sale.id.is_stamped()) {
+            return;
+        }
+        let loose: BTreeMap<_, _>;
+        (*pages, loose) = std::mem::take(pages).into_iter().partition(|(sale, _)| sale.id.is_stamped());
+        let mut attached = BTreeSet::new();
+        for page in pages.values_mut() {
+            if let Some(notes) = loose.get(&page.sale.unstamped()) {
+                page.slots.extend(notes.slots.clone());
+                attached.insert(notes.sale.clone());
+            }
+        }
+        pages.extend(loose.into_iter().filter(|(name, _)| !attached.contains(name)));
     }
 
     /// The sale's own row.
