@@ -21,7 +21,9 @@ pub const UPLOAD_FRAME_BYTES_MAX: usize = 2 << 20;
 /// The largest frame that a server may send.
 pub const FRAME_BYTES_MAX: usize = 32 << 20;
 
-/// How many groups a device may have uploaded on one connection without a receipt.
+/// How many groups a device uploads on one connection without a receipt, until its server gives it more credit.
+pub const UPLOAD_GROUPS_UNASKED: usize = 16;
+/// The most credit that a server gives.
 pub const UPLOAD_WINDOW_GROUPS: usize = 256;
 /// The same window in encoded bytes of edits. One group of the largest size always fits.
 pub const UPLOAD_WINDOW_BYTES: usize = 1 << 20;

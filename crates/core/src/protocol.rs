@@ -31,7 +31,7 @@ pub enum ToServer {
     /// The first message.
     Hello(Hello),
     /// Groups from the outbox. Each connection starts from the oldest group that no cut has covered,
-    /// received or not, and goes on in order, within the upload window of [`crate::limits`].
+    /// received or not, and goes on in order, as far as its [credit](ToDevice::Credit) goes.
     Upload(Upload),
     /// Starts to watch a shape, or changes its [`Watched::interval`]. It is held from the first cut that lists it.
     Watch(ShapeId, Shape, Duration),
@@ -55,8 +55,8 @@ pub enum ToServer {
 /// A message from a server.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDevice {
-    /// Before the welcome, the server has not yet applied all that the device has seen. After it, the server is busy,
-    /// and receipts will come. It is repeated for as long as that lasts, and does for a `Heartbeat`.
+    /// The server has not yet applied all that the device has seen. It is repeated until the welcome, and does for a
+    /// `Heartbeat`.
     Waiting,
     /// The server is ready for uploads. A first cut follows, even if nothing has changed.
     Welcome,
@@ -83,6 +83,9 @@ pub enum ToDevice {
     Barred(Bar),
     /// A fresh certificate for the same key, to connect with from now on.
     Certificate(Bytes),
+    /// The device may have this many groups uploaded without a receipt. It is also repeated while the device's greeting
+    /// or uploads wait in a queue that is moving, so that the device does not give up.
+    Credit(usize),
 }
 
 /// Why a device may only deliver its outbox.

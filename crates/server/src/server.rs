@@ -18,10 +18,6 @@ use seamline_sync::{DeviceAnswer, DeviceCall, DeviceRefusal, Sessions, read_page
 use crate::message::Topic;
 use crate::{Action, Event, Finding, Inquiry, Status};
 
-/// A busy server's batches take this many times less from devices. The excess has to wait somewhere, and in a batch it
-/// would lengthen every host's turns, and with them each acknowledgement, claim and heartbeat.
-const BUSY_BATCH_DIVISOR: usize = 4;
-
 /// One run of one server, as a state machine.
 ///
 /// Give it any number of events with [`Self::handle`], then call [`Self::poll`] and carry out the actions. After
@@ -178,7 +174,7 @@ impl Server {
             self.tick(now)?;
         }
         self.output.probe.enter(Phase::Devices);
-        let held_at = self.sessions.release_held(&mut self.seams, &mut context!(self, now))?;
+        let bulk_at = self.sessions.admit_bulk(&mut self.seams, &mut context!(self, now))?;
         self.output.probe.enter(Phase::Cuts);
         let cuts_at =
             self.sessions.poll(|peer| self.lanes.is_present(peer, now), &mut context!(self, now))?;
@@ -188,8 +184,7 @@ impl Server {
         self.output.probe.enter(Phase::Lanes);
         if self.seal_at().is_some_and(|at| at <= now) {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
-            let divisor = if self.lanes.is_busy() { BUSY_BATCH_DIVISOR } else { 1 };
-            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes.div_ceil(divisor), now));
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
             let position = self.lanes.seal(groups, self.retention.floor(), &mut context!(self, now))?;
             self.sessions.on_sealed(position);
         }
@@ -201,7 +196,7 @@ impl Server {
         let wishes = [
             stepped.then_some(now),
             retention_at,
-            held_at,
+            bulk_at,
             cuts_at,
             Some(seams_at),
             lanes_at,
@@ -300,7 +295,6 @@ impl Server {
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
         self.output.probe.enter(Phase::Merge);
         let Some(step) = self.lanes.take_step(&self.state, now)? else { return Ok(false) };
-        self.sessions.note_groups(&step.groups, now);
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
@@ -319,9 +313,7 @@ impl Server {
     }
 
     fn seal_at(&self) -> Option<Moment> {
-        let seal_at = |has_groups| self.lanes.seal_at(has_groups, &self.output.awaited);
-        let for_uploads = self.sessions.groups_at().and_then(|at| Some(seal_at(true)?.max(at)));
-        seal_at(self.seams.has_groups()).into_iter().chain(for_uploads).min()
+        self.lanes.seal_at(self.seams.has_groups() || self.sessions.has_groups(), &self.output.awaited)
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {
@@ -339,9 +331,6 @@ impl Server {
         } else if let Some((homes, shedding)) = self.lanes.shed(&mut context!(self, now)) {
             tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
             self.sessions.shed(&homes, shedding, &mut context!(self, now));
-        }
-        if self.lanes.is_busy() {
-            self.sessions.reassure(&mut context!(self, now));
         }
         self.sessions.tick(&mut context!(self, now))?;
         self.retention.tick(

@@ -1,7 +1,7 @@
 //! A server's side of its devices.
 //!
-//! `sessions` takes devices' groups and gives them receipts, `cuts` sends each device the rows that it watches, and
-//! `access` says what each device may do.
+//! `credit` says when a device's message is acted on, `sessions` takes devices' groups and gives them receipts, `cuts`
+//! sends each device the rows that it watches, and `access` says what each device may do.
 
 #![allow(
     missing_docs,
@@ -9,11 +9,11 @@
 )]
 
 mod access;
-mod budget;
+mod credit;
 mod cuts;
 mod sessions;
 
 pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Unsold};
-pub use budget::SlowedDevice;
+pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page};
 pub use sessions::{Contact, Presence, Sessions};

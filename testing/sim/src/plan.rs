@@ -214,7 +214,9 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     if tuning.tombstones % 4 == 1 {
         tuning.device_time_ms_per_s = 4;
     }
-    tuning.backlog_groups_per_s = (tuning.copy_bytes_per_s / 100) as u32;
+    if tuning.copy_bytes_per_s < 1 << 20 {
+        tuning.credit = Duration::from_micros(tuning.copy_bytes_per_s / 1000);
+    }
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning
 }

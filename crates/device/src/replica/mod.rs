@@ -258,8 +258,8 @@ impl<S: Storage> Replica<S> {
     fn route(&mut self, now: Moment, message: ToDevice) -> Result<(), Error> {
         let io = &mut self.io;
         match message {
-            ToDevice::Heartbeat => {}
-            ToDevice::Waiting => self.uplink.note_waiting(now),
+            ToDevice::Heartbeat | ToDevice::Waiting => {}
+            ToDevice::Credit(groups) => self.uplink.note_credit(now, groups),
             ToDevice::Welcome => self.uplink.note_welcome(now, io),
             ToDevice::Barred(bar) => self.uplink.note_bar(now, io, bar),
             ToDevice::Topology(topology) => self.take_topology(now, topology)?,

@@ -223,10 +223,9 @@ impl Uplink {
         }
     }
 
-    /// The server is busy, and has said that receipts will come.
-    pub fn note_waiting(&mut self, now: Moment) {
+    pub fn note_credit(&mut self, now: Moment, groups: usize) {
         if let Some(session) = &mut self.session {
-            session.note_reassurance(now);
+            session.note_credit(now, groups);
         }
     }
 
@@ -294,9 +293,10 @@ impl Uplink {
         let last = session.last_named.map_or(outbox.saved(), |last| last.min(outbox.saved()));
         let mut uploads: Vec<Upload> = Vec::new();
         let knows_marks = session.has_cut || session.bar.is_some();
-        'window: while !session.is_window_full() {
+        'window: while session.room() > 0 {
             let first = session.uploaded.max(outbox.covered()).0 + 1;
-            let groups = outbox::read(io.storage(), first..(first + UPLOAD_READ_GROUPS).min(last.0 + 1))?;
+            let end = first + UPLOAD_READ_GROUPS.min(session.room() as u64);
+            let groups = outbox::read(io.storage(), first..end.min(last.0 + 1))?;
             if groups.is_empty() {
                 break;
             }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use seamline_core::limits::{
-    CUT_WINDOW, DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS,
+    CUT_WINDOW, DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_BYTES,
+    UPLOAD_WINDOW_GROUPS,
 };
 use seamline_core::protocol::{Bar, ShapeId, ToServer};
 use seamline_core::{Dot, Moment, ServerId};
@@ -34,13 +35,16 @@ pub(super) struct Session {
     /// The last group whose run was named in `Hello`, if the outbox had too many runs to name them all.
     pub last_named: Option<GroupNumber>,
     applied_reported: u64,
-    opened_at: Moment,
     spoke_at: Moment,
     /// The groups that await a receipt, with their sizes.
     window: VecDeque<(GroupNumber, Dot, usize)>,
     window_bytes: usize,
+    /// Whether the next group would take it past its bytes.
     is_window_full: bool,
-    window_moved_at: Moment,
+    /// How many groups it may hold.
+    credit: usize,
+    /// When the device began to wait for a welcome or a receipt, or was last told that it is coming.
+    progress_at: Moment,
     reprieved_until: Moment,
 }
 
@@ -69,12 +73,12 @@ impl Session {
             uploaded: GroupNumber::default(),
             last_named: None,
             applied_reported: 0,
-            opened_at: now,
             spoke_at: now,
             window: VecDeque::new(),
             window_bytes: 0,
             is_window_full: false,
-            window_moved_at: now,
+            credit: UPLOAD_GROUPS_UNASKED,
+            progress_at: now,
             reprieved_until: Moment::default(),
         }
     }
@@ -106,19 +110,19 @@ impl Session {
         })
     }
 
-    pub fn is_window_full(&self) -> bool {
-        self.is_window_full
+    /// How many more groups the server has given credit for.
+    pub fn room(&self) -> usize {
+        if self.is_window_full { 0 } else { self.credit.saturating_sub(self.window.len()) }
     }
 
     /// Puts a group in the upload window, unless it must wait for a receipt to make room.
     pub fn admit(&mut self, now: Moment, number: GroupNumber, dot: Dot, bytes: usize) -> bool {
-        self.is_window_full =
-            self.window.len() == UPLOAD_WINDOW_GROUPS || self.window_bytes + bytes > UPLOAD_WINDOW_BYTES;
-        if self.is_window_full {
+        self.is_window_full = self.window_bytes + bytes > UPLOAD_WINDOW_BYTES;
+        if self.room() == 0 {
             return false;
         }
         if self.window.is_empty() {
-            self.window_moved_at = now;
+            self.progress_at = now;
         }
         self.window.push_back((number, dot, bytes));
         self.window_bytes += bytes;
@@ -131,23 +135,24 @@ impl Session {
         let index = self.window.iter().position(|(_, sent, _)| *sent == dot)?;
         let number = self.window[index].0;
         self.window_bytes -= self.window.drain(..=index).map(|(.., bytes)| bytes).sum::<usize>();
-        self.window_moved_at = now;
+        self.progress_at = now;
         self.is_window_full = false;
         Some(number)
     }
 
-    /// The server is busy, and has said that receipts will come.
-    pub fn note_reassurance(&mut self, now: Moment) {
-        self.window_moved_at = now;
+    /// Credit also says that whatever the device is waiting for is in a queue that moves.
+    pub fn note_credit(&mut self, now: Moment, groups: usize) {
+        self.credit = groups.clamp(UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS);
+        self.progress_at = now;
     }
 
     /// When the server will have been too slow, unless it is heard from.
     pub fn deadline(&self, timeout: Duration) -> (Moment, Overdue) {
         let mut first = (self.heard_at + timeout, Overdue::Heartbeat);
         if !self.is_welcome() {
-            first = first.min((self.opened_at + timeout * 3 / 2, Overdue::Welcome));
+            first = first.min((self.progress_at + timeout * 3 / 2, Overdue::Welcome));
         } else if !self.window.is_empty() {
-            first = first.min((self.window_moved_at + timeout * 5 / 4, Overdue::Receipt));
+            first = first.min((self.progress_at + timeout * 5 / 4, Overdue::Receipt));
         }
         (first.0.max(self.reprieved_until), first.1)
     }

@@ -50,7 +50,7 @@ fn a_busy_server_is_waited_for_as_long_as_it_says_so() {
     bench.commit(|tx| tx.add(home(), "n", 1)).unwrap();
     for _ in 0..10 {
         bench.idle_ms(400);
-        bench.receive(ToDevice::Waiting);
+        bench.receive(ToDevice::Credit(16));
     }
     assert!(bench.is_connected());
     bench.idle_ms(1300);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seamline_core::limits::{UPLOAD_WINDOW_GROUPS, VALUE_BYTES_MAX};
+use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS, VALUE_BYTES_MAX};
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_device::*;
 
@@ -108,12 +108,16 @@ fn a_group_outlives_its_receipt_and_older_runs_go_first() {
 }
 
 #[test]
-fn uploads_keep_within_the_window() {
+fn uploads_keep_within_their_credit() {
     let mut bench = Bench::new();
     (0..600).for_each(|_| drop(bench.commit(|tx| tx.add(home(), "n", 1))));
     bench.connect();
-    let sizes = [(); 3].map(|()| bench.receipt().len());
-    assert_eq!(sizes, [UPLOAD_WINDOW_GROUPS, UPLOAD_WINDOW_GROUPS, 600 - 2 * UPLOAD_WINDOW_GROUPS]);
+    assert_eq!(bench.receipt().len(), UPLOAD_GROUPS_UNASKED);
+    bench.receive(ToDevice::Credit(64));
+    assert_eq!(bench.receipt().len(), 64);
+    bench.receive(ToDevice::Credit(usize::MAX));
+    let rest = 600 - UPLOAD_GROUPS_UNASKED - 64 - 2 * UPLOAD_WINDOW_GROUPS;
+    assert_eq!([(); 3].map(|()| bench.receipt().len()), [UPLOAD_WINDOW_GROUPS, UPLOAD_WINDOW_GROUPS, rest]);
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Sessions {
         let connected = self.sessions.iter().map(|(&id, session)| Contact {
             device: session.identity.device,
             silence: now - session.heard_at,
-            presence: Some(self.presence(id, session, seams)),
+            presence: Some(self.presence(id, session, seams, now)),
         });
         let departed = self.departures.0.iter();
         let departed =
@@ -71,14 +71,14 @@ impl Sessions {
         connected.chain(departed).collect()
     }
 
-    fn presence(&self, id: SessionId, session: &Session, seams: &Seams) -> Presence {
+    fn presence(&self, id: SessionId, session: &Session, seams: &Seams, now: Moment) -> Presence {
         let holder = if let Phase::Open(holder) = session.phase { Some(holder) } else { None };
         Presence {
             holder,
             is_ahead: matches!(session.phase, Phase::Waiting(_)),
             is_catching_up: self.cuts.is_catching_up(id),
-            is_slowed: self.budgets.is_holding(id),
-            unreceived_groups: self.uploads.unreceived_groups(id),
+            is_slowed: self.credit.is_slowed((id, session.identity.device), now),
+            unreceived_groups: self.uploads.unreceived_groups(id) + self.credit.waiting_groups(id),
             claims: holder.map_or(0, |holder| seams.open_claims(holder)),
             reads: self.reads.under_way(id) + self.cuts.waiting_answers(id),
         }

@@ -5,7 +5,6 @@
 //! forward. Until then that device waits alone: nothing of it is in any lane, so nothing can queue behind it.
 
 mod admission;
-mod backlogs;
 mod contacts;
 mod forgers;
 mod pacing;
@@ -31,7 +30,7 @@ use seamline_store::disk::{self, DiskError};
 use self::contacts::Departures;
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
-use crate::budget::{Budgets, Cost};
+use crate::credit::{Cost, Credit};
 use crate::cuts::{Context, Cuts, ReadMessage, Reads};
 
 const SILENCE_MAX: Duration = DEVICE_HEARTBEAT_INTERVAL.saturating_mul(3);
@@ -43,8 +42,10 @@ pub struct Sessions {
     cuts: Cuts,
     reads: Reads,
     allowances: Allowances,
-    budgets: Budgets,
+    credit: Credit,
     departures: Departures,
+    /// When bulk last went in, and when those that wait for credit were last told so.
+    moved_at: Moment,
     reassured_at: Moment,
 }
 
@@ -102,10 +103,11 @@ impl Sessions {
         Self {
             sessions: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            uploads: Uploads::new(Clerk::new(lane), tuning),
+            uploads: Uploads::new(Clerk::new(lane)),
             allowances: Allowances::default(),
-            budgets: Budgets::new(tuning),
+            credit: Credit::new(tuning),
             departures: Departures::default(),
+            moved_at: Moment::default(),
             reassured_at: Moment::default(),
             cuts: Cuts::new(tuning.clone()),
             reads: Reads::new(tuning.page_bytes),
@@ -159,7 +161,7 @@ impl Sessions {
             self.departures.note(&session);
         }
         self.waiting.remove(&id);
-        self.budgets.close(id);
+        self.credit.close(id);
         self.uploads.close(id);
         self.cuts.close(id);
     }
@@ -185,15 +187,6 @@ impl Sessions {
         let theirs = self.sessions.iter().filter(|(_, session)| homes.contains(&session.identity.home));
         for id in theirs.step_by(step).map(|(&id, _)| id).collect::<Vec<_>>() {
             self.dismiss(id, Goodbye::Limping, context);
-        }
-    }
-
-    /// Tells the devices that are waiting for receipts that this server is only busy. If they gave up on it, they would
-    /// upload it all again to a host that has the same groups to merge, and is just as busy.
-    pub fn reassure(&mut self, context: &mut Context) {
-        if context.now >= self.reassured_at + HEARTBEAT_INTERVAL {
-            self.reassured_at = context.now;
-            self.uploads.unreceived().for_each(|id| context.tell_device(id, ToDevice::Waiting));
         }
     }
 
@@ -239,9 +232,7 @@ impl Sessions {
                 return Err("a device must wait for its welcome".into());
             }
             (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
-            (Phase::Open(_) | Phase::Barred, ToServer::Upload(upload)) => {
-                self.uploads.admit(id, (&session.identity, &mut session.entitlement), upload, context)?
-            }
+            (_, ToServer::Upload(_)) => unreachable!("uploads go their own way"),
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
                 context.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
@@ -331,29 +322,24 @@ impl Sessions {
         self.reads.on_message(from, message, now);
     }
 
-    pub fn groups_at(&self) -> Option<Moment> {
-        self.uploads.groups_at()
+    pub fn has_groups(&self) -> bool {
+        self.uploads.has_groups()
     }
 
     /// Groups for the next batch. [`Self::on_sealed`] must follow.
-    pub fn take_groups(&mut self, bytes_max: usize, now: Moment) -> Vec<Group> {
-        self.uploads.take(bytes_max, now)
+    pub fn take_groups(&mut self, bytes_max: usize) -> Vec<Group> {
+        self.uploads.take(bytes_max)
     }
 
     pub fn on_sealed(&mut self, position: Position) {
         self.uploads.on_sealed(position);
     }
 
-    /// Counts the groups that are about to be applied against their homes' pace.
-    pub fn note_groups(&mut self, groups: &[Group], now: Moment) {
-        groups.iter().for_each(|group| self.uploads.backlogs.note_group(group.home, now));
-    }
-
     pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {
-        self.uploads.on_cut(context);
+        self.uploads.on_cut(&mut self.credit, context);
         self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);
-        self.budgets.surcharge(&applied.surcharges, context.now);
+        self.credit.budgets.surcharge(&applied.surcharges, context.now);
         self.cuts.on_cut(applied, context);
         self.open_waiting(context)
     }
@@ -387,7 +373,7 @@ impl Sessions {
             {
                 session.told_at = now;
                 if let ToDevice::Read(_, Ok(page)) = message {
-                    self.budgets.charge(
+                    self.credit.budgets.charge(
                         session.identity.device,
                         Cost::of_bytes(codec::encoded_len(page)),
                         now,
@@ -420,8 +406,8 @@ impl Sessions {
         }
         self.cuts.tick(context);
         self.allowances.tick(now);
-        self.budgets.tick(now);
-        self.reassure_held(context);
+        self.credit.budgets.tick(now);
+        self.reassure(context);
         self.open_waiting(context)
     }
 }

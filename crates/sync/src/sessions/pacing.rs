@@ -1,13 +1,14 @@
-//! The way in for a device's messages: past their limits, and then past its [budget](crate::budget).
+//! The way in for a device's messages: past their limits, and then by [credit](crate::credit).
 
 use seamline_cluster::SessionId;
 use seamline_core::Moment;
+use seamline_core::limits::HEARTBEAT_INTERVAL;
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_seam::Seams;
 use seamline_store::disk;
 
 use super::{Sessions, Trouble};
-use crate::budget::{Cost, SlowedDevice};
+use crate::credit::{Admitted, Cost, SlowedDevice};
 use crate::cuts::Context;
 
 impl Sessions {
@@ -26,10 +27,11 @@ impl Sessions {
             if let ToServer::Hello(hello) = &mut message {
                 hello.trim_bookmarks(context.topology.servers.len());
             }
-            match sessions.budgets.admit((id, device), message, context.now) {
-                Ok(Some(message)) => sessions.dispatch(id, message, seams, context),
+            match sessions.credit.offer((id, device), message, context.now) {
+                Ok(Some(admitted)) => sessions.act_on(admitted, seams, context),
                 Ok(None) => {
-                    context.output.counters.held_messages += 1;
+                    let is_slowed = sessions.credit.is_slowed((id, device), context.now);
+                    context.output.counters.held_messages += u64::from(is_slowed);
                     Ok(())
                 }
                 Err(flooded) => Err(flooded.to_string().into()),
@@ -37,19 +39,33 @@ impl Sessions {
         })
     }
 
-    /// Acts on the held messages that can now be paid for. Returns when more can be.
-    pub fn release_held(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<Option<Moment>> {
-        for (id, _) in self.budgets.held().collect::<Vec<_>>() {
-            while let Some(message) = self.budgets.release(id, context.now) {
-                self.charged(id, context, |sessions, context| {
-                    sessions.dispatch(id, message, seams, context)
-                })?;
-            }
+    /// Acts on as much bulk as there is credit for, once a turn. Returns when more can go in, short of a merge.
+    pub fn admit_bulk(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<Option<Moment>> {
+        while let Some(admitted) = self.credit.take_bulk(context.now) {
+            self.moved_at = context.now;
+            self.charged(admitted.session, context, |sessions, context| {
+                sessions.act_on(admitted, seams, context)
+            })?;
         }
-        Ok(self.budgets.held().map(|(_, due_at)| due_at).min())
+        Ok(self.credit.end_turn(context.now))
     }
 
-    /// Does some work for a session, and charges its device for what that read.
+    fn act_on(
+        &mut self,
+        admitted: Admitted,
+        seams: &mut Seams,
+        context: &mut Context,
+    ) -> Result<(), Trouble> {
+        let Admitted { session: id, message, work, arrived_at } = admitted;
+        let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, context) };
+        let session = self.sessions.get_mut(&id).expect("only sessions' messages are admitted");
+        let uploader = (&session.identity, &mut session.entitlement);
+        self.uploads
+            .admit(id, uploader, upload, (work, arrived_at), context)
+            .inspect_err(|_| self.credit.repay(work))
+    }
+
+    /// Does some work for a session, and charges its device, and this turn's credit, for what that read.
     pub(super) fn charged(
         &mut self,
         id: SessionId,
@@ -60,17 +76,28 @@ impl Sessions {
         let read_bytes = state.meter.start();
         let outcome = work(self, context);
         if read_bytes() > 0 {
-            self.budgets.charge(device, Cost::of_reading(read_bytes()), context.now);
+            let cost = Cost::of_reading(read_bytes());
+            self.credit.budgets.charge(device, cost, context.now);
+            self.credit.spend(cost);
         }
         self.settle(id, outcome, context)
     }
 
-    /// Tells the devices that are being slowed to wait, or they would take this server for dead.
-    pub(super) fn reassure_held(&self, context: &mut Context) {
-        self.budgets.held().for_each(|(id, _)| context.tell_device(id, ToDevice::Waiting));
+    /// Tells the devices in the queue that their turn will come. If they gave up, they would send it all again to a host
+    /// with the same groups to merge. A server whose queue has stopped says nothing, so they leave as they should.
+    pub(super) fn reassure(&mut self, context: &mut Context) {
+        if context.now < self.reassured_at + HEARTBEAT_INTERVAL {
+            return;
+        }
+        if self.moved_at > self.reassured_at || self.credit.has_room() {
+            for id in self.credit.waiting() {
+                context.tell_device(id, ToDevice::Credit(self.uploads.window(id)));
+            }
+        }
+        self.reassured_at = context.now;
     }
 
     pub fn slowed(&self) -> Vec<SlowedDevice> {
-        self.budgets.slowed()
+        self.credit.budgets.slowed()
     }
 }

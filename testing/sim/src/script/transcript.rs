@@ -179,6 +179,7 @@ pub(super) fn describe_to_server(message: &ToServer, device: DeviceId) -> Vec<St
 pub(super) fn describe_to_device(message: &ToDevice) -> String {
     match message {
         ToDevice::Receipt(dot) => format!("receipt {dot}"),
+        ToDevice::Credit(groups) => format!("credit {groups}"),
         ToDevice::Cut(cut) => describe_cut(cut),
         ToDevice::Stage(stage) => format!("stage {}", join(stage.rows.iter().map(describe_row), ", ")),
         ToDevice::Read(_, Ok(page)) => format!("page {}", join(page.rows.iter().map(describe_row), ", ")),
