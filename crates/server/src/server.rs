@@ -1,7 +1,7 @@
 //! The server's parts, wired together.
 
 use seamline_cluster::{
-    ClusterMap, Context, Output, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
+    ClusterMap, Context, Counters, Output, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
 };
 use seamline_control::{
     BackupAnswer, BackupRequest, Backups, CopyMessage, Order, Overview, PlacementMessage, Placing, Retention,
@@ -104,6 +104,11 @@ impl Server {
         &mut self.output.probe
     }
 
+    /// What it has counted since it started.
+    pub fn counters(&self) -> &Counters {
+        &self.output.counters
+    }
+
     /// The damage that the start found in the logs. The server mends it as it runs, but the disk is not to be trusted.
     pub fn damage(&self) -> &[DiskError] {
         &self.damage
@@ -174,7 +179,7 @@ impl Server {
             self.tick(now)?;
         }
         self.output.probe.enter(Phase::Devices);
-        let bulk_at = self.sessions.admit_bulk(&mut self.seams, &mut context!(self, now))?;
+        let bulk_at = self.sessions.spend_credit(&mut self.seams, &mut context!(self, now))?;
         self.output.probe.enter(Phase::Cuts);
         let cuts_at =
             self.sessions.poll(|peer| self.lanes.is_present(peer, now), &mut context!(self, now))?;

@@ -30,6 +30,8 @@ pub enum Rule {
     NoLeak,
     #[error("work goes on wherever two servers meet")]
     Progress,
+    #[error("live work waits for only a bounded amount of bulk")]
+    LiveFirst,
     #[error("an idle cluster goes quiet")]
     Quiet,
     #[error("no process panics, or rejects what an honest one sent or wrote")]

@@ -107,7 +107,7 @@ impl Credit {
         let line = LineId { session, traffic: Traffic::of(&message) };
         let cost = Cost::of_message(&message);
         let is_live = is_small(&message, cost)
-            && self.under_way.live < self.limit * LIVE_CREDITS
+            && (self.under_way.live < self.limit * LIVE_CREDITS || fail_point!("live-without-bound"))
             && !self.queue.has_waiting(line)
             && self.budgets.due_at(device) <= now;
         if !is_live {

@@ -36,18 +36,24 @@ impl Sessions {
                 }
                 Err(flooded) => Err(flooded.to_string().into()),
             }
-        })
+        })?;
+        self.admit_bulk(seams, context)
     }
 
-    /// Acts on as much bulk as there is credit for, once a turn. Returns when more can go in, short of a merge.
-    pub fn admit_bulk(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<Option<Moment>> {
+    /// Spends the credit that has come back, once a turn. Returns when more bulk can go in, short of a merge.
+    pub fn spend_credit(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<Option<Moment>> {
+        self.admit_bulk(seams, context)?;
+        Ok(self.credit.end_turn(context.now))
+    }
+
+    fn admit_bulk(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<()> {
         while let Some(admitted) = self.credit.take_bulk(context.now) {
             self.moved_at = context.now;
             self.charged(admitted.session, context, |sessions, context| {
                 sessions.act_on(admitted, seams, context)
             })?;
         }
-        Ok(self.credit.end_turn(context.now))
+        Ok(())
     }
 
     fn act_on(

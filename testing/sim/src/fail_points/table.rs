@@ -1,7 +1,7 @@
 //! Every fail point, under the rule that it breaks, and what must catch it.
 
 use super::Guard;
-use crate::scenes::{catching_up, devices, disks, orders, schisms, slowness};
+use crate::scenes::{bulk, catching_up, devices, disks, orders, schisms, slowness};
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
@@ -84,6 +84,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("bookmark-ahead-of-piece", Chase, &[Causality, Exactness]),
     // A device is resumed from the last seconds' changes only if none of those that it needs has been dropped.
     Guard::seeds("resume-past-dropped-changes", General, &[Causality, Exactness, Convergence]),
+
+    // == Admission ==
+    // Bulk goes in only by credit.
+    Guard::scene("bulk-without-credit", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
+    // Live work past its bound queues like bulk.
+    Guard::scene("live-without-bound", bulk::an_overloaded_region_keeps_its_devices_and_recovers, &[LiveFirst]),
 
     // == The device ==
     // A run's id is drawn at random at every open. A counter on the disk would go back with the disk.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use seamline_core::protocol::{Goodbye, ToDevice};
 use seamline_core::{ServerId, Topology, codec};
 use seamline_server::{
-    Action, Condition, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
+    Action, Condition, Counters, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
 };
 use seamline_store::disk::{Disk, DiskError, Volume};
 
@@ -20,6 +20,9 @@ use crate::violation::{Rule, Verdict};
 
 /// A server that asks for this many turns in a row, with nothing coming in, is spinning.
 const IDLE_TURNS_MAX: u32 = 20_000;
+
+/// What a fast machine takes to hear of something.
+const EVENT_TIME: Duration = Duration::from_micros(3);
 
 /// The entry of the coverage that counts the alarms about hosts with different rows.
 pub(crate) const HOSTS_DIFFERED: &str = "server: differed from another host";
@@ -218,6 +221,7 @@ impl World {
         let (Some(server), now) = (&mut host.server, host.machine.clock.read(self.now)) else {
             return Ok(());
         };
+        let (events, work_before) = (host.inbox.len() as u32, work_time(server.counters()));
         let handled = host.inbox.drain(..).try_for_each(|event| {
             match &event {
                 Event::Peer(..) | Event::Synced(_) => tracing::trace!(?event),
@@ -229,6 +233,7 @@ impl World {
             Ok(polled) => polled,
             Err(error) => return self.on_disk_error(id, &error),
         };
+        host.machine.work(self.now, EVENT_TIME * events + (work_time(server.counters()) - work_before));
         host.idle_turns = if wake_at <= now { host.idle_turns + 1 } else { 0 };
         Rule::Quiet.require(host.idle_turns < IDLE_TURNS_MAX, || format!("server {id} is spinning"))?;
         let wake_at = host.machine.clock.reaches(wake_at, self.now);
@@ -331,6 +336,15 @@ impl World {
         self.stop_server(id, down_time);
         Ok(())
     }
+}
+
+/// What a fast machine would have taken over all that a server has counted. These are about the real costs of a sale,
+/// and owe nothing to the prices by which a server admits work.
+fn work_time(counters: &Counters) -> Duration {
+    let checking = 10 * counters.uploaded_groups;
+    let merging = 25 * counters.applied_groups;
+    let feeding = 20 * counters.cuts_sent + counters.rows_sent / 4;
+    Duration::from_micros(checking + merging + feeding)
 }
 
 fn wire_of(session: SessionId) -> WireId {
