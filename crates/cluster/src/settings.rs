@@ -33,9 +33,9 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// A batch names no more new causes than this, so that a healed backlog doesn't hold up fresh groups.
     pub causes_bytes: usize,
-    /// How much bulk work may be under way, by its price in a server's time. A live sale may wait for that much.
-    #[serde(rename = "credit_ms", deserialize_with = "milliseconds")]
-    pub credit: Duration,
+    /// A server lets in as much bulk as makes its turns this long. A live sale waits for about seven of them.
+    #[serde(rename = "bulk_turn_ms", deserialize_with = "milliseconds")]
+    pub bulk_turn: Duration,
     /// How much of this server's time one device may take, in milliseconds a second. Past that it is slowed.
     pub device_time_ms_per_s: u32,
     /// The same for the bytes that it uploads and fetches.
@@ -81,7 +81,7 @@ impl Tuning {
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
-            ("credit_ms", self.credit.as_millis() as u64, 1000),
+            ("bulk_turn_ms", self.bulk_turn.as_millis() as u64, 1000),
             ("device_time_ms_per_s", self.device_time_ms_per_s.into(), 1 << 20),
             ("device_bytes_per_s", self.device_bytes_per_s, 1 << 40),
             ("page_bytes", self.page_bytes as u64, 1 << 20),
@@ -105,7 +105,7 @@ impl Default for Tuning {
             seal_interval: Duration::from_millis(10),
             batch_bytes: 256 << 10,
             causes_bytes: 1 << 20,
-            credit: Duration::from_millis(15),
+            bulk_turn: Duration::from_millis(12),
             device_time_ms_per_s: 200,
             device_bytes_per_s: 8 << 20,
             cut_interval: Duration::from_millis(25),

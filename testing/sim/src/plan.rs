@@ -215,7 +215,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         tuning.device_time_ms_per_s = 4;
     }
     if tuning.copy_bytes_per_s < 1 << 20 {
-        tuning.credit = Duration::from_micros(tuning.copy_bytes_per_s / 1000);
+        tuning.bulk_turn = Duration::from_micros(tuning.copy_bytes_per_s / 1000);
     }
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning

@@ -2,7 +2,7 @@
 //!
 //! Every message has a [price](cost). A small one is *live*, and goes in at once. All else is *bulk*: a backlog, a
 //! greeting, a large request, and anything from a device that is over its [budget](budgets). Bulk waits here, unchecked,
-//! in a [fair queue](queue), and goes in only while the bulk that is under way costs less than the server's *credit*.
+//! in a [fair queue](queue), and goes in only while the bulk that is under way costs less than the server's [credit](limit).
 //!
 //! A group is under way until it has been merged, and other work until the end of its turn. So a live sale waits for
 //! one credit's worth of bulk at most, however much is queued, and a backlog drains as fast as this machine merges it.
@@ -13,6 +13,7 @@
 
 mod budgets;
 mod cost;
+mod limit;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use budgets::Budgets;
 pub use budgets::SlowedDevice;
 pub(crate) use cost::Cost;
+use limit::{Limit, Turn};
 use queue::{FairQueue, Flooded, LineId, Traffic};
 use seamline_cluster::{SessionId, Tuning};
 use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS};
@@ -32,8 +34,6 @@ use seamline_core::{DeviceId, Moment, fail_point};
 /// The dearest message that is live, and the most groups in one: a few sales, or a basket's claims.
 const LIVE_TIME_MAX: Duration = Duration::from_micros(500);
 pub(crate) const LIVE_GROUPS_MAX: usize = UPLOAD_GROUPS_UNASKED / 2;
-/// How many times the credit may be under way as live work.
-const LIVE_CREDITS: u32 = 2;
 /// A line's turn ends once it has cost this much.
 const TURN_TIME: Duration = Duration::from_millis(1);
 /// What checking a group reads is known only afterwards, so a turn also ends after so many.
@@ -46,10 +46,13 @@ pub(crate) struct Credit {
     queue: FairQueue,
     /// The lines that are out of the queue until their devices have paid, and when that will be.
     slowed: BTreeSet<(Moment, LineId)>,
-    limit: Duration,
+    limit: Limit,
+    /// How much live work may be under way: a turn's worth.
+    live_max: Duration,
     under_way: Work,
     /// The part of that which ends with this turn.
     this_turn: Work,
+    turn: Turn,
 }
 
 /// Some work that has been let in, by its price.
@@ -87,9 +90,11 @@ impl Credit {
             budgets: Budgets::new(tuning),
             queue: FairQueue::default(),
             slowed: BTreeSet::new(),
-            limit: if fail_point!("bulk-without-credit") { Duration::from_secs(3600) } else { tuning.credit },
+            limit: Limit::new(tuning.bulk_turn),
+            live_max: tuning.bulk_turn,
             under_way: Work::default(),
             this_turn: Work::default(),
+            turn: Turn::default(),
         }
     }
 
@@ -107,7 +112,7 @@ impl Credit {
         let line = LineId { session, traffic: Traffic::of(&message) };
         let cost = Cost::of_message(&message);
         let is_live = is_small(&message, cost)
-            && (self.under_way.live < self.limit * LIVE_CREDITS || fail_point!("live-without-bound"))
+            && (self.under_way.live < self.live_max || fail_point!("live-without-bound"))
             && !self.queue.has_waiting(line)
             && self.budgets.due_at(device) <= now;
         if !is_live {
@@ -153,7 +158,7 @@ impl Credit {
 
     /// Whether more bulk may be begun. The last piece may overdraw, so one that is dearer than the credit still goes in.
     pub fn has_room(&self) -> bool {
-        self.under_way.bulk < self.limit
+        self.under_way.bulk < self.limit.price() || fail_point!("bulk-without-credit")
     }
 
     /// Counts bulk that is done within this turn, and whose price was not known beforehand.
@@ -166,14 +171,24 @@ impl Credit {
     pub fn repay(&mut self, work: Work) {
         self.under_way.live -= work.live;
         self.under_way.bulk -= work.bulk;
+        self.turn.has_repaid |= work.is_bulk();
     }
 
-    /// Repays the work that needed no batch. Returns when more bulk can go in, unless that waits for a merge.
+    /// Notes that this turn has merged something, which may be a neighbour's bulk.
+    pub fn note_merge(&mut self) {
+        self.turn.is_timed |= self.under_way.is_bulk();
+    }
+
+    /// Repays the work that needed no batch. Returns when the next turn must be, short of a merge.
     pub fn end_turn(&mut self, now: Moment) -> Option<Moment> {
+        self.turn.has_held_back = self.queue.has_turns();
         let done = std::mem::take(&mut self.this_turn);
         self.repay(done);
+        self.turn.is_timed |= self.turn.has_repaid;
+        let turn = std::mem::take(&mut self.turn);
+        self.limit.on_turn(turn, now);
         let next_at = self.queue.has_turns().then_some(now).or(self.slowed.first().map(|&(at, _)| at));
-        next_at.filter(|_| self.has_room())
+        turn.is_timed.then_some(now).or(next_at.filter(|_| self.has_room()))
     }
 
     /// How many groups a device with a backlog should have on their way. The rest stay in its outbox.

@@ -60,7 +60,7 @@ fn bulk_goes_in_only_as_earlier_bulk_is_merged() {
     let mut credit = with_backlogs();
     let first = take_all(&mut credit, START);
     let price: Duration = first.iter().map(|admitted| admitted.work.bulk).sum();
-    assert!((credit.limit..credit.limit + TURN_TIME).contains(&price));
+    assert!((credit.limit.price()..credit.limit.price() + TURN_TIME).contains(&price));
 
     let later = START + Duration::from_secs(60);
     assert_eq!(credit.end_turn(START), None);
@@ -97,7 +97,7 @@ fn a_line_that_has_had_little_goes_to_the_front() {
 fn live_work_is_bounded_too() {
     let mut credit = Credit::new(&Tuning::default());
     let live = (0..10_000).filter(|&number| is_live(&mut credit, number, sales(1))).count();
-    assert!(Cost::of_message(&sales(1)).time * live as u32 <= credit.limit * LIVE_CREDITS + LIVE_TIME_MAX);
+    assert!(Cost::of_message(&sales(1)).time * live as u32 <= credit.live_max + LIVE_TIME_MAX);
     assert!(credit.take_bulk(START).is_some());
 }
 

@@ -205,6 +205,7 @@ impl Uploads {
 
     /// Gives receipts for the batches in the latest cut, which are on two disks, and repays their credit.
     pub fn on_cut(&mut self, credit: &mut Credit, context: &mut Context) {
+        credit.note_merge();
         let mut receipts = BTreeMap::new();
         while self.sealed.front().is_some_and(|(position, _)| context.state.includes(*position)) {
             for owed in self.sealed.pop_front().into_iter().flat_map(|(_, owed)| owed) {

@@ -88,6 +88,8 @@ pub(super) const GUARDS: &[Guard] = &[
     // == Admission ==
     // Bulk goes in only by credit.
     Guard::scene("bulk-without-credit", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
+    // The credit is what keeps turns short on this machine.
+    Guard::scene("credit-ignores-turns", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
     // Live work past its bound queues like bulk.
     Guard::scene("live-without-bound", bulk::an_overloaded_region_keeps_its_devices_and_recovers, &[LiveFirst]),
 

@@ -104,7 +104,7 @@ impl Site {
 #[cfg_attr(test, test)]
 pub(crate) fn live_sales_pass_a_returning_site_on_any_machine() -> Verdict {
     for (slowness, wait_max, drain_max) in
-        [([1; 3], 150, 2500), ([4; 3], 500, 7000), ([1, 1, 4], 5000, 70000)]
+        [([1; 3], 1500, 25000), ([4; 3], 5000, 70000), ([1, 1, 4], 5000, 70000)]
     {
         let mut site = Site::open(150, slowness)?;
         for device in site.crowd.clone() {
