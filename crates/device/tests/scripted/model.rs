@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 use proptest::prelude::*;
+use seamline_core::limits::UPLOAD_WINDOW_GROUPS;
 use seamline_core::protocol::{KeyedRow, ToDevice};
 use seamline_core::{Edit, Op};
 use seamline_device::*;
@@ -133,6 +134,8 @@ fn look_up(bench: &mut Bench, indexer: &mut Indexer, view: &Rows) {
 
 fn run(steps: Vec<Step>) {
     let (mut bench, mut model) = (Bench::online(), Model::default());
+    // This server gives no receipts.
+    bench.receive(ToDevice::Credit(UPLOAD_WINDOW_GROUPS));
     let mut query = bench.replica.add_query(vec![Shape::new(home(), "")]);
     let mut indexer = declare_index(&mut bench);
     for step in steps {
@@ -163,6 +166,7 @@ fn run(steps: Vec<Step>) {
                 bench.restart();
                 bench.accept();
                 bench.receive(ToDevice::Welcome);
+                bench.receive(ToDevice::Credit(UPLOAD_WINDOW_GROUPS));
                 assert!(bench.uploads().iter().eq(&model.outbox));
                 query = bench.replica.add_query(vec![Shape::new(home(), "")]);
                 indexer = declare_index(&mut bench);

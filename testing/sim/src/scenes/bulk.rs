@@ -100,20 +100,17 @@ impl Site {
     }
 }
 
-/// The backlog takes as long as the machine needs for it, and the live wait grows only as one credit's work does.
+/// The backlog takes as long as the machine needs for it, and a live sale takes no longer on a slow one.
 #[cfg_attr(test, test)]
 pub(crate) fn live_sales_pass_a_returning_site_on_any_machine() -> Verdict {
-    for (slowness, wait_max, drain_max) in
-        [([1; 3], 1500, 25000), ([4; 3], 5000, 70000), ([1, 1, 4], 5000, 70000)]
-    {
-        let mut site = Site::open(150, slowness)?;
+    for (slowness, drain_max) in [(1, 2500), (4, 9000)] {
+        let mut site = Site::open(150, [slowness; 3])?;
         for device in site.crowd.clone() {
             site.world.take_offline(device, site.world.now + ms(100));
             (0..240).try_for_each(|_| site.sell(device, "backlog").map(drop))?;
         }
         let drained_in = site.drain()?;
-        eprintln!("XX {slowness:?} {drained_in:?} {:?}", site.longest_wait);
-        site.require_waits_within(ms(wait_max))?;
+        site.require_waits_within(ms(150))?;
         Rule::Progress.require(drained_in <= ms(drain_max), || format!("the backlog took {drained_in:?}"))?;
     }
     Ok(())
@@ -132,8 +129,8 @@ pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
         }
     }
     let drained_in = site.drain()?;
-    eprintln!("XX {drained_in:?} {:?}", site.longest_wait);
-    site.require_waits_within(ms(100000))?;
+    site.require_waits_within(ms(2000))?;
+    Rule::Progress.require(drained_in <= ms(5000), || format!("it took {drained_in:?} to recover"))?;
     Rule::LiveFirst
         .require(servers(&site) == servers_before, || "devices left a server for being busy".into())
 }

@@ -1,0 +1,1 @@
+# Bulk work only by credit
