@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use seamline_cluster::SessionId;
 use seamline_core::protocol::ToServer;
+use seamline_core::rights::{StockChange, Supply, Want};
 use seamline_core::{DeviceId, Edit, Moment};
 
 use super::Cost;
@@ -175,6 +176,27 @@ fn groups_of(message: &ToServer) -> &[Vec<Edit>] {
 
 /// About how much memory a message takes.
 fn memory_bytes(message: &ToServer, cost: Cost) -> usize {
-    let edits_bytes: usize = groups_of(message).iter().map(|edits| size_of_val(&edits[..]) / 4).sum();
-    (cost.bytes + edits_bytes).max(MESSAGE_BYTES_MIN)
+    (cost.bytes + lists_bytes(message) / 4).max(MESSAGE_BYTES_MIN)
+}
+
+/// What a message's lists take in memory, which can be many times what they took on the wire.
+fn lists_bytes(message: &ToServer) -> usize {
+    let labels_bytes =
+        |want: &Want| if let Want::Seats(labels) = want { size_of_val(&labels[..]) } else { 0 };
+    let change_bytes = |(_, change): &(String, StockChange)| match change {
+        StockChange::Create(Supply::Seats(map)) | StockChange::Add(Supply::Seats(map)) => {
+            (map.0.len() + change.seats()) * size_of::<String>()
+        }
+        _ => change.seats() * size_of::<String>(),
+    };
+    match message {
+        ToServer::Upload(upload) => upload.groups.iter().map(|edits| size_of_val(&edits[..])).sum(),
+        ToServer::Claims(claims) => {
+            size_of_val(&claims[..]) + claims.iter().map(|claim| labels_bytes(&claim.want)).sum::<usize>()
+        }
+        ToServer::Stock(request) => {
+            size_of_val(&request.changes[..]) + request.changes.iter().map(change_bytes).sum::<usize>()
+        }
+        _ => 0,
+    }
 }

@@ -148,6 +148,13 @@ fn dear_claims_go_in_a_few_at_a_time() {
 }
 
 #[test]
+fn empty_labels_count_for_what_they_take_in_memory() {
+    let (scope, want) = ("north".parse().unwrap(), Want::Seats(vec![String::new(); 2_000_000]));
+    let claim = Claim { id: ClaimId(1), scope, item: "arena".into(), want, extra: 0, for_later: false };
+    assert!(Credit::new(&Tuning::default()).offer(till(1), ToServer::Claims(vec![claim]), START).is_err());
+}
+
+#[test]
 fn what_waits_is_bounded() {
     let mut credit = Credit::new(&Tuning::default());
     assert!((0..100).any(|_| credit.offer(till(1), upload(1, 1, VALUE_BYTES_MAX), START).is_err()));

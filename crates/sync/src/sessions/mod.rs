@@ -360,7 +360,11 @@ impl Sessions {
         let has_more = self.reads.poll(is_present, &mut self.cuts, context)?;
         let cuts_at = self.cuts.poll(context)?;
         for (id, bytes) in self.cuts.skipping.drain(..) {
-            self.budgets.charge(self.sessions[&id].identity.device, Cost::of_reading(bytes), context.now);
+            self.credit.budgets.charge(
+                self.sessions[&id].identity.device,
+                Cost::of_reading(bytes),
+                context.now,
+            );
         }
         Ok(if has_more { Some(context.now) } else { cuts_at })
     }
