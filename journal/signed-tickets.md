@@ -46,8 +46,9 @@ A site's takings are one prefix of the ledger. A payment for another day's or si
 Positional rows could be read by an older app, which ignored the end, but not by a newer one, which missed a field. Now a row drops its trailing zeros and a reader puts them back. An empty field at the end is free, and absent means empty.
 A version byte would have cost every row one, and tags one for each field.
 
-On the sale that [was measured before](ticket-stamps.md#names), the ledger's value went from 21 bytes to 18, the stock's from 23 to 22, and the gate list's stayed at 16. The order's was not compared, since the customer differed: it drops at least its last byte.
-The keys are as they were, and are over half of the 248. They could shrink only by a shorter stamp, which would collide sooner.
+A sale like the one that [was measured before](ticket-stamps.md#names), with a longer customer's name, took 257 bytes just before this change and 252 after: the ledger's value went from 21 to 18, the order's from 68 to 67, and the stock's from 23 to 22.
+A till's user time for such a sale through JSON lines, over 20,000 of them, was 46, 51 and 58 µs before and 55, 57 and 58 µs after, run alternately on an overloaded machine. So it may be a few microseconds slower. `peak.toml` was not compared.
+The keys are as they were, and are over half of the bytes. They could shrink only by a shorter stamp, which would collide sooner.
 
 ## Moving a device
 
