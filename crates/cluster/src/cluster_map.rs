@@ -61,6 +61,11 @@ impl ClusterMap {
         members.chain(voters.map(|(&id, address)| (id, address.as_str())))
     }
 
+    /// The participants but one.
+    pub fn others(&self, me: ServerId) -> impl Iterator<Item = ServerId> {
+        self.participants().map(|(server, _)| server).filter(move |&server| server != me)
+    }
+
     pub fn is_voter(&self, server: ServerId) -> bool {
         !fail_point!("removed-voter-ignored")
             && self.charters.values().any(|charter| charter.voters.contains(&server))

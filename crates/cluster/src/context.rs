@@ -108,10 +108,6 @@ impl<Message> Context<'_, Message> {
 
     /// Every other server.
     pub fn peers(&self) -> Vec<ServerId> {
-        self.cluster_map
-            .participants()
-            .map(|(server, _)| server)
-            .filter(|&server| server != self.me)
-            .collect()
+        self.cluster_map.others(self.me).collect()
     }
 }

@@ -27,7 +27,7 @@ pub const FLOOR_KEY: &str = "$floor/";
 /// Raising the floor makes a few batches itself. It must pass more than that, or an idle cluster would never rest.
 const BATCHES_PER_SERVER_MIN: u64 = 8;
 
-#[derive(Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Floor {
     pub edition: Edition,
     pub frontier: Frontier,

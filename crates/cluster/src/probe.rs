@@ -5,14 +5,14 @@ use std::time::Duration;
 
 /// Listens to one server. By default it ignores everything, as under the simulator.
 pub trait Probe {
-    /// The server's thread has turned to another kind of work.
+    /// The store's thread has turned to another kind of work.
     fn enter(&mut self, _phase: Phase) {}
 
     /// Something has ended, after waiting so long.
     fn waited(&mut self, _wait: Wait, _time: Duration) {}
 }
 
-/// A kind of work of the server's thread.
+/// A kind of work of the store's thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, strum::EnumIter, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Phase {
@@ -30,11 +30,9 @@ pub enum Phase {
     Cuts,
     /// Desks, decisions and Raft.
     Seams,
-    /// Sealing, logging and spreading batches.
-    Lanes,
-    /// Timeouts, gossip, copying, pruning and scrubbing.
+    /// Timeouts, copying, pruning and scrubbing.
     Upkeep,
-    /// Handing messages to the network's threads.
+    /// Handing groups to the log, and messages to the network's threads.
     Send,
 }
 

@@ -14,7 +14,10 @@ mod retention;
 
 #[cfg(feature = "rocksdb")]
 pub use backup::Writer;
-pub use backup::{Backup, BackupAnswer, BackupError, BackupRequest, Backups, Course, Label, Piece, genesis};
+pub use backup::{
+    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Course, GroupsPage, Label, Piece,
+    genesis,
+};
 pub use placement::{
     Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news, next_step,
 };

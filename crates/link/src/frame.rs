@@ -30,6 +30,16 @@ type Stream = TlsStream<TcpStream>;
 pub struct Link(pub(crate) Stream);
 
 impl Link {
+    /// Has another runtime's threads watch the socket, so that what arrives wakes only those.
+    #[cfg(unix)]
+    pub fn move_to(mut self, runtime: &tokio::runtime::Handle) -> Result<Self, LinkError> {
+        let socket = self.0.get_mut().0;
+        let twin = std::os::fd::AsFd::as_fd(socket).try_clone_to_owned()?;
+        let _within_runtime = runtime.enter();
+        *socket = TcpStream::from_std(twin.into())?;
+        Ok(self)
+    }
+
     /// Chooses what is sent, what is received, and how large a received frame may be.
     pub fn split<Sent, Received>(self, frame_bytes_max: usize) -> (Sender<Sent>, Receiver<Received>) {
         let (reading, writing) = tokio::io::split(self.0);

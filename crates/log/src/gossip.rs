@@ -5,10 +5,10 @@
 
 use seamline_cluster::{Checkpoint, Floor};
 use seamline_core::Scope;
-use seamline_store::{Digest, Frontier, State};
+use seamline_store::{Digest, Frontier};
 use serde::{Deserialize, Serialize};
 
-use super::Slowdown;
+use super::{Slowdown, StoreSummary};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Gossip {
@@ -34,9 +34,8 @@ pub(super) struct Report {
 }
 
 impl Report {
-    pub fn new(state: &State, checkpoint: &Checkpoint, floor: &Floor) -> Self {
-        let digests =
-            state.kept().filter(|(_, kept)| kept.is_hosted()).map(|(scope, kept)| (scope, kept.digest));
+    pub fn new(state: &StoreSummary, checkpoint: &Checkpoint, floor: &Floor) -> Self {
+        let digests = state.digests().iter().map(|(&scope, &digest)| (scope, digest));
         let beyond = Checkpoint {
             frontier: checkpoint.frontier.beyond(&floor.frontier).collect(),
             scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),

@@ -4,6 +4,8 @@
 //! other lanes that it comes after, and a peer acknowledges it only when it has it *and all its causes* on
 //! disk. Only then does the server give receipts and show it. So whatever anyone has seen is on two servers
 //! with its whole past, and no device or dead server can be the only holder of something that others need.
+//!
+//! [`LogPart`] is the state machine. The store talks to it through a [`LogLink`].
 
 #![allow(
     missing_docs,
@@ -15,8 +17,11 @@ mod early;
 mod exchange;
 mod gossip;
 mod limp;
+mod link;
 mod log;
+mod mail;
 mod own;
+mod part;
 mod peers;
 mod repair;
 mod salvage;
@@ -26,17 +31,20 @@ mod status;
 mod stranded;
 mod upkeep;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use batch::{Batch, Contents};
 pub use exchange::LaneMessage;
 pub use limp::Shedding;
+pub use link::LogLink;
+pub use mail::{Counts, FromLog, ParcelNumber, StoreSummary, ToLog};
+pub use part::{LogEvent, LogPart, LogTurn};
 use seamline_cluster::{Action, Checkpoint, Floor, Tuning};
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point, invariant};
-use seamline_store::disk::{Files, Result, Volume};
-use seamline_store::{Digest, Frontier, State, Step};
+use seamline_store::Frontier;
+use seamline_store::disk::{Files, Result};
 pub use slowdown::Slowdown;
 pub use status::{Condition, PeerStatus};
 
@@ -45,14 +53,14 @@ use self::early::Early;
 use self::gossip::{Gossip, Report};
 use self::limp::{Limp, Tick};
 use self::log::{Entry, LaneLog};
+use self::mail::Safe;
 use self::own::OwnLane;
+use self::part::Context;
 use self::peers::Peers;
 use self::repair::Repair;
 use self::salvage::Refill;
 use self::slowdown::Lag;
 use self::spread::Spread;
-
-pub(crate) type Context<'a> = seamline_cluster::Context<'a, LaneMessage>;
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
@@ -65,7 +73,7 @@ const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
-pub struct Lanes {
+struct Lanes {
     log: LaneLog,
     own: OwnLane,
     early: Early,
@@ -97,7 +105,7 @@ impl Lanes {
     pub fn open(
         id: LaneId,
         files: Box<dyn Files>,
-        state: &State,
+        state: &StoreSummary,
         tuning: Tuning,
         now: Moment,
     ) -> Result<Self> {
@@ -178,56 +186,22 @@ impl Lanes {
         });
     }
 
-    /// The next step to apply, if any batch has become safe.
-    ///
-    /// It takes all of them that it can. A busy server seals a batch at every turn, so if it applied only one, a queue
-    /// that had once formed would stay, and every receipt would wait behind it.
-    pub fn take_step(&mut self, state: &State, now: Moment) -> Result<Option<Step>> {
-        let (mut position, mut causes, mut groups, mut bytes) = (None, Vec::new(), Vec::new(), 0);
-        while bytes < self.tuning.causes_bytes
-            && let Some(sealed) = self.own.take_safe(self.log.durable(), now)
-        {
-            for cause in sealed.causes.iter().filter(|cause| cause.is_news) {
-                let batch = cause.batch.clone().map_or_else(|| self.log.read(cause.position), Ok)?;
-                let unpacked = self.packer.unpack(&batch.contents, |scope| state.hosts(scope));
-                groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);
-            }
-            groups.extend(sealed.groups);
-            causes.extend(sealed.causes.iter().map(|cause| cause.position));
-            (position, bytes) = (Some(sealed.position), bytes + sealed.bytes);
-        }
-        if let Some(position) = position {
-            // Receipts and cuts both follow from a step, and from nothing else.
-            invariant!(self.own.is_acknowledged(position), "a step is on another server's disk");
-            invariant!(self.log.durable().includes(position), "a step is on this server's disk");
-        }
-        Ok(position.map(|position| Step { position, causes, groups }))
-    }
-
-    /// Must be called when a scope becomes hosted, before the next step is taken.
-    pub fn on_hosted(&mut self) {
-        self.own.reconsider_news();
-    }
-
-    /// The peers that are present and say that they host a scope.
-    pub fn hosts_of(&self, scope: Scope, now: Moment) -> Vec<ServerId> {
-        let hosts = |report: &Report| report.digests.iter().any(|(hosted, _)| *hosted == scope);
-        self.peers.reports(now).filter(|(_, report)| hosts(report)).map(|(peer, _)| peer).collect()
-    }
-
-    /// The digest of a scope in a peer's latest report.
-    pub fn digest_at(&self, peer: ServerId, scope: Scope) -> Option<Digest> {
-        let report = self.peers.report_of(peer)?;
-        report.digests.iter().find(|(hosted, _)| *hosted == scope).map(|&(_, digest)| digest)
-    }
-
-    /// The checkpoints of the peers that are present and above the floor.
-    pub fn checkpoints(&self, floor: &Floor, now: Moment) -> BTreeMap<ServerId, Checkpoint> {
-        let fingerprint = floor.fingerprint();
-        self.peers
-            .reports(now)
-            .filter_map(|(peer, report)| Some((peer, report.checkpoint(floor, fingerprint)?)))
-            .collect()
+    /// The oldest own batch that the store has not been sent, if it has become safe.
+    fn take_safe(&mut self, now: Moment) -> Result<Option<Safe>> {
+        let Some(sealed) = self.own.take_safe(self.log.durable(), now) else { return Ok(None) };
+        // Receipts and cuts both follow from a step, and from nothing else.
+        invariant!(self.own.is_acknowledged(sealed.position), "a step is on another server's disk");
+        invariant!(self.log.durable().includes(sealed.position), "a step is on this server's disk");
+        let with_groups = sealed.causes.iter().filter(|cause| cause.has_groups);
+        let batches = with_groups.map(|it| it.batch.clone().map_or_else(|| self.log.read(it.position), Ok));
+        Ok(Some(Safe {
+            position: sealed.position,
+            causes: sealed.causes.iter().map(|cause| cause.position).collect(),
+            batches: batches.collect::<Result<_>>()?,
+            groups: sealed.groups,
+            bytes: sealed.bytes,
+            parcel: ParcelNumber::default(),
+        }))
     }
 
     /// Syncs the log, sends what was held back and asks for overdue causes. Returns when it next wants to be called.
@@ -327,18 +301,6 @@ impl Lanes {
         if heard_enough && caught_up && replayed { Condition::Serving } else { Condition::CatchingUp }
     }
 
-    pub fn condition(&self) -> Condition {
-        self.condition
-    }
-
-    /// Whether it may be cut off, and is only being patient. It then keeps its devices, but must take no more: one
-    /// that it showed a cut to could be served nowhere else.
-    pub fn is_in_doubt(&self, context: &Context) -> bool {
-        context.topology.servers.len() > 1
-            && !self.peers.is_any_prompt(context.now)
-            && !fail_point!("doubting-server-takes-devices")
-    }
-
     /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
     pub fn shed(&mut self, context: &mut Context) -> Option<(BTreeSet<Scope>, Shedding)> {
         let homes = self.peers.briskly_hosted(context);
@@ -361,25 +323,12 @@ impl Lanes {
         self.peers.slowdown
     }
 
-    /// Whether a peer has been heard from lately.
-    pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
-        self.peers.is_present(peer, now)
-    }
-
     /// Whether this server's disk has all that a peer held at some moment since this server started.
     pub fn has_caught_up_with(&self, peer: ServerId) -> bool {
         self.repair.is_done_with(peer, self.log.durable()) || fail_point!("repaired-without-asking")
     }
-
-    pub fn peer_status(&self, peer: ServerId, now: Moment) -> PeerStatus {
-        self.peers.status(peer, self.log.held(), now)
-    }
-
-    pub fn log_bytes(&self) -> u64 {
-        self.log.bytes()
-    }
 }
 
-fn is_news(batch: &Batch, state: &State) -> bool {
+fn is_news(batch: &Batch, state: &StoreSummary) -> bool {
     batch.contents.scopes.iter().any(|&scope| state.hosts(scope))
 }

@@ -14,7 +14,7 @@ use seamline_store::Frontier;
 
 use super::Batch;
 
-/// How much a server seals that no peer has acknowledged. Beyond it, groups stay in their devices' outboxes.
+/// How much a server seals that no peer has acknowledged, or its store has yet to merge. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
 const UNACKNOWLEDGED_BYTES_MAX: usize = 4 << 20;
 /// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
@@ -33,9 +33,7 @@ const CAUSES_IN_MEMORY_MAX: usize = 128;
 pub(super) struct Cause {
     pub position: Position,
     pub bytes: usize,
-    /// Whether any of its groups may touch a scope that is hosted here.
-    pub is_news: bool,
-    has_groups: bool,
+    pub has_groups: bool,
     /// Saves reading it back from the log.
     pub batch: Option<Arc<Batch>>,
 }
@@ -57,6 +55,8 @@ pub(super) struct OwnLane {
     sealed_at: Moment,
     progress_at: Moment,
     sealed: VecDeque<Sealed>,
+    /// The safe batches that the store has yet to merge, each with its size.
+    unmerged: VecDeque<(Position, usize)>,
     /// The past of the last batch sealed, or before that, of the recovered state.
     named: Frontier,
     unnamed: VecDeque<Cause>,
@@ -76,6 +76,7 @@ impl OwnLane {
             sealed_at: now,
             progress_at: now,
             sealed: VecDeque::new(),
+            unmerged: VecDeque::new(),
             named: applied,
             unnamed: VecDeque::new(),
             backlog_batches: 0,
@@ -84,7 +85,7 @@ impl OwnLane {
         }
     }
 
-    /// Notes a batch that has been appended to the log.
+    /// Notes a batch that has been appended to the log. It is news if it touches a scope that is hosted here.
     pub fn add_cause(&mut self, batch: &Arc<Batch>, is_news: bool) {
         let Batch { position, contents, .. } = &**batch;
         if self.named.includes(*position) {
@@ -97,11 +98,10 @@ impl OwnLane {
             } else {
                 CAUSE_OVERHEAD_BYTES + contents.bytes as usize
             },
-            is_news,
             has_groups: contents.groups > 0,
-            batch: (is_news && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
+            batch: (contents.groups > 0 && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
-        self.last_news = cause.is_news.then_some(*position).or(self.last_news);
+        self.last_news = is_news.then_some(*position).or(self.last_news);
         self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
         self.unnamed.push_back(cause);
     }
@@ -114,12 +114,10 @@ impl OwnLane {
             return false;
         }
         for cause in self.causes_mut() {
-            cause.is_news = false;
             cause.has_groups &= !base.includes(cause.position);
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
-        let weightless =
-            |&position| Cause { position, bytes: 0, is_news: false, has_groups: false, batch: None };
+        let weightless = |&position| Cause { position, bytes: 0, has_groups: false, batch: None };
         self.unnamed.extend(skipped.iter().map(weightless));
         self.last_news = skipped.last().copied().or(self.last_news);
         true
@@ -127,7 +125,6 @@ impl OwnLane {
 
     /// A scope has become hosted, so batches that were not news when they came may be now.
     pub fn reconsider_news(&mut self) {
-        self.causes_mut().for_each(|cause| cause.is_news = cause.has_groups);
         self.last_news = self.last_groups.or(self.last_news);
     }
 
@@ -145,8 +142,10 @@ impl OwnLane {
         held: &Frontier,
         tuning: &Tuning,
     ) -> Option<Moment> {
-        let bytes: usize = self.sealed.iter().map(|sealed| sealed.bytes).sum();
-        if self.sealed.len() >= UNACKNOWLEDGED_BATCHES_MAX || bytes >= UNACKNOWLEDGED_BYTES_MAX {
+        let sizes = self.sealed.iter().map(|sealed| sealed.bytes).chain(self.unmerged.iter().map(|it| it.1));
+        if sizes.clone().count() >= UNACKNOWLEDGED_BATCHES_MAX
+            || sizes.sum::<usize>() >= UNACKNOWLEDGED_BYTES_MAX
+        {
             return None;
         }
         if self.sealed_number == 0 {
@@ -159,10 +158,15 @@ impl OwnLane {
             .any(|Position { lane, .. }| lane != self.id && held.number(lane) > self.named.number(lane));
         let is_awaited = is_awaited || (fail_point!("seal-for-empty-batches") && !self.unnamed.is_empty());
         if has_groups || is_awaited || is_unnamed(self.last_news) {
-            Some(self.sealed_at + tuning.seal_interval)
+            Some(self.beat_at(tuning))
         } else {
             is_unnamed(self.last_groups).then_some(self.sealed_at + IDLE_SEAL_DELAY)
         }
+    }
+
+    /// The soonest that the next batch can be sealed.
+    pub fn beat_at(&self, tuning: &Tuning) -> Moment {
+        self.sealed_at + tuning.seal_interval
     }
 
     /// Adds a batch to the lane, and returns its position and the positions that it comes after.
@@ -210,7 +214,11 @@ impl OwnLane {
             return None;
         }
         self.progress_at = now;
-        self.sealed.pop_front()
+        self.sealed.pop_front().inspect(|safe| self.unmerged.push_back((safe.position, safe.bytes)))
+    }
+
+    pub fn on_merged(&mut self, cut: &Frontier) {
+        self.unmerged.retain(|&(position, _)| !cut.includes(position));
     }
 
     pub fn is_acknowledged(&self, position: Position) -> bool {

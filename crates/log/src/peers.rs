@@ -47,7 +47,7 @@ impl PullId {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Peers {
     known: BTreeMap<ServerId, Peer>,
     /// How slow the neighbours were at the last tick. See [`super::slowdown`].
@@ -56,7 +56,7 @@ pub(super) struct Peers {
     may_pull_at: [Moment; 2],
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Peer {
     heard_at: Option<Moment>,
     start: u64,
@@ -184,6 +184,12 @@ impl Peers {
             .map(|(&id, peer)| (id, &peer.report))
     }
 
+    /// The peers that are present and say that they host a scope.
+    pub fn hosts_of(&self, scope: Scope, now: Moment) -> Vec<ServerId> {
+        let hosts = |report: &Report| report.digests.iter().any(|(hosted, _)| *hosted == scope);
+        self.reports(now).filter(|(_, report)| hosts(report)).map(|(peer, _)| peer).collect()
+    }
+
     pub fn report_of(&self, peer: ServerId) -> Option<&Report> {
         self.known.get(&peer).map(|peer| &peer.report)
     }
@@ -223,10 +229,9 @@ impl Peer {
 
 /// Hosts can be compared only when they have merged the very same groups, which any lull brings about.
 fn compare_digests(peer: ServerId, report: &Report, context: &mut Context) {
-    let state = context.state;
-    let ours = |scope: Scope| state.digest(scope).filter(|_| state.hosts(scope));
+    let digests = context.state.digests();
     for &(scope, theirs) in &report.digests {
-        let Some(ours) = ours(scope).filter(|ours| ours.marks == theirs.marks) else { continue };
+        let Some(ours) = digests.get(&scope).filter(|ours| ours.marks == theirs.marks) else { continue };
         context.output.counters.digests_compared += 1;
         if ours.rows != theirs.rows {
             tracing::error!(%scope, %peer, "alarm: two hosts have merged the same dots into different rows");

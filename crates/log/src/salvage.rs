@@ -9,10 +9,10 @@
 use std::time::Duration;
 
 use seamline_core::{Moment, Position, ServerId, codec, fail_point};
+use seamline_store::Frontier;
 use seamline_store::disk::{DiskError, Result, Volume};
-use seamline_store::{Frontier, State};
 
-use super::Lanes;
+use super::{Lanes, StoreSummary};
 use crate::Context;
 
 /// How long the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.
@@ -23,7 +23,7 @@ pub(super) type Refill = (Frontier, Moment);
 
 impl Lanes {
     /// The damage that this start has found, if any. The state applies only what is synced, so no crash leaves it ahead.
-    pub fn damage(&self, state: &State) -> Option<DiskError> {
+    pub fn damage(&self, state: &StoreSummary) -> Option<DiskError> {
         let is_short = !self.log.held().covers(state.frontier());
         let shortfall = || DiskError::Damaged(Volume::Lanes, "it lacks batches that the state has".into());
         self.log.new_damage().or_else(|| is_short.then(shortfall))
@@ -78,7 +78,7 @@ impl Lanes {
         // What this log lacks may be in no state but this one.
         self.log.held().covers(context.state.frontier())
             && its_state.covers(&self.forgotten())
-            && context.state.scopes().all(|scope| self.hosts_of(scope, context.now).contains(&peer))
+            && context.state.scopes().all(|scope| self.peers.hosts_of(scope, context.now).contains(&peer))
     }
 
     /// The history that this server has forgotten, or may.

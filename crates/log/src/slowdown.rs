@@ -33,20 +33,26 @@ impl Default for Slowdown {
     }
 }
 
-/// The longest that this server has lately waited for a turn or for its disk.
+/// The longest that this server has lately waited for a turn of its log or its store, or for its disk.
 pub(super) struct Lag {
     longest: Duration,
     ticked_at: Moment,
+    store_heard_at: Option<Moment>,
     syncing_since: Option<Moment>,
 }
 
 impl Lag {
     pub fn new(now: Moment) -> Self {
-        Self { longest: Duration::ZERO, ticked_at: now, syncing_since: None }
+        Self { longest: Duration::ZERO, ticked_at: now, store_heard_at: None, syncing_since: None }
     }
 
     pub fn on_sync_started(&mut self, now: Moment) {
         self.syncing_since = Some(now);
+    }
+
+    /// A store that is keeping up is heard at each of its ticks.
+    pub fn on_store_heard(&mut self, now: Moment) {
+        self.store_heard_at = Some(now);
     }
 
     pub fn on_synced(&mut self) {
@@ -56,7 +62,8 @@ impl Lag {
     /// Returns how slow this server is.
     pub fn tick(&mut self, now: Moment) -> Slowdown {
         let gap = now - std::mem::replace(&mut self.ticked_at, now);
-        let wait = gap.max(self.syncing_since.map_or(Duration::ZERO, |since| now - since));
+        let waits = [self.syncing_since, self.store_heard_at].into_iter().flatten().map(|since| now - since);
+        let wait = waits.fold(gap, Duration::max);
         let remembered = self.longest.saturating_sub(gap / MEMORY_FACTOR);
         self.longest = remembered.max(wait).min(LAG_USUAL_MAX * Slowdown::MAX.factor());
         Slowdown(self.longest.as_micros().div_ceil(LAG_USUAL_MAX.as_micros()).max(1) as u8)

@@ -1,8 +1,8 @@
-//! The log as history, for retention and backups: replaying, checking and forgetting it.
+//! The log as history, for retention and backups: replaying and forgetting it.
 
 use seamline_core::{Group, Scope, codec};
+use seamline_store::Frontier;
 use seamline_store::disk::{Result, Volume};
-use seamline_store::{Frontier, Unchecked};
 
 use super::Lanes;
 use crate::status::Condition;
@@ -35,11 +35,6 @@ impl Lanes {
         Ok(Some((groups, missing.next().is_some())))
     }
 
-    /// What the log no longer has, or never had.
-    pub fn base(&self) -> Frontier {
-        self.log.base()
-    }
-
     /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
     pub fn prune(&mut self, bound: &Frontier) -> Result<()> {
         // Until it has caught up, what is stranded in the oldest files may be the only copy.
@@ -47,16 +42,6 @@ impl Lanes {
             return Ok(());
         }
         self.log.prune(bound, self.tuning.log_bytes_min)
-    }
-
-    /// The whole log as it is now, for [`Self::check`].
-    pub fn unchecked(&self) -> Unchecked {
-        self.log.records().unchecked()
-    }
-
-    /// See [`seamline_store::Records::check`].
-    pub fn check(&self, unchecked: &mut Unchecked, bytes_max: usize) -> Result<bool> {
-        self.log.records().check(unchecked, bytes_max)
     }
 
     /// Gives up on history that is below the floor, or lost. Whatever the log does have, it keeps: it may be a second copy.
@@ -70,10 +55,5 @@ impl Lanes {
             }
         }
         Ok(())
-    }
-
-    /// Whether the log has skipped batches since the last call. If so, every scope here is out of date for good.
-    pub fn take_skipped(&mut self) -> bool {
-        std::mem::take(&mut self.has_skipped)
     }
 }

@@ -4,10 +4,12 @@ use seamline_cluster::SessionId;
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::Enrolment;
 use seamline_core::{Identity, ServerId};
+use seamline_log::LogEvent;
 use seamline_store::disk::Volume;
 use seamline_sync::Presented;
 
 use crate::PeerMessage;
+use crate::message::Topic;
 
 /// Something that happened to a server.
 #[derive(Debug)]
@@ -25,6 +27,40 @@ pub enum Event {
     Peer(ServerId, PeerMessage),
     /// The [`Action::Sync`] of this volume has succeeded. If one fails, the server must be stopped.
     Synced(Volume),
+}
+
+/// One of a server's state machines. They share nothing, and each may lag the other by any time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// Seals, logs, acknowledges and gossips.
+    Log,
+    /// Merges, decides, and makes devices' cuts.
+    Store,
+}
+
+pub(crate) enum Routed {
+    Log(LogEvent),
+    Store(Event),
+}
+
+impl Event {
+    /// The part that it is for.
+    pub fn part(&self) -> Part {
+        match self {
+            Self::Peer(_, PeerMessage(Topic::Lanes(_))) | Self::Synced(Volume::Lanes) => Part::Log,
+            _ => Part::Store,
+        }
+    }
+
+    pub(crate) fn route(self) -> Routed {
+        match self {
+            Self::Peer(from, PeerMessage(Topic::Lanes(message))) => {
+                Routed::Log(LogEvent::Peer(from, message))
+            }
+            Self::Synced(Volume::Lanes) => Routed::Log(LogEvent::Synced),
+            event => Routed::Store(event),
+        }
+    }
 }
 
 /// Something that a server wants done.

@@ -10,15 +10,18 @@
 //! 4. [`seamline_sync`] sends those rows to the devices that watch them.
 //!
 //! Beside that path, [`seamline_seam`] hands out the rights that limited sales need, and [`seamline_control`] prunes,
-//! rebuilds, changes and backs up the cluster. This crate routes messages between those parts. `shell` makes a real
-//! process of the server, with `net` and `admin` doing the I/O.
+//! rebuilds, changes and backs up the cluster.
+//!
+//! The log is a [`Part`] of its own, and all that reads the latest cut is another. [`Server`] runs both on one thread.
+//! `shell` makes a real process of them, with a thread for each, and `net` and `admin` doing the I/O.
 
 mod calls;
 mod event;
 mod inquiry;
 mod message;
-mod server;
 mod status;
+mod store_part;
+mod together;
 mod wire;
 
 #[cfg(feature = "shell")]
@@ -29,7 +32,7 @@ mod net;
 pub mod shell;
 
 pub use calls::{DiskReport, OperatorAnswer, OperatorCall};
-pub use event::{Action, Event};
+pub use event::{Action, Event, Part};
 pub use inquiry::{Finding, Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 pub use message::PeerMessage;
 pub use seamline_cluster::{
@@ -47,6 +50,6 @@ pub use seamline_sync::{
     Contact, DeviceAnswer, DeviceCall, DeviceRefusal, Presence, Presented, QuarantinedRun, SlowedDevice,
     Unsold,
 };
-pub use server::Server;
 pub use status::Status;
+pub use together::Server;
 pub use wire::{PeerDecoder, PeerEncoder, Traffic};

@@ -22,13 +22,6 @@ pub(crate) enum Topic {
     Placement(PlacementMessage),
 }
 
-impl PeerMessage {
-    /// Whether it can wait a moment for others, since its sender needs no answer.
-    pub fn is_unhurried(&self) -> bool {
-        matches!(self.0, Topic::Lanes(LaneMessage::Batch { wants_ack: false, .. } | LaneMessage::Gossip(_)))
-    }
-}
-
 /// One line for people to read. Its first word is the kind of message, which the simulator's scripts select by.
 impl fmt::Display for PeerMessage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

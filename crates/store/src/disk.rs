@@ -69,7 +69,7 @@ pub struct Disk {
 ///
 /// A crash may drop or garble any bytes appended since the last sync. A sync covers every file, and the first
 /// one also covers what an earlier process left unsynced. The other changes are durable once they return.
-pub trait Files {
+pub trait Files: Send {
     /// The files' numbers, in ascending order.
     fn list(&self) -> Result<Vec<u64>>;
     /// Makes an empty file.

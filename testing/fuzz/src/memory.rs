@@ -1,10 +1,10 @@
 //! Disks in memory. A clone is another handle on the same contents.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
+use atomic_refcell::AtomicRefCell;
 use seamline_device::{Record, Storage, StorageError, WriteBatch};
 use seamline_store::disk::{Disk, Files, Result, Snapshot, Store, Visit};
 
@@ -12,7 +12,7 @@ pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 pub type Log = BTreeMap<u64, Vec<u8>>;
 
 #[derive(Clone, Default)]
-pub struct Memory<T>(Rc<RefCell<T>>);
+pub struct Memory<T>(Arc<AtomicRefCell<T>>);
 
 #[derive(Clone, Default)]
 pub struct Volumes {
@@ -23,7 +23,7 @@ pub struct Volumes {
 
 impl<T: Clone> Memory<T> {
     pub fn new(contents: T) -> Self {
-        Self(Rc::new(RefCell::new(contents)))
+        Self(Arc::new(AtomicRefCell::new(contents)))
     }
 
     pub fn contents(&self) -> T {

@@ -319,12 +319,13 @@ async fn metrics_time_each_step_of_a_sale_and_each_phase() {
     in_time("a receipt", sell_held_shirt(&till, north()).await.received()).await.unwrap();
 
     let waits = ["upload_to_receipt", "claim_to_answer", "merge_to_cut"];
-    let phases = ["inbox", "devices", "peers", "merge", "cuts", "seams", "lanes", "upkeep", "send"];
+    let phases = ["inbox", "devices", "peers", "merge", "cuts", "seams", "upkeep", "send"];
     let others = [
         "turn_seconds_count",
         r#"inbox_seconds_count{queue="devices"}"#,
         r#"inbox_seconds_count{queue="peers"}"#,
         r#"sync_seconds_count{volume="lanes"}"#,
+        r#"thread_cpu_seconds_total{thread="log"}"#,
     ];
     let waits = waits.map(|wait| format!("wait_seconds_count{{wait={wait:?}}}"));
     let phases = phases.map(|phase| format!("phase_cpu_seconds_total{{phase={phase:?}}}"));

@@ -24,7 +24,7 @@ pub use file::Writer;
 pub use restore::Backup;
 use seamline_cluster::SessionId;
 use seamline_core::{Group, Incarnation, LaneId, Position, Scope, ServerId, Topology};
-use seamline_log::Lanes;
+use seamline_log::LogPart;
 use seamline_store::disk::Result;
 use seamline_store::{Digest, Entries, Frontier, ScopeSnapshot};
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,29 @@ enum Answer {
     Groups { groups: Vec<Group>, through: Option<Frontier> },
 }
 
+/// What the store makes of a request.
+pub enum BackupStep {
+    Answer(BackupAnswer),
+    FromLog(GroupsPage),
+}
+
+/// A request that only the log can answer.
+pub struct GroupsPage {
+    scope: Scope,
+    from: Frontier,
+    to: Frontier,
+}
+
+impl GroupsPage {
+    pub fn read(self, log: &mut LogPart) -> Result<BackupAnswer> {
+        let Self { scope, mut from, to } = self;
+        Ok(BackupAnswer(log.replay(scope, &mut from, &to)?.map(|(mut groups, has_more)| {
+            groups.retain(|group| group.scopes().contains(&scope));
+            Answer::Groups { groups, through: has_more.then_some(from) }
+        })))
+    }
+}
+
 /// Stands for all that a restored cluster began with. It is in no log, so a server that lacks it must copy.
 pub fn genesis(incarnation: Incarnation) -> Position {
     Position { lane: LaneId { server: ServerId(0), nonce: incarnation.0.into() }, number: 1 }
@@ -76,11 +99,10 @@ impl Backups {
     pub fn answer(
         &mut self,
         (session, BackupRequest(ask)): (SessionId, BackupRequest),
-        lanes: &mut Lanes,
         page_bytes: usize,
         context: &mut Context,
-    ) -> Result<BackupAnswer> {
-        Ok(BackupAnswer(match (ask, self.0.get(&session)) {
+    ) -> Result<BackupStep> {
+        Ok(BackupStep::Answer(BackupAnswer(match (ask, self.0.get(&session)) {
             (Ask::Snapshot { scope, including }, _) => {
                 self.take_snapshot(session, scope, &including, context)
             }
@@ -88,14 +110,11 @@ impl Backups {
                 let (entries, through) = snapshot.page(&after, page_bytes)?;
                 Some(Answer::Rows { entries, through })
             }
-            (Ask::Groups { scope, mut from }, Some(snapshot)) => lanes
-                .replay(scope, &mut from, &snapshot.frontier, page_bytes)?
-                .map(|(mut groups, has_more)| {
-                    groups.retain(|group| group.scopes().contains(&scope));
-                    Answer::Groups { groups, through: has_more.then_some(from) }
-                }),
+            (Ask::Groups { scope, from }, Some(snapshot)) => {
+                return Ok(BackupStep::FromLog(GroupsPage { scope, from, to: snapshot.frontier.clone() }));
+            }
             (_, None) => None,
-        }))
+        })))
     }
 
     fn take_snapshot(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_core::{Moment, Position, Scope, ServerId};
-use seamline_log::Lanes;
+use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{Digest, Entries, Frontier, Readiness, State};
 use serde::{Deserialize, Serialize};
@@ -126,7 +126,7 @@ impl Copier {
         &mut self,
         wanted: &[Scope],
         preferred: impl Fn(Scope) -> Option<ServerId>,
-        lanes: &Lanes,
+        log: &LogLink,
         context: &mut Context,
     ) -> Option<Moment> {
         let (now, state) = (context.now, context.state);
@@ -140,7 +140,7 @@ impl Copier {
             let next = scopes
                 .clone()
                 .find(is_begun)
-                .or_else(|| scopes.find(|&scope| !lanes.hosts_of(scope, now).is_empty()));
+                .or_else(|| scopes.find(|&scope| !log.hosts_of(scope, now).is_empty()));
             let (scope, no_older_than) = (next?, state.position()?);
             self.copy = Some(Copy {
                 scope,
@@ -154,7 +154,7 @@ impl Copier {
         let copy = self.copy.as_mut()?;
         if copy.ask_at <= now {
             copy.ask_at = now.max(copy.paid_until) + RETRY_INTERVAL;
-            if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), lanes, context) {
+            if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), log, context) {
                 context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask });
             }
         }
@@ -178,14 +178,14 @@ impl Copy {
     fn next_ask(
         &mut self,
         preferred: Option<ServerId>,
-        lanes: &Lanes,
+        log: &LogLink,
         context: &Context,
     ) -> Option<(ServerId, Ask)> {
         if let Some(Readiness::Copying { source, at, through, .. }) = context.state.copy_readiness(self.scope)
         {
             return Some((*source, Ask::Next { at: *at, after: through.clone() }));
         }
-        let mut hosts = lanes.hosts_of(self.scope, context.now);
+        let mut hosts = log.hosts_of(self.scope, context.now);
         hosts.sort_by_key(|&host| (preferred != Some(host), !context.topology.are_near(context.me, host)));
         // Each host is asked twice: the first time, it may have had to seal for the position.
         let host = *hosts.get(self.attempts / 2 % hosts.len().max(1))?;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_core::{Bytes, Edit, Moment, Op, Scope};
-use seamline_log::Lanes;
+use seamline_log::LogLink;
 use seamline_store::DOUBTED_KEY;
 use seamline_store::disk::Result;
 
@@ -30,11 +30,11 @@ pub(super) struct Doubts {
 
 impl Doubts {
     /// The edit that raises or lifts a doubt, if one is due.
-    pub fn tick(&mut self, lanes: &Lanes, context: &Context) -> Result<Option<Edit>> {
+    pub fn tick(&mut self, log: &LogLink, context: &Context) -> Result<Option<Edit>> {
         for scope in context.state.scopes() {
             let (hosts, own) = (context.topology.hosts(scope), context.state.digest(scope));
             let others = hosts.iter().filter(|&&host| host != context.me);
-            let mut digests = others.map(|&host| lanes.digest_at(host, scope));
+            let mut digests = others.map(|&host| log.digest_at(host, scope));
             let differs = digests
                 .clone()
                 .filter_map(|it| it.zip(own))

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use seamline_cluster::Checkpoint;
 use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId, fail_point};
-use seamline_log::Lanes;
+use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{Applied, Digest, MENDED_KEY, State};
 
@@ -54,14 +54,14 @@ impl Mender {
     /// Begins a mending if it is this server's turn to yield. Returns the edit that announces one, when that is due.
     pub fn tick(
         &mut self,
-        lanes: &Lanes,
+        log: &LogLink,
         checkpoints: &BTreeMap<ServerId, Checkpoint>,
         context: &Context,
     ) -> Result<Option<Edit>> {
         let (state, now) = (context.state, context.now);
         let Some(Mending { scope, step, .. }) = &mut self.mending else {
             if self.resume_at <= now {
-                self.begin(lanes, checkpoints, context);
+                self.begin(log, checkpoints, context);
             }
             return Ok(None);
         };
@@ -74,9 +74,9 @@ impl Mender {
         Ok(Some(Edit { scope: *scope, key: MENDED_KEY.to_owned(), op }))
     }
 
-    fn begin(&mut self, lanes: &Lanes, checkpoints: &BTreeMap<ServerId, Checkpoint>, context: &Context) {
+    fn begin(&mut self, log: &LogLink, checkpoints: &BTreeMap<ServerId, Checkpoint>, context: &Context) {
         let outvoted =
-            |scope| Some((scope, winner_over(context.me, &poll(scope, lanes, checkpoints, context)?)?));
+            |scope| Some((scope, winner_over(context.me, &poll(scope, log, checkpoints, context)?)?));
         let Some((scope, source)) = context.state.scopes().find_map(outvoted) else { return };
         tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
         self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
@@ -93,13 +93,13 @@ impl Mender {
     }
 
     /// Starts to install the spare, if it is time. Returns the scope that is then no longer hosted.
-    pub fn install(&mut self, lanes: &Lanes, state: &mut State) -> Result<Option<Scope>> {
+    pub fn install(&mut self, log: &LogLink, state: &mut State) -> Result<Option<Scope>> {
         // A scope that was dropped meanwhile needs no mending.
         self.mending.take_if(|mending| !state.hosts(mending.scope));
         let Some(Mending { scope, .. }) = self.mending.take_if(|it| it.step == Step::Installing) else {
             return Ok(None);
         };
-        if state.whole_spare(scope).is_some_and(|spare| spare.covers(&lanes.base())) {
+        if state.whole_spare(scope).zip(log.base()).is_some_and(|(spare, base)| spare.covers(base)) {
             state.start_installing(scope).map(|()| Some(scope))
         } else {
             state.drop_copy(scope).map(|()| None)
@@ -120,17 +120,17 @@ impl Mender {
 /// The digests of a scope's hosts that are present, if they are enough, and each has it on disk with the same marks.
 fn poll(
     scope: Scope,
-    lanes: &Lanes,
+    log: &LogLink,
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
     context: &Context,
 ) -> Option<BTreeMap<ServerId, Digest>> {
     let (hosts, own) = (context.topology.hosts(scope), context.state.digest(scope)?);
     let digest_of = |&host: &ServerId| {
-        let digest = if host == context.me { own } else { lanes.digest_at(host, scope)? };
+        let digest = if host == context.me { own } else { log.digest_at(host, scope)? };
         (digest.marks == own.marks && checkpoints.get(&host)?.scopes.contains(&scope))
             .then_some((host, digest))
     };
-    let present = hosts.iter().filter(|&&host| host == context.me || lanes.is_present(host, context.now));
+    let present = hosts.iter().filter(|&&host| host == context.me || log.is_present(host, context.now));
     let digests: BTreeMap<_, _> = present.map(digest_of).collect::<Option<_>>()?;
     (digests.len() >= hosts.len().min(HOSTS_MIN)).then_some(digests)
 }

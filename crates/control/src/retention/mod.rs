@@ -25,7 +25,7 @@ pub use copy::CopyMessage;
 use seamline_cluster::{Action, Actions, Checkpoint, ClusterMap, Counters, Floor, Mandate, Tuning};
 use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point, invariant};
 use seamline_escrow::Decree;
-use seamline_log::Lanes;
+use seamline_log::LogLink;
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Applied, Frontier, Readiness, State};
 
@@ -115,14 +115,14 @@ impl Retention {
         &mut self,
         wanted: &[Scope],
         cluster_map: &ClusterMap,
-        lanes: &mut Lanes,
+        log: &mut LogLink,
         state: &mut State,
         now: Moment,
     ) -> Result<Progress> {
         let mut progress = Progress::default();
         let topology = cluster_map.topology();
-        let has_skipped = lanes.take_skipped();
-        let is_spare = |scope| !state.hosts(scope) || self.is_safe_elsewhere(scope, topology, lanes, now);
+        let has_skipped = log.take_skipped();
+        let is_spare = |scope| !state.hosts(scope) || self.is_safe_elsewhere(scope, topology, log, now);
         let mended = self.mender.scope().filter(|_| fail_point!("outvoted-host-drops-rows-first"));
         let is_unwanted = |&scope: &Scope| {
             has_skipped || Some(scope) == mended || (!wanted.contains(&scope) && is_spare(scope))
@@ -133,22 +133,24 @@ impl Retention {
             state.drop_scope(scope)?;
             self.on_unhosted(scope, topology.root);
         }
-        if let Some(scope) = self.mender.install(lanes, state)? {
+        if let Some(scope) = self.mender.install(log, state)? {
             progress.has_dropped = true;
             self.on_unhosted(scope, topology.root);
         }
         self.missing = wanted.iter().copied().filter(|&scope| !state.hosts(scope)).collect();
         for scope in self.missing.clone() {
-            if state.readiness(scope).is_none() && self.is_all_in_log(scope, cluster_map, &lanes.base()) {
-                state.start_scope(scope, Readiness::Replaying(lanes.base()))?;
+            if let Some(base) = log.base()
+                && state.readiness(scope).is_none()
+                && self.is_all_in_log(scope, cluster_map, base)
+            {
+                state.start_scope(scope, Readiness::Replaying(base.clone()))?;
             }
             if !progress.has_more {
                 progress.has_more =
-                    state.install_page(scope, self.tuning.page_bytes)? || self.replay(scope, lanes, state)?;
+                    state.install_page(scope, self.tuning.page_bytes)? || replay(scope, log, state)?;
             }
             if state.hosts(scope) {
                 progress.has_gained = true;
-                lanes.on_hosted();
                 if scope == topology.root {
                     self.floor = Floor::load(state, scope)?;
                 }
@@ -160,8 +162,8 @@ impl Retention {
 
     /// Whether two of a scope's hosts have it, above this server's floor. A move sees to that before it ends. But a
     /// forced root may undo a move that it never heard of, and give the scope back to hosts that have dropped it.
-    fn is_safe_elsewhere(&self, scope: Scope, topology: &Topology, lanes: &Lanes, now: Moment) -> bool {
-        let (hosts, checkpoints) = (topology.voters(scope), lanes.checkpoints(&self.floor, now));
+    fn is_safe_elsewhere(&self, scope: Scope, topology: &Topology, log: &LogLink, now: Moment) -> bool {
+        let (hosts, checkpoints) = (topology.voters(scope), log.checkpoints(&self.floor, now));
         let has_it = |host: &&ServerId| checkpoints.get(host).is_some_and(|at| at.scopes.contains(&scope));
         hosts.iter().filter(has_it).count() >= hosts.len().clamp(1, 2)
     }
@@ -173,6 +175,11 @@ impl Retention {
         if scope == root {
             self.floor = Floor::default();
         }
+    }
+
+    /// Whether a scope is on its way here, and so may have been waiting for the latest step.
+    pub fn is_arriving(&self) -> bool {
+        !self.arriving().is_empty()
     }
 
     /// The scopes that are on their way here, to be hosted or as a spare.
@@ -188,28 +195,15 @@ impl Retention {
         *base == Frontier::default() || (is_younger && self.floor.frontier.covers(base))
     }
 
-    /// Replays a page of the log into a scope, if it is at that stage. Returns whether there is more.
-    fn replay(&self, scope: Scope, lanes: &mut Lanes, state: &mut State) -> Result<bool> {
-        let mut frontier = match state.readiness(scope) {
-            Some(Readiness::Replaying(frontier)) if state.frontier().covers(frontier) => frontier.clone(),
-            // While a copy is ahead of the server's own cut, it is the server that has to catch up.
-            _ => return Ok(false),
-        };
-        match lanes.replay(scope, &mut frontier, state.frontier(), self.tuning.page_bytes)? {
-            Some((groups, has_more)) => state.replay(scope, groups, frontier).map(|()| has_more),
-            None => state.drop_scope(scope).map(|()| false),
-        }
-    }
-
     /// Does the part of the work that talks to others. Returns when it next wants to be called.
-    pub fn poll(&mut self, lanes: &Lanes, context: &mut Context) -> Result<Option<Moment>> {
+    pub fn poll(&mut self, log: &LogLink, context: &mut Context) -> Result<Option<Moment>> {
         let arriving = self.arriving();
         for &scope in &arriving {
             if let Some(Readiness::Replaying(frontier)) = context.state.copy_readiness(scope) {
                 context.output.awaited.extend(frontier.beyond(context.state.frontier()));
             }
         }
-        let ask_at = self.copier.poll(&arriving, |scope| self.mender.source_of(scope), lanes, context);
+        let ask_at = self.copier.poll(&arriving, |scope| self.mender.source_of(scope), log, context);
         Ok(if self.source.poll(self.tuning.page_bytes, context)? { Some(context.now) } else { ask_at })
     }
 
@@ -246,7 +240,7 @@ impl Retention {
 
     pub fn tick(
         &mut self,
-        lanes: &mut Lanes,
+        log: &mut LogLink,
         state: &mut State,
         counters: &mut Counters,
         actions: &mut dyn Actions<CopyMessage>,
@@ -254,7 +248,7 @@ impl Retention {
     ) -> Result<()> {
         self.source.tick(now);
         self.copier.tick(state, now)?;
-        counters.scrubs += u64::from(self.scrub.tick(lanes, state, &self.tuning, now)?);
+        counters.scrubs += u64::from(self.scrub.tick(log, state, &self.tuning, now)?);
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
@@ -267,22 +261,22 @@ impl Retention {
         }
         // A scope on its way here will replay the log from an earlier cut, and so may one whose arrival a crash undoes.
         if self.arriving().is_empty() && !has_new_scope {
-            lanes.prune(&self.floor.frontier.meet(&self.checkpoint.frontier))?;
+            log.prune(self.floor.frontier.meet(&self.checkpoint.frontier));
         }
         Ok(())
     }
 
     /// The edit that announces a [`mend`], or raises or lifts a [`doubt`], if a scope here needs one.
-    pub fn mend(&mut self, lanes: &Lanes, context: &Context) -> Result<Option<Edit>> {
-        let edit = self.doubts.tick(lanes, context)?;
-        if edit.is_some() || context.output.counters.digests_differed == 0 {
+    pub fn mend(&mut self, log: &LogLink, context: &Context) -> Result<Option<Edit>> {
+        let edit = self.doubts.tick(log, context)?;
+        if edit.is_some() || context.output.counters.digests_differed + log.counts().digests_differed == 0 {
             return Ok(edit);
         }
-        self.mender.tick(lanes, &self.checkpoints(lanes, context), context)
+        self.mender.tick(log, &self.checkpoints(log, context), context)
     }
 
     /// The decree that raises the floor, if it is time for one. Only the root seam's leader need ask.
-    pub fn raise_floor(&mut self, lanes: &Lanes, context: &mut Context) -> Option<Decree> {
+    pub fn raise_floor(&mut self, log: &LogLink, context: &mut Context) -> Option<Decree> {
         let cluster_map = context.cluster_map;
         if context.now < self.raise_at
             || !context.state.hosts(context.topology.root)
@@ -292,11 +286,11 @@ impl Retention {
         }
         self.raise_at = context.now + RAISE_INTERVAL;
         // With its own checkpoint among them, the decree comes after all that it lets servers forget.
-        let checkpoints = self.checkpoints(lanes, context);
+        let checkpoints = self.checkpoints(log, context);
         // At the first attempt, a far server's report on this edition may merely be on its way.
         let edition = self.floor.edition.number;
         let has_waited = std::mem::replace(&mut self.tried_edition, edition) == edition;
-        let is_pressed = has_waited && lanes.log_bytes() > self.tuning.log_bytes_max;
+        let is_pressed = has_waited && log.log_bytes() > self.tuning.log_bytes_max;
         let writes = self.floor.raise(
             &checkpoints,
             context.me,
@@ -312,9 +306,26 @@ impl Retention {
     }
 
     /// This server's checkpoint, and those that its peers have reported against the same floor.
-    pub fn checkpoints(&self, lanes: &Lanes, context: &Context) -> BTreeMap<ServerId, Checkpoint> {
-        let mut checkpoints = lanes.checkpoints(&self.floor, context.now);
+    pub fn checkpoints(&self, log: &LogLink, context: &Context) -> BTreeMap<ServerId, Checkpoint> {
+        let mut checkpoints = log.checkpoints(&self.floor, context.now);
         checkpoints.insert(context.me, self.checkpoint.clone());
         checkpoints
+    }
+}
+
+/// Merges a page of the log into a scope, if it is at that stage and the page has come. Returns whether it did.
+fn replay(scope: Scope, log: &mut LogLink, state: &mut State) -> Result<bool> {
+    let from = match state.readiness(scope) {
+        Some(Readiness::Replaying(frontier)) if state.frontier().covers(frontier) => frontier.clone(),
+        // While a copy is ahead of the server's own cut, it is the server that has to catch up.
+        _ => return Ok(false),
+    };
+    if from.covers(state.frontier()) {
+        return state.replay(scope, Vec::new(), from).map(|()| true);
+    }
+    match log.replay(scope, &from).map(|replayed| replayed.page) {
+        Some(Some((groups, through))) => state.replay(scope, groups, through).map(|()| true),
+        Some(None) => state.drop_scope(scope).map(|()| false),
+        None => Ok(false),
     }
 }

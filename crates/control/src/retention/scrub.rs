@@ -6,28 +6,28 @@
 
 use seamline_cluster::{TICK_INTERVAL, Tuning};
 use seamline_core::{Moment, Scope};
-use seamline_log::Lanes;
+use seamline_log::LogLink;
 use seamline_store::disk::Result;
-use seamline_store::{Recount, State, Unchecked};
+use seamline_store::{Recount, State};
 
 pub(super) enum Scrub {
     Resting { until: Moment },
-    Log(Unchecked),
+    Log,
     Scope(Scope, Box<Recount>),
 }
 
 impl Scrub {
     /// Reads one tick's share. Returns whether that ended a pass over the whole disk.
-    pub fn tick(&mut self, lanes: &Lanes, state: &State, tuning: &Tuning, now: Moment) -> Result<bool> {
+    pub fn tick(&mut self, log: &mut LogLink, state: &State, tuning: &Tuning, now: Moment) -> Result<bool> {
         let bytes_max = (tuning.scrub_bytes_per_s as f64 * TICK_INTERVAL.as_secs_f64()).ceil() as usize;
         let finished = match self {
             Self::Resting { until } => {
                 if *until <= now {
-                    *self = Self::Log(lanes.unchecked());
+                    *self = Self::Log;
                 }
                 return Ok(false);
             }
-            Self::Log(unchecked) => lanes.check(unchecked, bytes_max)?.then_some(None),
+            Self::Log => log.scrub(bytes_max).then_some(None),
             Self::Scope(scope, recount) => recount.step(bytes_max)?.then_some(Some(*scope)),
         };
         let Some(finished) = finished else { return Ok(false) };

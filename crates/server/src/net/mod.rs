@@ -15,10 +15,10 @@ use std::sync::Arc;
 
 pub(crate) use devices::Reply;
 use nix::sys::resource::{Resource, getrlimit};
-pub(crate) use peers::PeerLinks;
+pub(crate) use peers::SharedPeerLinks;
 use seamline_cluster::SessionId;
 use seamline_core::Topology;
-use seamline_link::{Acceptor, Caller, Link, ServerIdentity};
+use seamline_link::{Acceptor, Caller, Link, LinkError, ServerIdentity};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
@@ -58,6 +58,8 @@ pub(crate) struct Reception {
     lobby: Lobby,
     /// The threads for established connections.
     network: Handle,
+    /// The log's, which has the peers'.
+    log: Handle,
     inbox: Inbox,
 }
 
@@ -67,13 +69,14 @@ impl Reception {
         acceptor: Acceptor,
         topology: &Topology,
         network: Handle,
+        log: Handle,
         inbox: Inbox,
     ) -> Self {
         let lobby = Lobby::new(within_file_limit(STRANGERS_MAX));
         // A peer that is known by a name, or that joins later, has places kept from its first call onwards.
         let peers = topology.servers.values().filter_map(|peer| peer.address.parse::<SocketAddr>().ok());
         peers.for_each(|address| lobby.keep_places_for(address.ip()));
-        Self { identity: identity.into(), acceptor, lobby, network, inbox }
+        Self { identity: identity.into(), acceptor, lobby, network, log, inbox }
     }
 
     pub async fn run(self, listener: TcpListener) {
@@ -91,24 +94,21 @@ impl Reception {
         address: SocketAddr,
         mut place: Place,
     ) {
-        let handshake = async { self.acceptor.accept(self.move_to_network(stream)?).await };
+        let handshake = async {
+            let (caller, link) = self.acceptor.accept(stream).await?;
+            let runtime = if matches!(caller, Caller::Server(_)) { &self.log } else { &self.network };
+            Ok::<_, LinkError>((caller, link.move_to(runtime)?, runtime.clone()))
+        };
         match place.while_held(handshake).await {
-            Some(Ok((caller, link))) => {
+            Some(Ok((caller, link, runtime))) => {
                 if let Caller::Server(_) = caller {
                     self.lobby.keep_places_for(address.ip());
                 }
-                self.network.clone().spawn(self.serve(session, caller, link, place));
+                runtime.spawn(self.serve(session, caller, link, place));
             }
             Some(Err(error)) => tracing::debug!(%address, %error, "a handshake failed"),
             None => tracing::debug!(%address, "a caller lost its place to another"),
         }
-    }
-
-    /// A socket is watched for life by the runtime in which it is made.
-    fn move_to_network(&self, stream: TcpStream) -> io::Result<TcpStream> {
-        let stream = stream.into_std()?;
-        let _within_network = self.network.enter();
-        TcpStream::from_std(stream)
     }
 
     async fn serve(self: Arc<Self>, session: SessionId, caller: Caller, link: Link, place: Place) {

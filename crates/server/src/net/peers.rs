@@ -21,7 +21,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::outlet;
 use crate::shell::Inbox;
-use crate::{PeerDecoder, PeerEncoder, PeerMessage, Server, Traffic};
+use crate::store_part::StorePart;
+use crate::{PeerDecoder, PeerEncoder, PeerMessage, Traffic};
 
 /// Beyond this, a message would arrive too late to be of use, and would delay those after it.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
@@ -42,6 +43,24 @@ pub(crate) struct PeerLinks {
     traffic: SharedTraffic,
 }
 
+/// The store says who the peers are, and both it and the log send to them.
+#[derive(Clone)]
+pub(crate) struct SharedPeerLinks(Arc<Mutex<PeerLinks>>);
+
+impl SharedPeerLinks {
+    pub fn new(dialer: Dialer, runtime: Handle) -> Self {
+        Self(Arc::new(Mutex::new(PeerLinks::new(dialer, runtime))))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, PeerLinks> {
+        self.0.lock().expect("nothing panics while it holds the links")
+    }
+
+    pub fn send(&self, to_peers: BTreeMap<ServerId, Vec<PeerMessage>>) {
+        to_peers.into_iter().for_each(|(peer, messages)| self.lock().send(peer, messages));
+    }
+}
+
 #[derive(Clone, Default)]
 struct SharedTraffic(Arc<Mutex<Traffic>>);
 
@@ -57,7 +76,7 @@ impl PeerLinks {
     }
 
     /// Keeps one link to each of the server's peers, and to no other.
-    pub fn follow(&mut self, server: &Server) {
+    pub fn follow(&mut self, server: &StorePart) {
         let is_linked = |(peer, address)| self.links.get(&peer).is_some_and(|link| link.0 == address);
         if server.peers().count() == self.links.len() && server.peers().all(is_linked) {
             return;

@@ -1,4 +1,4 @@
-//! The one thread that owns the [`Server`]: it feeds it inputs, polls it, and passes its actions on.
+//! The thread that owns the [`StorePart`]: it feeds it inputs, polls it, and passes its actions on.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use seamline_cluster::{EnrolError, Phase, SessionId};
+use seamline_control::BackupStep;
 use seamline_core::Moment;
 use seamline_core::protocol::ToDevice;
 use seamline_link::EnrolRefusal;
@@ -14,12 +15,14 @@ use seamline_store::disk::{Result, Volume};
 
 use super::Meters;
 use super::inbox::{Input, Inputs};
+use super::log_thread::{LogInbox, LogInput};
 use super::recovery::{self, Recovery};
 use super::turns::Turns;
 use crate::admin::Report;
 use crate::calls::{OperatorAnswer, OperatorCall};
-use crate::net::{PeerLinks, Reply};
-use crate::{Action, Event, Server};
+use crate::net::{Reply, SharedPeerLinks};
+use crate::store_part::{StorePart, StoreTurn};
+use crate::{Action, Event};
 
 /// A turn or a log's sync that takes longer than this shows in tap-to-gate times, so it is logged.
 pub(super) const SLOW_TURN: Duration = Duration::from_millis(50);
@@ -40,11 +43,12 @@ impl Clock {
 }
 
 pub(super) struct Driver<'a> {
-    pub server: Server,
+    pub server: StorePart,
+    pub log: &'a LogInbox,
     pub clock: Clock,
     pub meters: &'a Meters,
     pub recovery: &'a mut Recovery,
-    pub peers: &'a mut PeerLinks,
+    pub peers: &'a SharedPeerLinks,
     pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
     pub turns: Turns,
     pub replies: HashMap<SessionId, Reply>,
@@ -61,8 +65,9 @@ impl Driver<'_> {
     fn take_turns(&mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
         let mut began_at = self.clock.now();
         loop {
-            let (actions, wake_at) = self.server.poll(self.clock.now())?;
-            self.peers.follow(&self.server);
+            let StoreTurn { mail, actions, wake_at } = self.server.poll(self.clock.now())?;
+            self.log.post_mail(mail);
+            self.peers.lock().follow(&self.server);
             self.carry_out(actions);
             if let Some(announce) = on_serving.take_if(|_| self.report().serving) {
                 announce();
@@ -89,12 +94,13 @@ impl Driver<'_> {
 
     fn take_in(&mut self, input: Input, now: Moment) -> Result<()> {
         self.server.probe().enter(match input {
-            Input::Event(Event::Peer(..) | Event::Synced(_)) => Phase::Peers,
+            Input::Event(Event::Peer(..) | Event::Synced(_)) | Input::Log(_) => Phase::Peers,
             Input::Event(_) | Input::Opened(..) | Input::Ended(_) => Phase::Devices,
             Input::Report(_) | Input::Operator(..) | Input::Stop(_) => Phase::Operators,
         });
         match input {
             Input::Event(event) => self.server.handle(event, now)?,
+            Input::Log(mail) => self.server.on_mail(mail),
             Input::Opened(session, reply, event) => {
                 self.replies.insert(session, reply);
                 self.server.handle(event, now)?;
@@ -109,7 +115,10 @@ impl Driver<'_> {
                 reply.send(OperatorAnswer::Order(verdict, overview)).ok();
             }
             Input::Operator(session, OperatorCall::Backup(request), reply) => {
-                reply.send(OperatorAnswer::Backup(self.server.back_up(session, request, now)?)).ok();
+                match self.server.back_up(session, request, now)? {
+                    BackupStep::Answer(answer) => drop(reply.send(OperatorAnswer::Backup(answer))),
+                    BackupStep::FromLog(page) => self.log.post(LogInput::Backup(page, reply)),
+                }
             }
             Input::Operator(_, OperatorCall::Devices(home, call), reply) => {
                 reply.send(OperatorAnswer::Devices(self.server.devices(home, call, now)?)).ok();
@@ -139,7 +148,7 @@ impl Driver<'_> {
                 Action::Sync(volume) => drop(self.syncs[&volume].send(())),
             }
         }
-        to_peers.into_iter().for_each(|(peer, messages)| self.peers.send(peer, messages));
+        self.peers.send(to_peers);
     }
 
     /// A device never misses one message and gets the next: if its channel is full, its session ends.
@@ -172,7 +181,7 @@ impl Driver<'_> {
 
     fn report(&self) -> Report {
         let status = self.server.status(self.clock.now());
-        let (disk, traffic) = (self.recovery.report().clone(), self.peers.traffic());
+        let (disk, traffic) = (self.recovery.report().clone(), self.peers.lock().traffic());
         let longest_turn_cpu_us = self.turns.longest_cpu().as_micros() as u64;
         Report { serving: status.condition == Condition::Serving, status, disk, traffic, longest_turn_cpu_us }
     }

@@ -1,11 +1,11 @@
-//! The way in to the state machine's thread.
+//! The way in to the store's thread, and through [`LogInbox`] to the log's.
 //!
 //! There are two queues. Syncs and peers' messages finish work that is under way, so they go first and are
 //! taken in full. Devices bring new work, so each turn takes only a helping of theirs. Each kind of caller has a
 //! budget of bytes; when it is spent their connections stop reading, and TCP passes the wait back to them.
 //!
-//! Waking the thread costs more than most messages do. So on a busy server, what devices say and what peers need
-//! no answer to gathers for a moment. One that was idle is woken at once.
+//! Waking the thread costs more than most messages do. So on a busy server, what devices say
+//! gathers for a moment. One that was idle is woken at once.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -17,13 +17,16 @@ use prometheus::Histogram;
 use seamline_cluster::SessionId;
 use seamline_core::ServerId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
-use seamline_store::disk::DiskError;
+use seamline_log::FromLog;
+use seamline_store::disk::{DiskError, Volume};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::Meters;
 use super::driver::Clock;
+use super::log_thread::{LogInbox, LogInput};
 use crate::admin::Report;
 use crate::calls::{OperatorAnswer, OperatorCall};
+use crate::event::Routed;
 use crate::net::Reply;
 use crate::{Event, PeerMessage};
 
@@ -37,6 +40,7 @@ const GATHERING_MAX: Duration = Duration::from_millis(2);
 
 pub(crate) enum Input {
     Event(Event),
+    Log(Vec<FromLog>),
     /// A session's first event, and where its answers go.
     Opened(SessionId, Reply, Event),
     Ended(SessionId),
@@ -51,6 +55,7 @@ type Queued = (Input, Option<OwnedSemaphorePermit>, Clock);
 /// The sending side. Whatever is sent after the server has stopped is dropped.
 #[derive(Clone)]
 pub(crate) struct Inbox {
+    pub(super) log: LogInbox,
     urgent: mpsc::Sender<Queued>,
     devices: mpsc::Sender<Queued>,
     peer_budget: Budget,
@@ -72,6 +77,7 @@ pub(super) struct Inputs {
 pub(super) fn open(meters: &Meters) -> (Inbox, Inputs) {
     let (urgent, devices) = (mpsc::channel(), mpsc::channel());
     let inbox = Inbox {
+        log: LogInbox::default(),
         urgent: urgent.0,
         devices: devices.0,
         peer_budget: Budget::new(PEER_BUDGET_BYTES),
@@ -99,9 +105,21 @@ impl Inbox {
     pub async fn post_from_peer(&self, peer: ServerId, message: PeerMessage, bytes: usize) {
         let waiting = Clock::start();
         let share = self.peer_budget.take(bytes).await;
-        let is_unhurried = message.is_unhurried();
-        self.urgent.send((Input::Event(Event::Peer(peer, message)), Some(share), waiting)).ok();
-        if is_unhurried { self.wake_soon() } else { self.reader.unpark() }
+        self.route(Event::Peer(peer, message), Some(share), waiting);
+    }
+
+    pub(super) fn post_synced(&self, volume: Volume) {
+        self.route(Event::Synced(volume), None, Clock::start());
+    }
+
+    fn route(&self, event: Event, share: Option<OwnedSemaphorePermit>, waiting: Clock) {
+        match event.route() {
+            Routed::Log(event) => self.log.post(LogInput::Event(event, share)),
+            Routed::Store(event) => {
+                self.urgent.send((Input::Event(event), share, waiting)).ok();
+                self.reader.unpark();
+            }
+        }
     }
 
     /// Callers wait their turn in order, so one that floods gets no more turns than any other.
@@ -174,7 +192,6 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use seamline_store::disk::Volume;
 
     #[tokio::test]
     async fn a_flood_from_devices_is_held_back_and_overtaken() {
@@ -187,7 +204,7 @@ mod tests {
         }
         assert!(tokio::time::timeout(Duration::from_millis(10), flood()).await.is_err());
 
-        inbox.post(Input::Event(Event::Synced(Volume::Lanes)));
+        inbox.post_synced(Volume::Seams);
         assert!(matches!(inputs.take(Duration::ZERO)[..], [Input::Event(Event::Synced(_)), Input::Ended(_)]));
         flood().await;
     }

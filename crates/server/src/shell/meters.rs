@@ -40,10 +40,10 @@ impl Default for Meters {
     fn default() -> Self {
         let options = |name, help| HistogramOpts::new(name, help).buckets(BUCKETS_S.into());
         let histograms = |name, label, help| HistogramVec::new(options(name, help), &[label]);
-        let phases = Opts::new("phase_cpu_seconds_total", "CPU time of the state machine's thread");
+        let phases = Opts::new("phase_cpu_seconds_total", "CPU time of the store's thread");
         let meters = || {
             Result::Ok(Self {
-                turns: Histogram::with_opts(options("turn_seconds", "Turns of the state machine"))?,
+                turns: Histogram::with_opts(options("turn_seconds", "Turns of the store"))?,
                 inbox: histograms("inbox_seconds", "queue", "From reading a message to its turn")?,
                 syncs: histograms("sync_seconds", "volume", "Syncs of the disk")?,
                 waits: histograms("wait_seconds", "wait", "Steps of a sale inside the server")?,

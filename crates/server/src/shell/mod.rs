@@ -1,21 +1,25 @@
-//! A real server: the state machine, with a disk, a network and a clock around it.
+//! A real server: its state machines, each on a thread, with a disk, a network and a clock around them.
 //!
 //! ```text
-//! net, admin (tokio) ──┐                               ┌──▶ net: a channel for each connection
-//!                      ├──▶ inbox ──▶ driver(Server) ──┤
-//! a thread per volume ─┘                               └──▶ a thread per volume, which syncs it
+//!                      parcels, summaries
+//! devices ◀──▶ store ───────────────────▶ log ◀──▶ peers
+//!              │   ▲ ◀─────────────────── │ ▲
+//!              ▼   │     safe batches     ▼ │
+//!          a thread for each volume, which syncs it
 //! ```
 //!
-//! Nothing here knows the protocol, and the driver never waits for a sync or a socket. When the disk fails,
-//! `recovery` takes the driver's place until a new server can be started.
+//! Nothing here knows the protocol, and no part waits for a sync or a socket. When the disk fails,
+//! `recovery` takes their place until a new server can be started.
 
 mod backup;
 mod driver;
 mod inbox;
+mod log_thread;
 mod meters;
 mod recovery;
 mod turns;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -34,14 +38,15 @@ use seamline_store::disk::{DiskError, Volume};
 pub use seamline_store::storage::DirectoryError;
 use seamline_store::storage::{DataDirectory, Syncer};
 use tokio::net::TcpSocket;
-use tokio::runtime::{self, Runtime};
+use tokio::runtime::{self, Handle, Runtime};
 
 pub use self::backup::take_backup;
 use self::driver::{Clock, Driver, SLOW_TURN};
 use self::inbox::Inputs;
+use self::log_thread::LogDriver;
 use self::recovery::{Recovery, Run};
-use crate::net::{self, PeerLinks, Reception};
-use crate::{Event, admin};
+use crate::admin;
+use crate::net::{self, Reception, SharedPeerLinks};
 
 /// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.
 const NETWORK_THREADS: usize = 2;
@@ -133,7 +138,15 @@ pub fn run(
     let (inbox, inputs) = inbox::open(&meters);
     let (handshakes, network) =
         (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("network", NETWORK_THREADS)?);
-    let reception = Reception::new(identity, acceptor, &topology, network.handle().clone(), inbox.clone());
+    let log_thread = start_runtime("log", 1)?;
+    let reception = Reception::new(
+        identity,
+        acceptor,
+        &topology,
+        network.handle().clone(),
+        log_thread.handle().clone(),
+        inbox.clone(),
+    );
     start_reception(socket, reception, &handshakes)?;
     let _within_network = network.enter();
     let _admin = admin_socket
@@ -143,8 +156,10 @@ pub fn run(
     network.spawn(post_when_stopped(stop, inbox.clone()));
     tracing::info!(%id, address = %addresses.listen, "started");
 
-    let peers = PeerLinks::new(dialer, network.handle().clone());
-    keep_running(first, recovery, clock, peers, (&inbox, &inputs), &meters, || on_serving(addresses))
+    let peers = SharedPeerLinks::new(dialer, log_thread.handle().clone());
+    keep_running(first, recovery, clock, (log_thread.handle(), &peers), (&inbox, &inputs), &meters, || {
+        on_serving(addresses)
+    })
 }
 
 /// Drives one run after another, each until its disk fails.
@@ -152,7 +167,7 @@ fn keep_running(
     mut run: Result<Run, DiskError>,
     mut recovery: Recovery,
     clock: Clock,
-    mut peers: PeerLinks,
+    (log_thread, peers): (&Handle, &SharedPeerLinks),
     (inbox, inputs): (&Inbox, &Inputs),
     meters: &Meters,
     on_serving: impl FnOnce(),
@@ -160,13 +175,17 @@ fn keep_running(
     let mut on_serving = Some(on_serving);
     loop {
         let outcome = match run {
-            Ok((server, syncers)) => thread::scope(|scope| {
+            Ok((server, log, syncers)) => thread::scope(|scope| {
                 let start =
                     |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, inbox, meters)?));
-                let syncs = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
-                let (recovery, peers, replies) = (&mut recovery, &mut peers, Default::default());
+                let mut syncs: BTreeMap<_, _> = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
+                let sync = syncs.remove(&Volume::Lanes).expect("every volume has a thread");
+                let log = LogDriver { log, clock, inbox: inbox.clone(), peers: peers.clone(), sync };
+                let log = log.start(log_thread);
+                let (recovery, replies) = (&mut recovery, Default::default());
                 let driver = Driver {
                     server,
+                    log: &inbox.log,
                     clock,
                     meters,
                     turns: turns::Turns::start(),
@@ -175,7 +194,9 @@ fn keep_running(
                     syncs,
                     replies,
                 };
-                io::Result::Ok(driver.run(inputs, &mut on_serving))
+                let outcome = driver.run(inputs, &mut on_serving);
+                drop(log);
+                io::Result::Ok(outcome)
             })?,
             Err(failure) => Err(failure),
         };
@@ -248,7 +269,7 @@ fn start_syncing<'scope>(
         for () in requests {
             let clock = Clock::start();
             match sync() {
-                Ok(()) => inbox.post(Input::Event(Event::Synced(volume))),
+                Ok(()) => inbox.post_synced(volume),
                 Err(error) => return inbox.post(Input::Stop(Err(error))),
             }
             let took = clock.now().0;

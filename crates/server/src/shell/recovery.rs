@@ -16,6 +16,7 @@ use std::time::Duration;
 use seamline_cluster::Settings;
 use seamline_core::Moment;
 use seamline_core::protocol::{Goodbye, ToDevice};
+use seamline_log::LogPart;
 use seamline_store::disk::{DiskError, Result, Volume};
 use seamline_store::storage::{DataDirectory, Syncer};
 
@@ -24,7 +25,8 @@ use super::inbox::{Input, Inputs};
 use crate::admin::Report;
 use crate::calls::{DiskReport, OperatorAnswer, OperatorCall};
 use crate::net::Reply;
-use crate::{Server, Status, Traffic};
+use crate::store_part::StorePart;
+use crate::{Status, Traffic};
 
 /// The pause before a start doubles while runs keep failing, since each opens a lane that all servers must track.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -34,7 +36,7 @@ const HEALTHY_TIME: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A server that has just started, and the means to sync its volumes.
-pub(super) type Run = (Server, [(Volume, Syncer); 3]);
+pub(super) type Run = (StorePart, LogPart, [(Volume, Syncer); 3]);
 
 /// Starts a server, as often as it takes.
 pub(super) struct Recovery {
@@ -64,7 +66,7 @@ impl Recovery {
             reason = "this is where the state machine's randomness comes from"
         )]
         let settings = Settings { seed: rand::random(), ..self.settings.clone() };
-        let server = Server::start(settings, disk, self.clock.now())?;
+        let (server, log) = StorePart::start(settings, disk, self.clock.now())?;
         self.settings.found = false;
         self.report.trouble = None;
         let counted = self.damaged.take();
@@ -75,7 +77,7 @@ impl Recovery {
                 self.report.last_failure = Some(damage.to_string());
             }
         }
-        Ok((server, syncers))
+        Ok((server, log, syncers))
     }
 
     pub fn report(&self) -> &DiskReport {

@@ -1,4 +1,4 @@
-//! How much processor time the state machine's turns take. Unlike their length, that does not depend on what else the
+//! How much processor time the store's turns take. Unlike their length, that does not depend on what else the
 //! machine is doing.
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    /// All calls must come from the state machine's thread.
+    /// All calls must come from the store's thread.
     pub fn start() -> Self {
         Self { cpu: thread_cpu(), longest_cpu: Default::default(), window_began_at: Moment::default() }
     }

@@ -1,6 +1,6 @@
 //! [`Files`] as a folder of real ones.
 //!
-//! The state machine's thread appends, and another syncs. Appends gather in a buffer, so that a batch from
+//! A part's thread appends, and another syncs. Appends gather in a buffer, so that a batch from
 //! each of many peers does not cost a system call each. An append puts its file on the list of the unsynced,
 //! and a sync empties both the buffer and the list first, so it covers every append that returned before it
 //! was asked for.

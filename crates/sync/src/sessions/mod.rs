@@ -19,10 +19,10 @@ use seamline_cluster::{Action, SessionId, TICK_INTERVAL, Tuning};
 use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::{
-    Forbidden, Group, HolderId, Identity, LaneId, Moment, Position, Scope, ServerId, codec, fail_point,
+    Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
 };
 use seamline_escrow::Claimant;
-use seamline_log::Shedding;
+use seamline_log::{ParcelNumber, Shedding};
 use seamline_seam::Seams;
 use seamline_store::Applied;
 use seamline_store::disk::{self, DiskError};
@@ -326,17 +326,22 @@ impl Sessions {
         self.uploads.has_groups()
     }
 
-    /// Groups for the next batch. [`Self::on_sealed`] must follow.
+    /// Groups for the next parcel. [`Self::on_handed_over`] must follow.
     pub fn take_groups(&mut self, bytes_max: usize) -> Vec<Group> {
         self.uploads.take(bytes_max)
     }
 
-    pub fn on_sealed(&mut self, position: Position) {
-        self.uploads.on_sealed(position);
+    pub fn on_handed_over(&mut self, parcel: ParcelNumber) {
+        self.uploads.on_handed_over(parcel);
     }
 
-    pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) -> disk::Result<()> {
-        self.uploads.on_cut(&mut self.credit, context);
+    pub fn on_cut(
+        &mut self,
+        applied: &Applied,
+        merged: ParcelNumber,
+        context: &mut Context,
+    ) -> disk::Result<()> {
+        self.uploads.on_cut(merged, &mut self.credit, context);
         self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);
         self.credit.budgets.surcharge(&applied.surcharges, context.now);

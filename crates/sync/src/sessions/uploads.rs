@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use seamline_cluster::{SessionId, Wait};
 use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
-use seamline_core::{Dot, Edit, Group, Identity, Moment, Position, WriterId, check_edits, codec, invariant};
+use seamline_core::{Dot, Edit, Group, Identity, Moment, WriterId, check_edits, codec, invariant};
+use seamline_log::ParcelNumber;
 use seamline_store::late_marker;
 
 use super::Trouble;
@@ -25,10 +26,10 @@ pub(super) struct Uploads {
     pub clerk: Clerk,
     pub forgers: Forgers,
     uploaders: BTreeMap<SessionId, Uploader>,
-    /// What waits for a batch, what was taken for the one being sealed, and what is in each that is not yet applied.
+    /// What waits for a parcel, what was taken for the one being made, and what is in each that is not yet merged.
     unsealed: VecDeque<(Owed, Vec<Group>)>,
     taken: Vec<Owed>,
-    sealed: VecDeque<(Position, Vec<Owed>)>,
+    handed: VecDeque<(ParcelNumber, Vec<Owed>)>,
 }
 
 #[derive(Default)]
@@ -59,8 +60,8 @@ struct Owed {
 
 impl Uploads {
     pub fn new(clerk: Clerk) -> Self {
-        let (forgers, uploaders, unsealed, taken, sealed) = Default::default();
-        Self { clerk, forgers, uploaders, unsealed, taken, sealed }
+        let (forgers, uploaders, unsealed, taken, handed) = Default::default();
+        Self { clerk, forgers, uploaders, unsealed, taken, handed }
     }
 
     pub fn open(
@@ -76,7 +77,7 @@ impl Uploads {
         self.uploaders.insert(session, Uploader { admitted, late, custody, window, ..Uploader::default() });
     }
 
-    /// Drops what is not yet sealed. The device still has it.
+    /// Drops what the log has not been handed. The device still has it.
     pub fn close(&mut self, session: SessionId) {
         self.uploaders.remove(&session);
     }
@@ -169,7 +170,7 @@ impl Uploads {
         !self.unsealed.is_empty() || self.clerk.has_groups()
     }
 
-    /// Groups for the next batch. [`Self::on_sealed`] must follow.
+    /// Groups for the next parcel. [`Self::on_handed_over`] must follow.
     pub fn take(&mut self, bytes_max: usize) -> Vec<Group> {
         let (mut groups, mut bytes) = (Vec::new(), 0);
         while bytes < bytes_max
@@ -197,18 +198,18 @@ impl Uploads {
         groups
     }
 
-    pub fn on_sealed(&mut self, position: Position) {
-        let is_next = self.sealed.back().is_none_or(|(last, _)| last.number < position.number);
+    pub fn on_handed_over(&mut self, parcel: ParcelNumber) {
+        let is_next = self.handed.back().is_none_or(|(last, _)| *last < parcel);
         invariant!(is_next, "receipts are owed in the order of the lane");
-        self.sealed.push_back((position, std::mem::take(&mut self.taken)));
+        self.handed.push_back((parcel, std::mem::take(&mut self.taken)));
     }
 
-    /// Gives receipts for the batches in the latest cut, which are on two disks, and repays their credit.
-    pub fn on_cut(&mut self, credit: &mut Credit, context: &mut Context) {
+    /// Gives receipts for the parcels up to `merged`, which are on two disks, and repays their credit.
+    pub fn on_cut(&mut self, merged: ParcelNumber, credit: &mut Credit, context: &mut Context) {
         credit.note_merge();
         let mut receipts = BTreeMap::new();
-        while self.sealed.front().is_some_and(|(position, _)| context.state.includes(*position)) {
-            for owed in self.sealed.pop_front().into_iter().flat_map(|(_, owed)| owed) {
+        while self.handed.front().is_some_and(|(parcel, _)| *parcel <= merged) {
+            for owed in self.handed.pop_front().into_iter().flat_map(|(_, owed)| owed) {
                 credit.repay(owed.work);
                 let Some(uploader) = self.uploaders.get_mut(&owed.session) else { continue };
                 let window = credit.upload_window();

@@ -38,6 +38,12 @@ pub(super) const GUARDS: &[Guard] = &[
     // A server that hears from nobody takes no new devices, however patient it is.
     Guard::scene("doubting-server-takes-devices", slowness::a_patient_server_that_is_cut_off_takes_no_new_devices, &[Progress]),
 
+    // == The log and the store ==
+    // A receipt waits for the batch that has its parcel, however many more parcels the log has been handed.
+    Guard::seeds("receipt-for-unsealed-parcel", General, &[Durability]),
+    // The store hears that the log has skipped batches before it gets the step that leaves them out.
+    Guard::seeds("skip-unheard", General, &[Causality, Exactness, Convergence]),
+
     // == Merging ==
     // A group at or below its writer's mark is skipped.
     Guard::seeds("group-merged-twice", General, &[Exactness]),

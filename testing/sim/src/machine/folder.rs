@@ -1,9 +1,9 @@
 //! A folder of append-only files that is as unkind as [`Files`] allows.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
+use atomic_refcell::AtomicRefCell;
 use seamline_store::disk::{DiskError, Files, Result};
 
 use crate::dice::Dice;
@@ -91,7 +91,7 @@ impl Folder {
 }
 
 /// A server's handle on a folder, which outlives the server.
-pub(crate) struct OpenFolder(pub Rc<RefCell<Folder>>);
+pub(crate) struct OpenFolder(pub Arc<AtomicRefCell<Folder>>);
 
 impl Files for OpenFolder {
     fn list(&self) -> Result<Vec<u64>> {

@@ -86,11 +86,6 @@ impl Machine {
         now < self.paused_until
     }
 
-    /// Keeps the process busy, so that whatever comes meanwhile waits for its next turn.
-    pub fn work(&mut self, now: Duration, time: Duration) {
-        self.paused_until = self.paused_until.max(now + time * self.slowness);
-    }
-
     pub fn sync_time(&self, now: Duration, usual: Duration, dice: &mut Dice) -> Duration {
         if let Some(starvation) = self.starvation {
             return dice.up_to(starvation.sync_max);

@@ -166,6 +166,9 @@ impl World {
     fn mend(&mut self, node: Node) {
         let now = self.now;
         self.machine(node).recover(now);
+        if let Node::Server(server) = node {
+            self.host(server).threads.end_stalls();
+        }
         self.agenda.schedule(now, Happening::Start(node));
         self.wake(node, now);
     }

@@ -56,16 +56,17 @@ impl World {
         let (actions, _) =
             polled.map_err(|error| Rule::Soundness.broken(format!("server {id} stopped: {error}")))?;
 
-        let mut page = None;
+        let (mut page, mut said) = (None, Vec::new());
         for action in actions {
             match action {
                 Action::Device(SESSION, ToDevice::Read(_, answer)) => page = answer.ok(),
-                Action::Device(SESSION, _) | Action::Close(SESSION) => {}
+                Action::Device(SESSION, message) => said.push(message),
+                Action::Close(SESSION) => {}
                 other => self.carry_out(id, other)?,
             }
         }
         page.ok_or_else(|| {
-            Rule::Progress.broken(format!("server {id} does not answer a read of its own scope"))
+            Rule::Progress.broken(format!("server {id} does not answer a read of its own scope: {said:?}"))
         })
     }
 }

@@ -14,6 +14,7 @@ mod links;
 mod operator;
 mod plots;
 mod servers;
+mod threads;
 mod wires;
 
 use std::collections::BTreeMap;

@@ -2,16 +2,19 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use atomic_refcell::AtomicRefCell;
 use seamline_core::protocol::{Goodbye, ToDevice};
 use seamline_core::{ServerId, Topology, codec};
 use seamline_server::{
-    Action, Condition, Counters, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
+    Action, Condition, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
 };
 use seamline_store::disk::{Disk, DiskError, Volume};
 
 use super::forger::is_forgers;
+use super::threads::Threads;
 use super::wires::{End, Packet, WireId};
 use super::{Happening, Node, World};
 use crate::dice::Dice;
@@ -20,9 +23,6 @@ use crate::violation::{Rule, Verdict};
 
 /// A server that asks for this many turns in a row, with nothing coming in, is spinning.
 const IDLE_TURNS_MAX: u32 = 20_000;
-
-/// What a fast machine takes to hear of something.
-const EVENT_TIME: Duration = Duration::from_micros(3);
 
 /// The entry of the coverage that counts the alarms about hosts with different rows.
 pub(crate) const HOSTS_DIFFERED: &str = "server: differed from another host";
@@ -43,20 +43,20 @@ pub(crate) struct Host {
     pub(super) has_been_casualty: bool,
     pub(super) start_at: Duration,
     was_founded: bool,
-    inbox: Vec<Event>,
+    pub(super) threads: Threads,
     idle_turns: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct Volumes {
-    pub lanes: Rc<RefCell<Folder>>,
-    pub seams: Rc<RefCell<Folder>>,
+    pub lanes: Arc<AtomicRefCell<Folder>>,
+    pub seams: Arc<AtomicRefCell<Folder>>,
     pub state: Rc<RefCell<Map>>,
 }
 
 impl Host {
     pub fn new(machine: Machine, configured: Topology) -> Self {
-        let (server, volumes, backup, has_hidden_damage, start_at, was_founded, inbox, idle_turns) =
+        let (server, volumes, backup, has_hidden_damage, start_at, was_founded, threads, idle_turns) =
             Default::default();
         Self {
             machine,
@@ -69,7 +69,7 @@ impl Host {
             has_hidden_damage,
             start_at,
             was_founded,
-            inbox,
+            threads,
             idle_turns,
         }
     }
@@ -113,10 +113,8 @@ impl Host {
 
 impl Volumes {
     pub fn copy(&self) -> Self {
-        fn copy<T: Clone>(volume: &RefCell<T>) -> Rc<RefCell<T>> {
-            Rc::new(volume.clone())
-        }
-        Self { lanes: copy(&self.lanes), seams: copy(&self.seams), state: copy(&self.state) }
+        let copy = |folder: &AtomicRefCell<Folder>| Arc::new(folder.clone());
+        Self { lanes: copy(&self.lanes), seams: copy(&self.seams), state: Rc::new((*self.state).clone()) }
     }
 
     /// Returns whether a log was harmed.
@@ -182,7 +180,7 @@ impl World {
         self.note_counters(id);
         let host = self.hosts.get_mut(&id).expect("the server exists");
         (host.server, host.start_at) = (None, self.now + down_time);
-        host.inbox.clear();
+        host.threads = Threads::default();
         host.machine.end_process();
         host.volumes.state.borrow_mut().fall_back(&mut self.dice);
         self.agenda.schedule(host.start_at, Happening::Start(Node::Server(id)));
@@ -209,7 +207,7 @@ impl World {
     pub(super) fn tell_server(&mut self, id: ServerId, event: Event) {
         let host = self.host(id);
         if host.server.is_some() {
-            host.inbox.push(event);
+            host.threads.post(event);
             self.wake(Node::Server(id), self.now);
         }
     }
@@ -218,25 +216,14 @@ impl World {
         let _span = tracing::info_span!("server", %id).entered();
         let host = self.hosts.get_mut(&id).expect("the server exists");
         host.set_fullness(self.now, &mut self.dice);
-        let (Some(server), now) = (&mut host.server, host.machine.clock.read(self.now)) else {
-            return Ok(());
-        };
-        let (events, work_before) = (host.inbox.len() as u32, work_time(server.counters()));
-        let handled = host.inbox.drain(..).try_for_each(|event| {
-            match &event {
-                Event::Peer(..) | Event::Synced(_) => tracing::trace!(?event),
-                _ => tracing::debug!(?event),
-            }
-            server.handle(event, now)
-        });
-        let (actions, wake_at) = match handled.and_then(|()| server.poll(now)) {
-            Ok(polled) => polled,
-            Err(error) => return self.on_disk_error(id, &error),
-        };
-        host.machine.work(self.now, EVENT_TIME * events + (work_time(server.counters()) - work_before));
-        host.idle_turns = if wake_at <= now { host.idle_turns + 1 } else { 0 };
+        let Some(server) = &mut host.server else { return Ok(()) };
+        let (actions, wake_at) =
+            match host.threads.run(server, &host.machine, self.now, self.has_faults, &mut self.dice) {
+                Ok(turns) => turns,
+                Err(error) => return self.on_disk_error(id, &error),
+            };
+        host.idle_turns = if wake_at <= self.now { host.idle_turns + 1 } else { 0 };
         Rule::Quiet.require(host.idle_turns < IDLE_TURNS_MAX, || format!("server {id} is spinning"))?;
-        let wake_at = host.machine.clock.reaches(wake_at, self.now);
         self.wake(Node::Server(id), wake_at);
 
         if actions.iter().any(|action| matches!(action, Action::Device(_, ToDevice::Cut(_)))) {
@@ -336,15 +323,6 @@ impl World {
         self.stop_server(id, down_time);
         Ok(())
     }
-}
-
-/// What a fast machine would have taken over all that a server has counted. These are about the real costs of a sale,
-/// and owe nothing to the prices by which a server admits work.
-fn work_time(counters: &Counters) -> Duration {
-    let checking = 10 * counters.uploaded_groups;
-    let merging = 25 * counters.applied_groups;
-    let feeding = 20 * counters.cuts_sent + counters.rows_sent / 4;
-    Duration::from_micros(checking + merging + feeding)
 }
 
 fn wire_of(session: SessionId) -> WireId {

@@ -1,15 +1,20 @@
-//! The server's parts, wired together.
+//! The part of a server that owns the store, with all that must read its latest cut: seams, sessions and upkeep.
+//!
+//! It hands the log the groups that it has checked or decided, and merges the steps that come back. It never waits for
+//! the log, nor the log for it: see [`seamline_log::LogLink`].
+
+use std::sync::Arc;
 
 use seamline_cluster::{
-    ClusterMap, Context, Counters, Output, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
+    ClusterMap, Context, Counters, Output, Phase, SessionId, Settings, TICK_INTERVAL, Tuning,
 };
 use seamline_control::{
-    BackupAnswer, BackupRequest, Backups, CopyMessage, Order, Overview, PlacementMessage, Placing, Retention,
+    BackupRequest, BackupStep, Backups, CopyMessage, Order, Overview, PlacementMessage, Placing, Retention,
     Verdict, genesis, has_news, next_step,
 };
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology, fail_point};
-use seamline_log::{Condition, Lanes};
+use seamline_log::{Condition, Counts, FromLog, LogLink, LogPart, StoreSummary, ToLog};
 use seamline_seam::{Seams, Unsound};
 use seamline_store::disk::{Disk, DiskError, Result, Volume};
 use seamline_store::{Frontier, State};
@@ -18,18 +23,17 @@ use seamline_sync::{DeviceAnswer, DeviceCall, DeviceRefusal, Sessions, read_page
 use crate::message::Topic;
 use crate::{Action, Event, Finding, Inquiry, Status};
 
-/// One run of one server, as a state machine.
-///
-/// Give it any number of events with [`Self::handle`], then call [`Self::poll`] and carry out the actions. After
-/// an error it must be dropped. It may then be started again from its disk.
-pub struct Server {
+pub(crate) struct StorePart {
     id: ServerId,
-    cluster_map: ClusterMap,
+    cluster_map: Arc<ClusterMap>,
     /// The scopes that the cluster map gives this server.
     kept: Vec<Scope>,
     tuning: Tuning,
     state: State,
-    lanes: Lanes,
+    log: LogLink,
+    /// What the log was last told is awaited.
+    told_awaited: Frontier,
+    root_leader: Option<ServerId>,
     sessions: Sessions,
     seams: Seams,
     retention: Retention,
@@ -40,6 +44,14 @@ pub struct Server {
     actions: Vec<Action>,
     output: Output,
     tick_at: Moment,
+}
+
+/// What one poll of the store has to be done. The mail must reach the log's queue before the actions are carried out.
+pub(crate) struct StoreTurn {
+    pub mail: Vec<ToLog>,
+    pub actions: Vec<Action>,
+    /// When to poll again, if no event comes first.
+    pub wake_at: Moment,
 }
 
 /// Borrows all that the parts share, and leaves the parts themselves free to be borrowed beside it.
@@ -57,9 +69,9 @@ macro_rules! context {
     };
 }
 
-impl Server {
-    /// Recovers whatever the disk holds, and opens a new lane.
-    pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
+impl StorePart {
+    /// Recovers whatever the disk holds, and then has the log do the same.
+    pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<(Self, LogPart)> {
         let state = State::open(disk.state, settings.tuning.tombstones)?;
         let cluster_map = ClusterMap::open(&state, settings.topology.clone())?;
         let seams = Seams::open(&settings, &cluster_map, disk.seams, now)?;
@@ -68,13 +80,14 @@ impl Server {
         let nonce =
             if fail_point!("lane-id-from-disk") { disk.lanes.list()?.pop().unwrap_or(0) } else { seed };
         let lane = LaneId { server: id, nonce };
-        let lanes = Lanes::open(lane, disk.lanes, &state, tuning.clone(), now)?;
         let mut server = Self {
             id,
             kept: cluster_map.kept_by(id),
-            cluster_map,
+            cluster_map: Arc::new(cluster_map),
             state,
-            lanes,
+            log: LogLink::default(),
+            told_awaited: Frontier::default(),
+            root_leader: None,
             sessions: Sessions::new(lane, &tuning),
             seams,
             actions: Vec::new(),
@@ -86,21 +99,26 @@ impl Server {
             placing: Placing::new(seed, now),
             tuning,
         };
+        let mut origin = Frontier::default();
         if topology.incarnation.is_restored() {
             server.state.expect_orphans(topology.incarnation);
-            server.lanes.skip_to(&[genesis(topology.incarnation)].into_iter().collect())?;
+            origin.advance(genesis(topology.incarnation));
         }
-        server.damage = server.lanes.damage(&server.state).into_iter().chain(server.seams.damage()).collect();
         // A crash can come between a cut and the cluster map that follows it, and no peer need know better.
         if !fail_point!("cut-unread-at-start") {
             server.learn(None, now)?;
         }
+        let mut log = LogPart::open(lane, disk.lanes, server.summary(), &origin, server.tuning.clone(), now)?;
+        server.damage = log.damage().into_iter().chain(server.seams.damage()).collect();
+        server.on_mail(log.take_mail());
         server.keep(now)?;
-        Ok(server)
+        server.log.send_summary(server.summary());
+        Ok((server, log))
     }
 
     /// What it tells where its time goes. A shell may replace it, and tell it of its own phases.
-    pub fn probe(&mut self) -> &mut Box<dyn Probe> {
+    #[cfg(feature = "shell")]
+    pub fn probe(&mut self) -> &mut Box<dyn seamline_cluster::Probe> {
         &mut self.output.probe
     }
 
@@ -114,13 +132,17 @@ impl Server {
         &self.damage
     }
 
-    /// Takes in one event.
+    pub fn on_mail(&mut self, mail: Vec<FromLog>) {
+        mail.into_iter().for_each(|mail| self.log.on_mail(mail));
+    }
+
+    /// Takes in one event that was [routed](Event::route) here.
     pub fn handle(&mut self, event: Event, now: Moment) -> Result<()> {
         let unfitness = self.unfitness();
         match event {
             Event::Connected(session, identity, presented) => {
                 let unfitness =
-                    unfitness.or(self.lanes.is_in_doubt(&context!(self, now)).then_some(Goodbye::Isolated));
+                    unfitness.or(self.log.is_in_doubt(self.topology(), now).then_some(Goodbye::Isolated));
                 match unfitness.filter(|_| self.topology().is_host(self.id, identity.home)) {
                     None => {
                         self.sessions.on_connected(session, identity, presented, &mut context!(self, now))
@@ -150,7 +172,7 @@ impl Server {
                 Topic::Placement(PlacementMessage::Vouch(start)) => {
                     self.placing.on_vouch(start, &mut self.seams)
                 }
-                Topic::Lanes(message) => self.lanes.on_message(from, message, &mut context!(self, now))?,
+                Topic::Lanes(_) => unreachable!("that is for the log"),
                 Topic::Seam(message) => self.seams.on_message(from, message, &context!(self, now)),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
                     self.retention.on_ask(from, scope, ask, &mut context!(self, now))
@@ -161,76 +183,62 @@ impl Server {
                 }
                 Topic::Reads(message) => self.sessions.on_read_message(from, message, now),
             },
-            Event::Synced(Volume::Lanes) => self.lanes.on_synced(&mut context!(self, now)),
+            Event::Synced(Volume::Lanes) => unreachable!("that is for the log"),
             Event::Synced(Volume::Seams) => self.seams.on_synced()?,
             Event::Synced(Volume::State) => self.retention.on_checkpoint(),
         }
         Ok(())
     }
 
-    /// Does a bounded amount of what is due. Returns the actions to carry out, in order, and when to call again
-    /// if no event comes first. That may be `now`.
-    pub fn poll(&mut self, now: Moment) -> Result<(Vec<Action>, Moment)> {
+    /// Does a bounded amount of what is due.
+    pub fn poll(&mut self, now: Moment) -> Result<StoreTurn> {
         self.output.probe.enter(Phase::Upkeep);
         let retention_at = self.keep(now)?;
         let stepped = self.apply_step(now)?;
-        if self.tick_at <= now {
+        let is_tick = self.tick_at <= now;
+        if is_tick {
             self.output.probe.enter(Phase::Upkeep);
             self.tick(now)?;
         }
         self.output.probe.enter(Phase::Devices);
         let bulk_at = self.sessions.spend_credit(&mut self.seams, &mut context!(self, now))?;
         self.output.probe.enter(Phase::Cuts);
-        let cuts_at =
-            self.sessions.poll(|peer| self.lanes.is_present(peer, now), &mut context!(self, now))?;
+        let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &mut context!(self, now))?;
         self.output.probe.enter(Phase::Seams);
-        let is_fit = self.unfitness().is_none() && !self.lanes.is_aside(now);
+        let is_fit = self.unfitness().is_none() && !self.log.is_aside();
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &mut context!(self, now))?;
-        self.output.probe.enter(Phase::Lanes);
-        if self.seal_at().is_some_and(|at| at <= now) {
-            let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
-            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
-            let position = self.lanes.seal(groups, self.retention.floor(), &mut context!(self, now))?;
-            self.sessions.on_sealed(position);
-        }
-        let lanes_at = self.lanes.poll(&mut context!(self, now))?;
 
         self.output.probe.enter(Phase::Send);
+        if self.has_parcel() {
+            let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
+            groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
+            let parcel = self.log.hand_over(groups, &self.state);
+            self.sessions.on_handed_over(parcel);
+        }
+        if stepped || is_tick || !self.told_awaited.covers(&self.output.awaited) {
+            self.told_awaited.clone_from(&self.output.awaited);
+            self.log.send_summary(self.summary());
+        }
         let actions = std::mem::take(&mut self.actions);
         self.sessions.on_sent(&actions, now);
-        let wishes = [
-            stepped.then_some(now),
-            retention_at,
-            bulk_at,
-            cuts_at,
-            Some(seams_at),
-            lanes_at,
-            self.seal_at(),
-        ];
-        Ok((actions, wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now)))
+        let has_more =
+            self.log.has_unread() || self.has_parcel() || (stepped && self.retention.is_arriving());
+        let wishes = [has_more.then_some(now), retention_at, bulk_at, cuts_at, Some(seams_at)];
+        let wake_at = wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now);
+        Ok(StoreTurn { mail: self.log.take_mail(), actions, wake_at })
     }
 
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
-        let checkpoints = self.retention.checkpoints(&self.lanes, &context!(self, now));
+        let checkpoints = self.retention.checkpoints(&self.log, &context!(self, now));
         let verdict =
             self.placing.on_order(order, &checkpoints, &mut self.seams, &mut context!(self, now))?;
         Ok((verdict, self.placing.overview(&context!(self, now))))
     }
 
     /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
-    pub fn back_up(
-        &mut self,
-        session: SessionId,
-        request: BackupRequest,
-        now: Moment,
-    ) -> Result<BackupAnswer> {
-        self.backups.answer(
-            (session, request),
-            &mut self.lanes,
-            self.tuning.page_bytes,
-            &mut context!(self, now),
-        )
+    pub fn back_up(&mut self, session: SessionId, request: BackupRequest, now: Moment) -> Result<BackupStep> {
+        self.backups.answer((session, request), self.tuning.page_bytes, &mut context!(self, now))
     }
 
     /// Answers an operator's call about the devices of one home. Call [`Self::poll`] afterwards.
@@ -262,16 +270,17 @@ impl Server {
     fn learn(&mut self, heard: Option<ClusterMap>, now: Moment) -> Result<()> {
         let version = self.topology().version;
         let has_changed = match heard {
-            Some(cluster_map) => self.cluster_map.merge(cluster_map),
+            Some(cluster_map) => Arc::make_mut(&mut self.cluster_map).merge(cluster_map),
             None => {
                 self.retention.read_mandate(&self.state, self.cluster_map.topology().root)?;
-                self.cluster_map.read_cut(&self.state)?
+                Arc::make_mut(&mut self.cluster_map).read_cut(&self.state)?
             }
         };
         if has_changed {
-            self.state.store_cluster_map(&self.cluster_map)?;
+            self.state.store_cluster_map(&*self.cluster_map)?;
             self.kept = self.cluster_map.kept_by(self.id);
             self.seams.follow(self.id, &self.cluster_map);
+            self.log.send_summary(self.summary());
         }
         if self.topology().version != version {
             self.sessions.on_topology(&mut context!(self, now));
@@ -284,22 +293,26 @@ impl Server {
 
     /// Works towards hosting the scopes that this server should, and no others.
     fn keep(&mut self, now: Moment) -> Result<Option<Moment>> {
+        self.log.read_mail(&self.state);
         let progress =
-            self.retention.advance(&self.kept, &self.cluster_map, &mut self.lanes, &mut self.state, now)?;
+            self.retention.advance(&self.kept, &self.cluster_map, &mut self.log, &mut self.state, now)?;
         if progress.has_dropped {
             self.sessions.dismiss_homeless(&mut context!(self, now));
         }
         if progress.has_gained {
             self.learn(None, now)?;
         }
-        let copy_at = self.retention.poll(&self.lanes, &mut context!(self, now))?;
+        if progress.has_dropped || progress.has_gained {
+            self.log.send_summary(self.summary());
+        }
+        let copy_at = self.retention.poll(&self.log, &mut context!(self, now))?;
         Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 
     /// Moves to the next cut, if a batch has become safe.
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
         self.output.probe.enter(Phase::Merge);
-        let Some(step) = self.lanes.take_step(&self.state, now)? else { return Ok(false) };
+        let Some(step) = self.log.take_step(&self.state, self.tuning.causes_bytes)? else { return Ok(false) };
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;
@@ -310,43 +323,45 @@ impl Server {
         self.retention.on_cut(&applied, self.cluster_map.topology().root)?;
         self.seams.on_cut(&applied, now);
         self.output.probe.enter(Phase::Cuts);
-        self.sessions.on_cut(&applied, &mut context!(self, now))?;
+        self.sessions.on_cut(&applied, self.log.merged_parcel(), &mut context!(self, now))?;
         if has_news(&applied) {
             self.learn(None, now)?;
         }
         Ok(true)
     }
 
-    fn seal_at(&self) -> Option<Moment> {
-        self.lanes.seal_at(self.seams.has_groups() || self.sessions.has_groups(), &self.output.awaited)
+    fn has_parcel(&self) -> bool {
+        (self.seams.has_groups() || self.sessions.has_groups()) && self.log.has_room()
+    }
+
+    fn summary(&self) -> StoreSummary {
+        let (floor, checkpoint) = (self.retention.floor(), self.retention.checkpoint());
+        let mut summary = StoreSummary::new(&self.state, self.cluster_map.clone(), floor, checkpoint);
+        summary.root_leader = self.root_leader;
+        summary.awaited.clone_from(&self.output.awaited);
+        summary
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {
-        let delay = now - std::mem::replace(&mut self.tick_at, now + TICK_INTERVAL);
+        self.tick_at = now + TICK_INTERVAL;
         self.output.awaited = Frontier::default();
-        self.lanes.tick(
-            delay,
-            self.retention.checkpoint(),
-            self.retention.floor(),
-            &mut context!(self, now),
-        )?;
-        self.seams.slowdown = self.lanes.slowdown();
+        self.seams.slowdown = self.log.slowdown();
         if let Some(reason) = self.unfitness() {
             self.sessions.dismiss_all(&reason, &mut context!(self, now));
-        } else if let Some((homes, shedding)) = self.lanes.shed(&mut context!(self, now)) {
+        } else if let Some((homes, shedding)) = self.log.take_shed() {
             tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
             self.sessions.shed(&homes, shedding, &mut context!(self, now));
         }
         self.sessions.tick(&mut context!(self, now))?;
         self.retention.tick(
-            &mut self.lanes,
+            &mut self.log,
             &mut self.state,
             &mut self.output.counters,
             &mut self.actions,
             now,
         )?;
         if self.sessions.clerk().note.is_none() {
-            self.sessions.clerk().note = self.retention.mend(&self.lanes, &context!(self, now))?;
+            self.sessions.clerk().note = self.retention.mend(&self.log, &context!(self, now))?;
         }
         self.govern(now)
     }
@@ -356,12 +371,12 @@ impl Server {
         let (root, is_serving) = (self.topology().root, self.unfitness().is_none());
         let unsound = self.unsoundness();
         let overview = self.placing.tick(is_serving, unsound, &mut self.seams, &mut context!(self, now))?;
-        self.lanes.follow(overview.leader(root), &mut context!(self, now));
+        self.root_leader = overview.leader(root);
         if self.seams.leads(root) {
-            let checkpoints = self.retention.checkpoints(&self.lanes, &context!(self, now));
+            let checkpoints = self.retention.checkpoints(&self.log, &context!(self, now));
             let step = next_step(&overview, self.retention.floor(), &checkpoints, &mut context!(self, now))?;
             if let Some(decree) =
-                step.or_else(|| self.retention.raise_floor(&self.lanes, &mut context!(self, now)))
+                step.or_else(|| self.retention.raise_floor(&self.log, &mut context!(self, now)))
             {
                 self.seams.decree(root, &decree, &self.cluster_map);
             }
@@ -380,7 +395,7 @@ impl Server {
 
     /// Why devices should go elsewhere, if they should.
     fn unfitness(&self) -> Option<Goodbye> {
-        match self.lanes.condition() {
+        match self.log.condition() {
             Condition::Serving => None,
             Condition::CatchingUp => Some(Goodbye::CatchingUp),
             Condition::Isolated => Some(Goodbye::Isolated),
@@ -402,12 +417,20 @@ impl Server {
     }
 
     /// How the server is doing.
+    #[cfg(feature = "shell")]
     pub fn status(&self, now: Moment) -> Status {
+        self.status_with(self.log.counts(), now)
+    }
+
+    /// The same, for a caller that has the log's counts at first hand.
+    pub fn status_with(&self, counts: Counts, now: Moment) -> Status {
+        let mut counters = self.output.counters.clone();
+        counts.add_to(&mut counters);
         let peers = || self.topology().servers.keys().copied().filter(|&peer| peer != self.id);
         Status {
             id: self.id,
-            condition: self.lanes.condition(),
-            repaired: peers().all(|peer| self.lanes.has_caught_up_with(peer))
+            condition: self.log.condition(),
+            repaired: peers().all(|peer| self.log.has_caught_up_with(peer))
                 && self.retention.is_whole(self.id, &self.cluster_map)
                 && self.seams.have_rejoined(),
             cut: self.state.position().map(|position| position.to_string()),
@@ -417,11 +440,11 @@ impl Server {
             lanes: self.state.frontier().positions().count(),
             sessions: self.sessions.count(),
             slowed: self.sessions.slowed(),
-            log_bytes: self.lanes.log_bytes(),
-            peers: peers().map(|peer| self.lanes.peer_status(peer, now)).collect(),
+            log_bytes: self.log.log_bytes(),
+            peers: peers().map(|peer| self.log.peer_status(peer, now)).collect(),
             seams: self.seams.status(now),
             forgers: self.sessions.forgers(),
-            counters: self.output.counters.clone(),
+            counters,
         }
     }
 }

@@ -1,0 +1,251 @@
+//! The store's end of its [mail](crate::mail) with the log: what it has heard, and what it has yet to read or send.
+//!
+//! How the log and the peers are doing counts as soon as it comes. All else is read in its place among the steps.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use seamline_cluster::{Checkpoint, Floor};
+use seamline_core::{Group, Moment, Scope, ServerId, Topology, fail_point, invariant};
+use seamline_store::disk::{Result, Volume};
+use seamline_store::{Digest, Frontier, State, Step};
+
+use crate::batch::Packer;
+use crate::mail::{Counts, FromLog, LogSummary, Parcel, ParcelNumber, Replayed, StoreSummary, ToLog};
+use crate::{Condition, PeerStatus, Shedding, Slowdown};
+
+/// A second's worth, from a store that makes one at every turn. Beyond it groups stay where they are, and are dropped
+/// if their devices leave.
+const UNMERGED_PARCELS_MAX: u64 = 1024;
+
+pub struct LogLink {
+    log: LogSummary,
+    unread: VecDeque<FromLog>,
+    unsent: Vec<ToLog>,
+    /// The last parcel that was handed over, and the last that a step has had.
+    handed: ParcelNumber,
+    merged: ParcelNumber,
+    /// None until the log has said.
+    base: Option<Frontier>,
+    has_skipped: bool,
+    replays: BTreeMap<Scope, Request<Replayed>>,
+    scrub: Option<Request<bool>>,
+    packer: Packer,
+}
+
+enum Request<Answer> {
+    Asked,
+    Answered(Answer),
+    /// It brought nothing, so it is not worth repeating before the next tick.
+    Fruitless,
+}
+
+impl Default for LogLink {
+    fn default() -> Self {
+        let log = LogSummary {
+            condition: Condition::CatchingUp,
+            peers: Default::default(),
+            held: Frontier::default(),
+            caught_up_with: BTreeSet::new(),
+            is_aside: false,
+            shed: None,
+            log_bytes: 0,
+            counts: Default::default(),
+        };
+        let (unread, unsent, handed, merged, base, has_skipped, replays, scrub, packer) = Default::default();
+        Self { log, unread, unsent, handed, merged, base, has_skipped, replays, scrub, packer }
+    }
+}
+
+impl LogLink {
+    pub fn on_mail(&mut self, mail: FromLog) {
+        let FromLog::Summary(mut summary) = mail else { return self.unread.push_back(mail) };
+        summary.shed = summary.shed.or(self.log.shed.take());
+        self.log = *summary;
+        self.replays.retain(|_, replay| !matches!(replay, Request::Fruitless));
+    }
+
+    /// Reads on as far as the next step. What it learns must be acted on before that step is taken.
+    pub fn read_mail(&mut self, state: &State) {
+        while self.unread.front().is_some_and(|mail| !matches!(mail, FromLog::Safe(_))) {
+            match self.unread.pop_front() {
+                Some(FromLog::Base { base, has_skipped }) => {
+                    self.base = Some(base);
+                    self.has_skipped |= has_skipped && !fail_point!("skip-unheard");
+                }
+                Some(FromLog::Replayed(scope, replayed)) => {
+                    let is_within = |(_, through): &(_, Frontier)| state.frontier().covers(through);
+                    invariant!(replayed.page.iter().all(is_within), "a replay never passes the store's cut");
+                    self.replays.insert(scope, Request::Answered(replayed));
+                }
+                Some(FromLog::Scrubbed { is_done }) => self.scrub = Some(Request::Answered(is_done)),
+                _ => unreachable!("steps stay in the queue, and summaries never join it"),
+            }
+        }
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// The next step to apply, if any batch has become safe.
+    ///
+    /// It takes all of them that it can. If a busy store applied one at each turn, a queue that had once formed would
+    /// stay, and every receipt would wait behind it.
+    pub fn take_step(&mut self, state: &State, bytes_max: usize) -> Result<Option<Step>> {
+        invariant!(!self.has_skipped, "the scopes are dropped before a step that skips");
+        let (mut position, mut causes, mut groups, mut bytes) = (None, Vec::new(), Vec::new(), 0);
+        while bytes < bytes_max
+            && let Some(FromLog::Safe(_)) = self.unread.front()
+            && let Some(FromLog::Safe(safe)) = self.unread.pop_front()
+        {
+            let is_hosted = |scope| state.hosts(scope);
+            for batch in safe.batches.iter().filter(|it| it.contents.scopes.iter().copied().any(is_hosted)) {
+                groups
+                    .extend(self.packer.unpack(&batch.contents, is_hosted).map_err(Volume::Lanes.damaged())?);
+            }
+            groups.extend(safe.groups);
+            causes.extend(safe.causes);
+            position = Some(safe.position);
+            bytes += safe.bytes;
+            self.merged = safe.parcel;
+        }
+        Ok(position.map(|position| Step { position, causes, groups }))
+    }
+
+    /// The last parcel in the steps that have been taken. It and all before it are on two disks.
+    pub fn merged_parcel(&self) -> ParcelNumber {
+        self.merged
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.handed.0 - self.merged.0 < UNMERGED_PARCELS_MAX
+    }
+
+    /// Sends groups that were made at the latest cut. Even with none, some later step will have this parcel.
+    pub fn hand_over(&mut self, groups: Vec<Group>, state: &State) -> ParcelNumber {
+        self.handed.0 += 1;
+        self.unsent.push(ToLog::Parcel(Parcel { number: self.handed, after: state.position(), groups }));
+        self.handed
+    }
+
+    pub fn send_summary(&mut self, summary: StoreSummary) {
+        self.unsent.push(ToLog::Summary(Box::new(summary)));
+    }
+
+    pub fn take_mail(&mut self) -> Vec<ToLog> {
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// The next page of a scope's history after `from`, once the log has sent it. Until then, this asks for it.
+    pub fn replay(&mut self, scope: Scope, from: &Frontier) -> Option<Replayed> {
+        match self.replays.remove(&scope) {
+            Some(Request::Answered(replayed)) if replayed.from == *from => {
+                if replayed.page.as_ref().is_some_and(|(_, through)| through == from) {
+                    self.replays.insert(scope, Request::Fruitless);
+                }
+                return Some(replayed);
+            }
+            Some(waiting @ (Request::Asked | Request::Fruitless)) => self.replays.insert(scope, waiting),
+            Some(Request::Answered(_)) | None => {
+                self.unsent.push(ToLog::Replay(scope, from.clone()));
+                self.replays.insert(scope, Request::Asked)
+            }
+        };
+        None
+    }
+
+    /// Has the log read some more of itself, looking for damage. Returns whether it has come to its end.
+    pub fn scrub(&mut self, bytes_max: usize) -> bool {
+        match self.scrub.replace(Request::Asked) {
+            Some(Request::Asked) => {}
+            Some(Request::Answered(true)) => self.scrub = None,
+            _ => self.unsent.push(ToLog::Scrub(bytes_max)),
+        }
+        self.scrub.is_none()
+    }
+
+    /// Deletes some of the log below `bound`, which must be at or below both the floor and this server's checkpoint.
+    pub fn prune(&mut self, bound: Frontier) {
+        self.unsent.push(ToLog::Prune(bound));
+    }
+
+    /// What the log no longer has, or never had, if it has said. A replay finds out if it has deleted more since.
+    pub fn base(&self) -> Option<&Frontier> {
+        self.base.as_ref()
+    }
+
+    /// Whether the log has skipped batches since the last call. If so, every scope here is out of date for good.
+    pub fn take_skipped(&mut self) -> bool {
+        std::mem::take(&mut self.has_skipped)
+    }
+}
+
+/// As of the log's last tick.
+impl LogLink {
+    pub fn condition(&self) -> Condition {
+        self.log.condition
+    }
+
+    /// Whether it may be cut off, and is only being patient. It then keeps its devices, but must take no more: one
+    /// that it showed a cut to could be served nowhere else.
+    pub fn is_in_doubt(&self, topology: &Topology, now: Moment) -> bool {
+        topology.servers.len() > 1
+            && !self.log.peers.is_any_prompt(now)
+            && !fail_point!("doubting-server-takes-devices")
+    }
+
+    /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
+    pub fn take_shed(&mut self) -> Option<(BTreeSet<Scope>, Shedding)> {
+        self.log.shed.take()
+    }
+
+    /// Whether it has just stood aside, and so leads no seam.
+    pub fn is_aside(&self) -> bool {
+        self.log.is_aside
+    }
+
+    /// How far to stretch any timeout that gives up on a server.
+    pub fn slowdown(&self) -> Slowdown {
+        self.log.peers.slowdown
+    }
+
+    /// Whether a peer has been heard from lately.
+    pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
+        self.log.peers.is_present(peer, now)
+    }
+
+    /// Whether this server's disk has all that a peer held at some moment since this server started.
+    pub fn has_caught_up_with(&self, peer: ServerId) -> bool {
+        self.log.caught_up_with.contains(&peer)
+    }
+
+    /// The peers that are present and say that they host a scope.
+    pub fn hosts_of(&self, scope: Scope, now: Moment) -> Vec<ServerId> {
+        self.log.peers.hosts_of(scope, now)
+    }
+
+    /// The digest of a scope in a peer's latest report.
+    pub fn digest_at(&self, peer: ServerId, scope: Scope) -> Option<Digest> {
+        let report = self.log.peers.report_of(peer)?;
+        report.digests.iter().find(|(hosted, _)| *hosted == scope).map(|&(_, digest)| digest)
+    }
+
+    /// The checkpoints of the peers that are present and above the floor.
+    pub fn checkpoints(&self, floor: &Floor, now: Moment) -> BTreeMap<ServerId, Checkpoint> {
+        let fingerprint = floor.fingerprint();
+        let reports = self.log.peers.reports(now);
+        reports.filter_map(|(peer, report)| Some((peer, report.checkpoint(floor, fingerprint)?))).collect()
+    }
+
+    pub fn peer_status(&self, peer: ServerId, now: Moment) -> PeerStatus {
+        self.log.peers.status(peer, &self.log.held, now)
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.log.counts
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.log_bytes
+    }
+}

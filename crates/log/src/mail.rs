@@ -1,0 +1,169 @@
+//! All that the log and the store know of each other.
+//!
+//! Each direction is one queue, in order, and either part may lag the other by any time. So nothing here says "now".
+//! A message that is true only of some cut names that cut, or has its place among the [`Safe`] batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor};
+use seamline_core::{Group, Position, Scope, ServerId};
+use seamline_store::{Digest, Frontier, State};
+
+use crate::peers::Peers;
+use crate::{Batch, Condition, Shedding};
+
+/// From the store to the log.
+#[derive(Debug)]
+pub enum ToLog {
+    Parcel(Parcel),
+    Summary(Box<StoreSummary>),
+    /// Asks for a page of the groups that bring a scope from this frontier to the store's cut.
+    Replay(Scope, Frontier),
+    /// Lets it delete what is below both the floor and the store's checkpoint.
+    Prune(Frontier),
+    /// Has it read so many more bytes of itself, looking for damage.
+    Scrub(usize),
+}
+
+/// From the log to the store.
+pub enum FromLog {
+    Safe(Safe),
+    /// What the log no longer has, or never had. If it `has_skipped`, the steps that follow leave out batches that the
+    /// store never merged.
+    Base {
+        base: Frontier,
+        has_skipped: bool,
+    },
+    Replayed(Scope, Replayed),
+    Scrubbed {
+        is_done: bool,
+    },
+    Summary(Box<LogSummary>),
+}
+
+/// Counts the parcels of one run, from 1.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ParcelNumber(pub(crate) u64);
+
+/// The groups that one turn of the store has for the lane. They go into one batch.
+#[derive(Debug)]
+pub struct Parcel {
+    pub(crate) number: ParcelNumber,
+    /// The cut against which they were checked or decided. Their batch must come after it.
+    pub(crate) after: Option<Position>,
+    pub(crate) groups: Vec<Group>,
+}
+
+/// An own batch that is on two disks, with the causes that it newly names.
+pub struct Safe {
+    pub(crate) position: Position,
+    pub(crate) causes: Vec<Position>,
+    /// Those of the causes that have groups, unopened: only the store knows which scopes it will host by then.
+    pub(crate) batches: Vec<Arc<Batch>>,
+    pub(crate) groups: Vec<Group>,
+    pub(crate) bytes: usize,
+    /// The last parcel that is in it or in an earlier batch.
+    pub(crate) parcel: ParcelNumber,
+}
+
+/// A page of a scope's history. The last ends at the last [`Safe`] batch that was sent before it.
+pub struct Replayed {
+    pub(crate) from: Frontier,
+    /// None if the log no longer reaches back that far.
+    pub page: Option<(Vec<Group>, Frontier)>,
+}
+
+/// The store as of one cut. It sends one after every step, and at every tick.
+#[derive(Debug, Clone)]
+pub struct StoreSummary {
+    position: Option<Position>,
+    frontier: Frontier,
+    digests: BTreeMap<Scope, Digest>,
+    pub cluster_map: Arc<ClusterMap>,
+    pub floor: Floor,
+    pub checkpoint: Checkpoint,
+    pub root_leader: Option<ServerId>,
+    /// Positions that something is waiting to see in a cut.
+    pub awaited: Frontier,
+}
+
+/// The log as of one of its ticks.
+pub struct LogSummary {
+    pub(crate) condition: Condition,
+    pub(crate) peers: Peers,
+    pub(crate) held: Frontier,
+    pub(crate) caught_up_with: BTreeSet<ServerId>,
+    pub(crate) is_aside: bool,
+    pub(crate) shed: Option<(BTreeSet<Scope>, Shedding)>,
+    pub(crate) log_bytes: u64,
+    pub(crate) counts: Counts,
+}
+
+/// Those of the [`Counters`] that the log keeps.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub sealed_batches: u64,
+    pub sealed_groups: u64,
+    pub sealed_metadata_bytes: u64,
+    pub pulls: u64,
+    pub digests_compared: u64,
+    pub digests_differed: u64,
+    pub lost_batches: u64,
+}
+
+impl ToLog {
+    /// Whether the store is held up until the log has read it. The rest matters only to the next batch.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Replay(..))
+    }
+}
+
+impl StoreSummary {
+    pub fn new(state: &State, cluster_map: Arc<ClusterMap>, floor: &Floor, checkpoint: &Checkpoint) -> Self {
+        let hosted = state.kept().filter(|(_, kept)| kept.is_hosted());
+        Self {
+            position: state.position(),
+            frontier: state.frontier().clone(),
+            digests: hosted.map(|(scope, kept)| (scope, kept.digest)).collect(),
+            cluster_map,
+            floor: floor.clone(),
+            checkpoint: checkpoint.clone(),
+            root_leader: None,
+            awaited: Frontier::default(),
+        }
+    }
+
+    pub(crate) fn position(&self) -> Option<Position> {
+        self.position
+    }
+
+    pub(crate) fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub(crate) fn hosts(&self, scope: Scope) -> bool {
+        self.digests.contains_key(&scope)
+    }
+
+    pub(crate) fn scopes(&self) -> impl Iterator<Item = Scope> {
+        self.digests.keys().copied()
+    }
+
+    /// Of the scopes that it hosts.
+    pub(crate) fn digests(&self) -> &BTreeMap<Scope, Digest> {
+        &self.digests
+    }
+}
+
+impl Counts {
+    pub fn add_to(self, totals: &mut Counters) {
+        totals.sealed_batches += self.sealed_batches;
+        totals.sealed_groups += self.sealed_groups;
+        totals.sealed_metadata_bytes += self.sealed_metadata_bytes;
+        totals.pulls += self.pulls;
+        totals.digests_compared += self.digests_compared;
+        totals.digests_differed += self.digests_differed;
+        totals.lost_batches += self.lost_batches;
+    }
+}

@@ -1,0 +1,277 @@
+//! The log as a part of a server: a state machine that owns the lanes, and hears of the store only by [mail](crate::mail).
+//!
+//! It never merges, so a peer's batch is synced and acknowledged, and gossip goes out, however long the store is taking.
+//! A slow store holds up only this server's own lane, which may run just so far ahead of it.
+
+use std::collections::VecDeque;
+
+use seamline_cluster::{Action, ClusterMap, TICK_INTERVAL, Tuning};
+use seamline_core::{Group, LaneId, Moment, Scope, ServerId, Topology, codec, fail_point, invariant};
+use seamline_store::disk::{DiskError, Files, Result};
+use seamline_store::{Frontier, Unchecked};
+
+use crate::mail::{Counts, FromLog, LogSummary, Parcel, ParcelNumber, Replayed, StoreSummary, ToLog};
+use crate::{Condition, LaneMessage, Lanes};
+
+/// Something that happened to the log.
+#[derive(Debug)]
+pub enum LogEvent {
+    Peer(ServerId, LaneMessage),
+    Synced,
+    Store(ToLog),
+}
+
+/// What one poll of the log has to be done. The mail must reach the store's queue before the actions are carried out.
+pub struct LogTurn {
+    pub mail: Vec<FromLog>,
+    pub actions: Vec<Action<LaneMessage>>,
+    /// When to poll again, if no event comes first.
+    pub wake_at: Moment,
+    /// Whether it could seal nothing before then, so that only [urgent](ToLog::is_urgent) mail need wake it.
+    pub can_mail_wait: bool,
+}
+
+pub struct LogPart {
+    lanes: Lanes,
+    store: StoreSummary,
+    parcels: VecDeque<Parcel>,
+    /// The last parcel that came, the last that was sealed, and that as of each batch that is not yet safe.
+    received: ParcelNumber,
+    sealed: ParcelNumber,
+    sealed_by_batch: VecDeque<ParcelNumber>,
+    /// The cut at which the store will be once it has read its mail, and the base that it will then know.
+    stepped: Frontier,
+    told_base: Option<Frontier>,
+    unchecked: Option<Unchecked>,
+    mail: Vec<FromLog>,
+    actions: Vec<Action<LaneMessage>>,
+    output: Output,
+    tick_at: Moment,
+}
+
+#[derive(Default)]
+pub(crate) struct Output {
+    /// Positions that the store is waiting for, or that the log needs it to reach.
+    pub awaited: Frontier,
+    pub counters: Counts,
+}
+
+/// What the log lends its lanes for one call. All of it is the log's own.
+pub(crate) struct Context<'a> {
+    pub now: Moment,
+    pub me: ServerId,
+    pub cluster_map: &'a ClusterMap,
+    pub topology: &'a Topology,
+    /// The store as it was last heard of. It may have merged more since.
+    pub state: &'a StoreSummary,
+    pub actions: &'a mut Vec<Action<LaneMessage>>,
+    pub output: &'a mut Output,
+}
+
+impl Context<'_> {
+    pub fn tell_peer(&mut self, peer: ServerId, message: LaneMessage) {
+        self.actions.push(Action::Peer(peer, message));
+    }
+
+    /// Every other server.
+    pub fn peers(&self) -> Vec<ServerId> {
+        self.cluster_map.others(self.me).collect()
+    }
+}
+
+impl LogPart {
+    /// Recovers the log, and opens a new lane. `genesis` stands for what a restored cluster began with.
+    pub fn open(
+        lane: LaneId,
+        files: Box<dyn Files>,
+        store: StoreSummary,
+        genesis: &Frontier,
+        tuning: Tuning,
+        now: Moment,
+    ) -> Result<Self> {
+        let mut lanes = Lanes::open(lane, files, &store, tuning, now)?;
+        lanes.skip_to(genesis)?;
+        let mut log = Self {
+            lanes,
+            stepped: store.frontier().clone(),
+            store,
+            parcels: VecDeque::new(),
+            received: ParcelNumber::default(),
+            sealed: ParcelNumber::default(),
+            sealed_by_batch: VecDeque::new(),
+            told_base: None,
+            unchecked: None,
+            mail: Vec::new(),
+            actions: Vec::new(),
+            output: Output::default(),
+            tick_at: now,
+        };
+        log.tell_base();
+        Ok(log)
+    }
+
+    /// What the store must read before its first turn. Later mail comes with each [`LogTurn`].
+    pub fn take_mail(&mut self) -> Vec<FromLog> {
+        std::mem::take(&mut self.mail)
+    }
+
+    /// The damage that this start has found, if any.
+    pub fn damage(&self) -> Option<DiskError> {
+        self.lanes.damage(&self.store)
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.output.counters
+    }
+
+    pub fn handle(&mut self, event: LogEvent, now: Moment) -> Result<()> {
+        let (lanes, mut context) = self.lend(now);
+        match event {
+            LogEvent::Peer(from, _) if !context.cluster_map.knows(from) => {}
+            LogEvent::Peer(from, message) => lanes.on_message(from, message, &mut context)?,
+            LogEvent::Synced => lanes.on_synced(&mut context),
+            LogEvent::Store(mail) => self.on_mail(mail, now)?,
+        }
+        Ok(())
+    }
+
+    fn on_mail(&mut self, mail: ToLog, now: Moment) -> Result<()> {
+        match mail {
+            ToLog::Parcel(parcel) => {
+                invariant!(parcel.number.0 == self.received.0 + 1, "parcels come in order, and none is lost");
+                self.received = parcel.number;
+                self.parcels.push_back(parcel);
+            }
+            ToLog::Summary(summary) => {
+                invariant!(self.stepped.covers(summary.frontier()), "the store merges only what it was sent");
+                if summary.scopes().any(|scope| !self.store.hosts(scope)) {
+                    self.lanes.own.reconsider_news();
+                }
+                self.lanes.own.on_merged(summary.frontier());
+                self.lanes.lag.on_store_heard(now);
+                self.output.awaited.extend(summary.awaited.positions());
+                self.store = *summary;
+            }
+            ToLog::Replay(scope, from) => {
+                let mut through = from.clone();
+                let groups = self.replay(scope, &mut through, &self.stepped.clone())?;
+                let page = groups.map(|(groups, _)| (groups, through));
+                self.tell_base();
+                self.mail.push(FromLog::Replayed(scope, Replayed { from, page }));
+            }
+            ToLog::Prune(bound) => self.lanes.prune(&bound)?,
+            ToLog::Scrub(bytes_max) => {
+                let records = self.lanes.log.records();
+                let unchecked = self.unchecked.get_or_insert_with(|| records.unchecked());
+                let is_done = records.check(unchecked, bytes_max)?;
+                self.unchecked.take_if(|_| is_done);
+                self.mail.push(FromLog::Scrubbed { is_done });
+            }
+        }
+        Ok(())
+    }
+
+    /// For a scope that is whole as of `from`, a page of the groups that bring it to `to`, and whether there are more.
+    /// Advances `from` past them. None if the log no longer reaches back that far.
+    pub fn replay(
+        &mut self,
+        scope: Scope,
+        from: &mut Frontier,
+        to: &Frontier,
+    ) -> Result<Option<(Vec<Group>, bool)>> {
+        self.lanes.replay(scope, from, to, self.lanes.tuning.page_bytes)
+    }
+
+    /// Does a bounded amount of what is due.
+    pub fn poll(&mut self, now: Moment) -> Result<LogTurn> {
+        self.send_safe(now)?;
+        if self.tick_at <= now {
+            self.tick(now)?;
+        }
+        if self.seal_at().is_some_and(|at| at <= now) {
+            self.seal(now)?;
+        }
+        let (lanes, mut context) = self.lend(now);
+        let lanes_at = lanes.poll(&mut context)?;
+        // Looking once more at the next beat spares the store from waking this thread for every parcel until then.
+        let beat_at = Some(self.lanes.own.beat_at(&self.lanes.tuning)).filter(|&at| at > now);
+        let wishes = [lanes_at, self.seal_at(), beat_at];
+        Ok(LogTurn {
+            mail: self.take_mail(),
+            actions: std::mem::take(&mut self.actions),
+            wake_at: wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now),
+            can_mail_wait: beat_at.is_some(),
+        })
+    }
+
+    fn send_safe(&mut self, now: Moment) -> Result<()> {
+        if self.lanes.has_skipped {
+            self.tell_base();
+        }
+        while let Some(mut safe) = self.lanes.take_safe(now)? {
+            let sealed = self.sealed_by_batch.pop_front().expect("it was noted when the batch was sealed");
+            safe.parcel = if fail_point!("receipt-for-unsealed-parcel") { self.received } else { sealed };
+            self.stepped.extend(safe.causes.iter().copied().chain([safe.position]));
+            self.mail.push(FromLog::Safe(safe));
+        }
+        Ok(())
+    }
+
+    fn tell_base(&mut self) {
+        let base = self.lanes.log.base();
+        let has_skipped = std::mem::take(&mut self.lanes.has_skipped);
+        if has_skipped || self.told_base.as_ref() != Some(&base) {
+            self.told_base = Some(base.clone());
+            self.mail.push(FromLog::Base { base, has_skipped });
+        }
+    }
+
+    fn seal_at(&self) -> Option<Moment> {
+        self.lanes.seal_at(!self.parcels.is_empty(), &self.output.awaited)
+    }
+
+    fn seal(&mut self, now: Moment) -> Result<()> {
+        let (mut groups, mut bytes) = (Vec::new(), 0);
+        while bytes < self.lanes.tuning.batch_bytes
+            && let Some(parcel) = self.parcels.pop_front()
+        {
+            let is_after_its_cut = parcel.after.is_none_or(|cut| self.stepped.includes(cut));
+            invariant!(is_after_its_cut, "a batch comes after the cut at which its groups were made");
+            bytes += codec::encoded_len(&parcel.groups);
+            groups.extend(parcel.groups);
+            self.sealed = parcel.number;
+        }
+        self.sealed_by_batch.push_back(self.sealed);
+        let (lanes, mut context) = self.lend(now);
+        lanes.seal(groups, &context.state.floor, &mut context).map(drop)
+    }
+
+    fn tick(&mut self, now: Moment) -> Result<()> {
+        let delay = now - std::mem::replace(&mut self.tick_at, now + TICK_INTERVAL);
+        self.output.awaited.clone_from(&self.store.awaited);
+        let (lanes, mut context) = self.lend(now);
+        let store = context.state;
+        lanes.tick(delay, &store.checkpoint, &store.floor, &mut context)?;
+        lanes.follow(store.root_leader, &mut context);
+        let summary = LogSummary {
+            shed: if lanes.condition == Condition::Serving { lanes.shed(&mut context) } else { None },
+            condition: lanes.condition,
+            peers: lanes.peers.clone(),
+            held: lanes.log.held().clone(),
+            caught_up_with: context.peers().into_iter().filter(|&it| lanes.has_caught_up_with(it)).collect(),
+            is_aside: lanes.is_aside(now),
+            log_bytes: lanes.log.bytes(),
+            counts: context.output.counters,
+        };
+        self.tell_base();
+        self.mail.push(FromLog::Summary(Box::new(summary)));
+        Ok(())
+    }
+
+    fn lend(&mut self, now: Moment) -> (&mut Lanes, Context<'_>) {
+        let Self { lanes, store, actions, output, .. } = self;
+        let (me, cluster_map) = (lanes.own.id.server, &*store.cluster_map);
+        let topology = cluster_map.topology();
+        (lanes, Context { now, me, cluster_map, topology, state: store, actions, output })
+    }
+}

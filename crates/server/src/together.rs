@@ -1,0 +1,159 @@
+//! All of a server's parts on one thread, with a queue for the mail between them.
+//!
+//! The shell gives each part a thread instead. Whoever drives this can make the same interleavings, by choosing which
+//! part takes the next turn.
+
+use std::mem::take;
+
+use seamline_cluster::{Actions, Counters, SessionId, Settings};
+use seamline_control::{BackupAnswer, BackupRequest, BackupStep, Order, Overview, Verdict};
+use seamline_core::{Moment, Scope, ServerId, Topology};
+use seamline_log::{FromLog, LogEvent, LogPart, ToLog};
+use seamline_store::disk::{Disk, DiskError, Result};
+use seamline_sync::{DeviceAnswer, DeviceCall};
+
+use crate::event::Routed;
+use crate::store_part::StorePart;
+use crate::{Action, Event, Finding, Inquiry, Part, Status};
+
+/// One run of one server, as a state machine.
+///
+/// Give it any number of events with [`Self::handle`], then call [`Self::poll`] and carry out the actions. After
+/// an error it must be dropped. It may then be started again from its disk.
+pub struct Server {
+    log: LogPart,
+    store: StorePart,
+    for_log: Vec<ToLog>,
+    for_store: Vec<FromLog>,
+    log_wakes_at: Moment,
+    store_wakes_at: Moment,
+}
+
+impl Server {
+    /// Recovers whatever the disk holds, and opens a new lane.
+    pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
+        let (store, log) = StorePart::start(settings, disk, now)?;
+        let (for_log, for_store) = Default::default();
+        Ok(Self { log, store, for_log, for_store, log_wakes_at: now, store_wakes_at: now })
+    }
+
+    /// Gives an event to the part that it is for, which first reads the mail that was sent to it before.
+    pub fn handle(&mut self, event: Event, now: Moment) -> Result<()> {
+        self.read_mail(event.part(), now)?;
+        match event.route() {
+            Routed::Log(event) => self.log.handle(event, now),
+            Routed::Store(event) => self.store.handle(event, now),
+        }
+    }
+
+    /// Gives every part a turn. Returns the actions to carry out, in order, and when to call again if no event comes
+    /// first. That may be `now`.
+    pub fn poll(&mut self, now: Moment) -> Result<(Vec<Action>, Moment)> {
+        let mut actions = Vec::new();
+        for part in [Part::Log, Part::Store, Part::Log] {
+            actions.extend(self.turn(part, now)?);
+        }
+        Ok((actions, self.wake_at(Part::Log).min(self.wake_at(Part::Store)).max(now)))
+    }
+
+    /// Has one part read its mail, and do a bounded amount of what is due.
+    pub fn turn(&mut self, part: Part, now: Moment) -> Result<Vec<Action>> {
+        self.read_mail(part, now)?;
+        match part {
+            Part::Log => {
+                let (turn, mut actions) = (self.log.poll(now)?, Vec::new());
+                self.for_store.extend(turn.mail);
+                self.log_wakes_at = turn.wake_at;
+                turn.actions.into_iter().for_each(|action| Actions::push(&mut actions, action));
+                Ok(actions)
+            }
+            Part::Store => {
+                let turn = self.store.poll(now)?;
+                self.for_log.extend(turn.mail);
+                self.store_wakes_at = turn.wake_at;
+                Ok(turn.actions)
+            }
+        }
+    }
+
+    /// When a part next wants a turn. That may be long past.
+    pub fn wake_at(&self, part: Part) -> Moment {
+        match part {
+            Part::Log if self.for_log.is_empty() => self.log_wakes_at,
+            Part::Store if self.for_store.is_empty() => self.store_wakes_at,
+            Part::Log | Part::Store => Moment::default(),
+        }
+    }
+
+    fn read_mail(&mut self, part: Part, now: Moment) -> Result<()> {
+        match part {
+            Part::Log => {
+                self.log_wakes_at = now;
+                take(&mut self.for_log)
+                    .into_iter()
+                    .try_for_each(|it| self.log.handle(LogEvent::Store(it), now))
+            }
+            Part::Store => {
+                self.store_wakes_at = now;
+                self.store.on_mail(take(&mut self.for_store));
+                Ok(())
+            }
+        }
+    }
+
+    /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
+    pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
+        self.read_mail(Part::Store, now)?;
+        self.store.order(order, now)
+    }
+
+    /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
+    pub fn back_up(
+        &mut self,
+        session: SessionId,
+        request: BackupRequest,
+        now: Moment,
+    ) -> Result<BackupAnswer> {
+        self.read_mail(Part::Store, now)?;
+        match self.store.back_up(session, request, now)? {
+            BackupStep::Answer(answer) => Ok(answer),
+            BackupStep::FromLog(page) => page.read(&mut self.log),
+        }
+    }
+
+    /// Answers an operator's call about the devices of one home. Call [`Self::poll`] afterwards.
+    pub fn devices(&mut self, home: Scope, call: DeviceCall, now: Moment) -> Result<DeviceAnswer> {
+        self.read_mail(Part::Store, now)?;
+        self.store.devices(home, call, now)
+    }
+
+    /// Answers a console's question.
+    pub fn inquire(&mut self, inquiry: &Inquiry, now: Moment) -> Result<Finding> {
+        self.store.inquire(inquiry, now)
+    }
+
+    /// What its store has counted since it started.
+    pub fn counters(&self) -> &Counters {
+        self.store.counters()
+    }
+
+    /// The damage that the start found in the logs.
+    pub fn damage(&self) -> &[DiskError] {
+        self.store.damage()
+    }
+
+    /// The cluster as this server knows it.
+    pub fn topology(&self) -> &Topology {
+        self.store.topology()
+    }
+
+    /// The servers that it may send to, with their addresses.
+    pub fn peers(&self) -> impl Iterator<Item = (ServerId, &str)> {
+        self.store.peers()
+    }
+
+    /// How the server is doing.
+    pub fn status(&self, now: Moment) -> Status {
+        self.store.status_with(self.log.counts(), now)
+    }
+}
