@@ -12,9 +12,10 @@ use seamline_core::{Moment, fail_point};
 
 /// The most that one step lowers the limit, and raises it, in percent. So one hiccup is forgotten in four steps.
 const STEP_PERCENT: (u128, u128) = (70, 110);
-/// The limit's bounds, in turns. After a stall, all that is under way may be merged at once.
+/// The highest limit, in turns. After a stall, all that is under way may be merged at once.
 const TURNS_MAX: u32 = 4;
-const TURN_FRACTION_MIN: u32 = 32;
+/// The lowest, however long turns are for other reasons: about 30 sales.
+const PRICE_MIN: Duration = Duration::from_millis(1);
 
 pub(super) struct Limit {
     price: Duration,
@@ -33,7 +34,7 @@ impl Limit {
     /// It starts low, since a machine may be far slower than the prices suppose.
     pub fn new(turn: Duration) -> Self {
         let (began_at, longest_turn, has_held_back, is_step_due) = Default::default();
-        Self { price: turn / 4, turn, began_at, longest_turn, has_held_back, is_step_due }
+        Self { price: PRICE_MIN.max(turn / 4), turn, began_at, longest_turn, has_held_back, is_step_due }
     }
 
     /// How much bulk may be under way, by its price.
@@ -61,8 +62,7 @@ impl Limit {
         let most = if std::mem::take(&mut self.has_held_back) { STEP_PERCENT.1 } else { 100 };
         let percent =
             (100 * self.turn.as_nanos() / longest_turn.as_nanos().max(1)).clamp(STEP_PERCENT.0, most);
-        self.price =
-            (self.price * percent as u32 / 100).clamp(self.turn / TURN_FRACTION_MIN, self.turn * TURNS_MAX);
+        self.price = (self.price * percent as u32 / 100).min(self.turn * TURNS_MAX).max(PRICE_MIN);
     }
 }
 
