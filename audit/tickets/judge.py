@@ -8,7 +8,7 @@ import sys
 
 from . import limits
 from .history import BULK_ROWS, History
-from .views import FOUR, View, books_agree, one_admission
+from .views import FOUR, View, books_agree, one_admission, people
 
 STAMP = re.compile(r"~[0-9A-Za-z]{13,28}|~(?=/note/)")
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
@@ -31,7 +31,7 @@ class Judge:
         self.views, self.causes, self.last_seen, self.last_saved = {}, {}, {}, {}
         self.orders, self.digests, self.reports, self.verdicts, self.scans = {}, {}, [], {}, {}
         self.bulk_heads, self.room_at, self.started_at, self.ready_at, self.asked_at, self.refunded = {}, {}, {}, {}, {}, {}
-        self.payments = {}
+        self.payments, self.places = {}, {}
         # For each sale, the notes on it whose writers had not seen it.
         self.blind_notes = collections.defaultdict(set)
         self.own = collections.defaultdict(list)
@@ -91,6 +91,7 @@ class Judge:
             if parts["gate"]:
                 self.expect("a second scan is flagged", one_admission(parts["gate"]), parts["gate"])
                 self.verdicts |= {scan["scan"]: scan["verdict"] for scan in parts["gate"]["scans"]}
+                self.places |= {scan["scan"]: scan["places"] for scan in parts["gate"]["scans"]}
         self.on_view(entry)
 
     def on_start(self, entry):
@@ -233,11 +234,18 @@ class Judge:
         if act.op == "scan":
             self.expect("a scan is kept with its verdict", self.verdicts.get(act.request["scan"]) == act.answer["verdict"], act)
 
+    def are_of_one_person(self, *scans):
+        """Only an upgrade can add people to a sale. The SDKs' drivers do not say whom a scan let in, but a stream does."""
+        if all(act.op != "upgrade" or act.fate == "void" for act in self.history.by_sale[scans[0].sale]):
+            return True
+        one, other = (people(scan.answer.get("places") or self.places.get(scan.request["scan"], [])) for scan in scans)
+        return bool(one & other)
+
     def judge_verdict(self, act, seen):
         """Bounded below by what the gate had shown, and above by what anyone had asked for."""
         others = [other for other in self.history.by_sale[act.sale] if other is not act and other.fate != "void" and other.sent_at < act.answered_at]
         lines, ends = ({line for other in others for line in getattr(other, name)} for name in ("line_ids", "ends"))
-        was_admitted = any(other.own_fact in seen and other.answer.get("verdict") == "admitted" for other in others)
+        was_admitted = any(other.own_fact in seen and other.answer.get("verdict") == "admitted" and self.are_of_one_person(act, other) for other in others)
         is_right = {
             "unknown": "" not in seen,
             "admitted": not was_admitted and any(f"end/{line}" not in seen for line in lines),

@@ -6,6 +6,11 @@ FOUR = {"order", "stock", "ledger", "gate"}
 BOOKS_WITH = {"": FOUR, "end": FOUR - {"ledger"}, "add": FOUR - {"ledger"}, "pending": {"order"}, "note": {"order"}, "scan": {"gate"}}
 
 
+def is_of_a_sale(key):
+    """A payment for another site's order also has a copy among the takings of its till's site, which is no sale's row."""
+    return not (key.startswith("ledger/") and key.split("/")[2] == "~")
+
+
 def parse(site, key):
     """A key's sale, and its row: the book and the fact."""
     book, rest = key.split("/", 1)
@@ -71,11 +76,20 @@ def books_agree(parts):
     return parts["ledger"] == ledger
 
 
+def people(runs):
+    return {place for first, count in runs for place in range(first, first + count)}
+
+
 def one_admission(ticket):
-    """All scans but the admission are flagged, and that too if no valid line is left."""
-    admitted = [scan for scan in ticket["scans"] if scan["verdict"] == "admitted"]
-    wanted = bool(admitted) and not all(line["ended"] for line in ticket["lines"])
-    return sum(not scan["flagged"] for scan in admitted) == wanted and all(scan["flagged"] for scan in ticket["scans"] if scan["verdict"] == "duplicate")
+    """All scans of a person but the first admission are flagged, and that too if the person has no valid line left."""
+    valid = set().union(*(people(line["places"]) - people(line["ended_places"]) for line in ticket["lines"]))
+    inside = set()
+    for scan in ticket["scans"]:
+        admitted = people(scan["places"]) if scan["verdict"] == "admitted" else set()
+        if scan["flagged"] == bool(admitted and admitted <= valid - inside):
+            return False
+        inside |= admitted
+    return True
 
 
 class View:
@@ -104,7 +118,7 @@ class View:
         for parts in entry.get("sales", []):
             new[parts["sale"]] = rows_of(parts)
         for change, keys in ((set.add, entry.get("keys", [])), (set.discard, entry.get("gone", []))):
-            for key in keys:
+            for key in filter(is_of_a_sale, keys):
                 sale, row = parse(self.site, key)
                 if sale not in new and not entry["reset"]:
                     new[sale] = set(self.raw_rows.get(sale, ()))
