@@ -109,10 +109,10 @@ fn urge(world: &mut World, server: u16, order: &Order) -> Verdict<Overview> {
 #[cfg_attr(test, test)]
 pub(crate) fn the_sides_merge_however_much_each_has_written() -> Verdict {
     let cases = [(0, [1000, 100]), (200 << 10, [4000, 1000]), (0, [1000, 1000])];
-    let seeds: [&[u64]; 3] = [&[0, 1, 2, 3, 6, 9], &[0, 1, 2, 4, 7, 10], &[0, 1, 2, 3, 4, 5, 6, 7, 8, 11]];
-    let runs =
-        seeds.into_iter().zip(cases).flat_map(|(seeds, case)| seeds.iter().map(move |&seed| (seed, case)));
-    for (seed, (log_bytes_min, rows)) in runs {
+    let in_turn = (0..12).map(|seed| (seed, seed as usize % cases.len()));
+    let further = [(1, 0), (2, 0), (0, 1), (2, 1), (0, 2), (1, 2), (3, 2), (4, 2), (6, 2), (7, 2)];
+    for (seed, case) in in_turn.chain(further) {
+        let (log_bytes_min, rows) = cases[case];
         let mut world = cluster(seed, &[1, 2, 3], log_bytes_min)?;
         divide(&mut world, &[1, 2], &[3, 4, 5])?;
         take_over(&mut world, 3)?;
