@@ -60,7 +60,7 @@ def judge_refusals(history, orders, expect):
         if reason in ("sold_out", "seat_taken"):
             expect(f"{reason} is true", any(is_gone(want, act) for want in (act.offers if index is None else [act.offers[index]])), act)
         elif reason:
-            expect("no other refusal is of stock that exists", reason in ("held_by_others", "offline", "unavailable"), act)
+            expect("no other refusal is of stock that exists", reason in ("none_now", "offline", "unavailable"), act)
 
 
 def valid_tickets(orders):

@@ -56,6 +56,7 @@ pub enum Op {
         devices: Vec<String>,
     },
     Holdings {},
+    Shortages {},
     Prepare {
         items: Vec<Rate>,
         hours: f64,

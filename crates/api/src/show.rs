@@ -1,7 +1,9 @@
 //! How things look in JSON. Rows are binary everywhere else.
 
 use seamline_core::{HolderId, codec};
-use seamline_device::{Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Spend, Spends, Status};
+use seamline_device::{
+    Dot, Entry, HolderUnits, Holding, ItemReport, Refused, Shortage, Spend, Spends, Status,
+};
 use seamline_tickets::{
     Account, Admission, Answer, Broken, Code, Drawer, Line, Name, Order, Parts, Pass, Payment, Purchase,
     Receipt, Scan, Scanned, State, Sum, Taken, Takings, Ticket,
@@ -243,4 +245,17 @@ pub fn account(account: Account) -> Value {
 
 pub fn or_broken<T>(part: Result<T, Broken>, show: impl FnOnce(T) -> Value) -> Value {
     part.map_or_else(|Broken { sale, reason }| json!({ "sale": sale, "broken": reason }), show)
+}
+
+pub fn shortage(Shortage { scope, item, seat }: Shortage) -> Value {
+    match seat {
+        Some(seat) => json!({ "scope": scope, "item": item, "seats": [seat] }),
+        None => json!({ "scope": scope, "item": item }),
+    }
+}
+
+pub fn offer_again(over: Shortage) -> Value {
+    let mut event = shortage(over);
+    event["event"] = "offer_again".into();
+    event
 }

@@ -43,6 +43,15 @@ pub struct Tuning {
     /// The least time between two cuts to one device, unless the second brings a right.
     #[serde(rename = "cut_interval_ms", deserialize_with = "milliseconds")]
     pub cut_interval: Duration,
+    /// How long after a recall a customer may be kept waiting for it: one round trip to a holder that answers promptly.
+    #[serde(rename = "recall_wait_ms", deserialize_with = "milliseconds")]
+    pub recall_wait: Duration,
+    /// The same for pending sales, holds and withdrawals, which have nobody at the till and can wait for slow holders.
+    #[serde(rename = "recall_timeout_ms", deserialize_with = "milliseconds")]
+    pub recall_timeout: Duration,
+    /// How long units that have come free are left to a few tills and servers, before more are invited to take them.
+    #[serde(rename = "offer_interval_ms", deserialize_with = "milliseconds")]
+    pub offer_interval: Duration,
     /// How much goes into one message of a catch-up, between servers or to a device.
     pub page_bytes: usize,
     /// How much of a shape's latest changes is kept in memory, and of the whole server's.
@@ -79,6 +88,8 @@ impl Tuning {
         let bounds = [
             ("seal_interval_ms", self.seal_interval.as_millis() as u64, 250),
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
+            ("recall_timeout_ms", self.recall_timeout.as_millis() as u64, 4000),
+            ("offer_interval_ms", self.offer_interval.as_millis() as u64, 1000),
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
             ("bulk_turn_ms", self.bulk_turn.as_millis() as u64, 1000),
@@ -109,6 +120,9 @@ impl Default for Tuning {
             device_time_ms_per_s: 200,
             device_bytes_per_s: 8 << 20,
             cut_interval: Duration::from_millis(25),
+            recall_wait: Duration::from_millis(200),
+            recall_timeout: Duration::from_millis(1500),
+            offer_interval: Duration::from_millis(100),
             page_bytes: 256 << 10,
             recent_bytes: 16 << 20,
             tombstones: 100_000,

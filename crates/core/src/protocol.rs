@@ -22,7 +22,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use crate::id::RequestId;
-use crate::rights::{Claim, ClaimId, Refusal, StockError, StockRequest};
+use crate::rights::{Claim, ClaimId, Refusal, Shortage, StockError, StockRequest};
 use crate::{Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
 
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
@@ -86,6 +86,11 @@ pub enum ToDevice {
     /// The device may have this many groups uploaded without a receipt. It is also repeated while the device's greeting
     /// or uploads wait in a queue that is moving, so that the device does not give up.
     Credit(usize),
+    /// Claims that were not taken up, because another line of their basket is refused or in doubt. The device sends
+    /// them again if that line is met.
+    Skipped(Vec<ClaimId>),
+    /// Things that a customer was refused on this connection, and that are now worth offering again.
+    OfferAgain(Vec<Shortage>),
 }
 
 /// Why a device may only deliver its outbox.

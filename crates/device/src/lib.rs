@@ -48,7 +48,9 @@ pub use outbox::GroupNumber;
 pub use output::{Event, Output, Signal};
 pub use replica::{Committed, Indexer, Lookup, Replica, Setup, Status, WaitingFor};
 pub use seamline_core::protocol::{Bar, Read, ReadError};
-pub use seamline_core::rights::{Grant, Refusal, SeatMap, Spend, StockChange, StockError, Supply, Want};
+pub use seamline_core::rights::{
+    Grant, Refusal, SeatMap, Shortage, Spend, StockChange, StockError, Supply, Want,
+};
 pub use seamline_core::{
     Bytes, DeviceId, Dot, Entry, Forbidden, HolderId, Identity, InvalidGroup, Kind, Role, Row, Scope,
     ServerId, Shape, Units, WriterId,

@@ -1,6 +1,7 @@
 //! What a replica asks of whoever drives it.
 
 use seamline_core::protocol::{RequestId, ToServer};
+use seamline_core::rights::Shortage;
 use seamline_core::{Dot, ServerId};
 
 use crate::{BasketId, ConnectionId, GroupNumber, QueryId, Witness};
@@ -51,17 +52,21 @@ pub enum Signal {
     Settlement,
     /// See [`crate::Replica::is_restocking`].
     Restocked,
+    /// See [`crate::Replica::shortages`].
+    Offers,
     /// See [`crate::Replica::is_ending_shift`].
     ShiftEnded,
     /// See [`crate::Replica::check_running`].
     Stopped,
 }
 
-/// News of a device's syncing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// News of a device's syncing, and of stock.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
     /// This group, and every earlier one of its writer, is on two servers. It may be from an earlier run.
     Received(Dot),
     /// The device now syncs through this server, or through none.
     Server(Option<ServerId>),
+    /// What a customer was refused is worth offering again. That is no promise: another till may be first.
+    OfferAgain(Shortage),
 }

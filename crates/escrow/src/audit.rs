@@ -33,7 +33,7 @@ impl Draft<'_> {
             other.deal.sites().into_iter().for_each(|site| take_back(item, site, &other.deal.slice(site)));
         }
         let loans = self.reconcile_loans(name, item.slice.is_some());
-        (item.open_loans, item.last_units) = (0, None);
+        item.open_loans = 0;
         for total in [&mut item.open, &mut item.idle, &mut item.recalled] {
             *total = Lent::default();
         }

@@ -154,12 +154,17 @@ impl Draft<'_> {
     }
 
     /// Closes the decision. If it changes nothing, there is none, and nothing to write to any disk.
-    pub fn finish(mut self) -> Option<Group> {
+    pub fn finish(self) -> Option<Group> {
+        self.finish_showing(|_, _| {})
+    }
+
+    /// The same, and shows each item that it changes, as the decision leaves it.
+    pub fn finish_showing(mut self, mut show: impl FnMut(&str, &Item)) -> Option<Group> {
         self.make_recalls();
         self.changed_items.clone().iter().for_each(|name| self.give_back(name));
         for name in std::mem::take(&mut self.changed_items) {
-            let mut item = self.items.remove(&name).expect("changed items are kept");
-            self.review_last_units(&name, &mut item);
+            let item = self.items.remove(&name).expect("changed items are kept");
+            show(&name, &item);
             self.check_balance(&name, &item);
             self.write(Item::key(&name), &item);
         }
@@ -202,6 +207,11 @@ impl Draft<'_> {
         self.changed_items.contains(name)
     }
 
+    /// The items that it changes so far.
+    pub fn changed_items(&self) -> impl Iterator<Item = &String> {
+        self.changed_items.iter()
+    }
+
     /// An item that is known to exist, to be changed.
     pub(super) fn item_mut(&mut self, name: &str) -> &mut Item {
         if self.item(name).is_none() {
@@ -242,7 +252,7 @@ impl Draft<'_> {
     }
 
     /// The seating of an item, if it has seats.
-    pub(super) fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
+    pub fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
         self.item(name)?;
         let mut seatings = std::mem::take(&mut self.book.seatings);
         let seating = seatings.get(name, &self.items[name], |key| self.read(key));

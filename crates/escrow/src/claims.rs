@@ -1,12 +1,13 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
-use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms, Want};
+use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms};
 use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point, invariant};
 use serde::{Deserialize, Serialize};
 
+use super::availability::Wanted;
 use super::dealing::Outlook;
 use super::recalls::Recall;
-use super::{Draft, Shelf, Verdict, policy};
+use super::{Availability, Draft, Verdict, policy};
 
 /// Who a claim is from, as its server knows from the device's certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,15 +25,15 @@ pub struct Claimant {
 pub enum Outcome {
     /// It has a right, by this decision or an earlier one.
     Granted,
-    /// Rights that could meet it have been recalled, or are being sold. It should be tried again when some settle.
+    /// Rights that could meet it have been recalled. It should be tried again when some come back.
     Waiting,
     /// It gets nothing.
     Refused(Refusal),
 }
 
 impl Draft<'_> {
-    /// Decides a claim, behind customers who are waiting for `awaited` units of the same item.
-    pub fn claim(&mut self, claimant: Claimant, claim: &Claim, awaited: u64) -> Outcome {
+    /// Decides a claim.
+    pub fn claim(&mut self, claimant: Claimant, claim: &Claim) -> Outcome {
         if self.item(&claim.item).is_none() {
             return Outcome::Refused(Refusal::UnknownItem);
         }
@@ -48,32 +49,48 @@ impl Draft<'_> {
         self.ask_ahead(claim);
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
-        match Shelf::judge(item, awaited, seating.as_deref(), claim) {
-            // A device that gets less than it asks for stops asking for a while, and the root may have it all.
-            Verdict::Grant(_)
-                if item.slice.is_some() && claim.for_later && !policy::can_fill(item, claim) =>
-            {
-                Outcome::Refused(Refusal::HeldByOthers)
-            }
-            Verdict::Grant(wanted) => self.grant(claimant, claim, &wanted),
-            Verdict::Wait if claim.for_later => {
-                // This only gathers the slices. No till gives up a right so that another can stock up.
+        let wanted = match Wanted::resolve(&claim.want, seating.as_deref()) {
+            Ok(wanted) => wanted,
+            Err(refusal) => return Outcome::Refused(refusal),
+        };
+        if claim.for_later && !policy::can_fill(item, claim) {
+            let gatherable = Outlook::gatherable(item);
+            if gatherable > 0 && item.free.len() + gatherable >= claim.want.count() {
+                // Rather than be given short measure, a till that is stocking up waits for the sites' slices. No
+                // till gives up a right so that another can stock up.
                 self.recall(&claim.item, Recall::default());
-                Outcome::Waiting
+                return Outcome::Waiting;
+            } else if item.slice.is_some() {
+                // A device that gets less than it asks for stops asking for a while, and the root may have it all.
+                return Outcome::Refused(Refusal::NoneNow);
             }
-            Verdict::Wait => {
-                // Named seats are recalled from whoever has them. For anything else, every idle loan is.
-                let named = match (&claim.want, &seating) {
-                    (Want::Seats(labels), Some(seating)) => seating.units(labels),
-                    _ => None,
-                };
-                let units = if named.is_some() { 0 } else { u64::MAX };
-                self.recall(&claim.item, Recall { seats: named.unwrap_or_default(), units });
-                Outcome::Waiting
-            }
-            Verdict::Unsettled => Outcome::Waiting,
-            Verdict::Refuse(refusal) => Outcome::Refused(refusal),
         }
+        if let Some(units) = wanted.among(&item.free).filter(|_| !item.free.is_empty()) {
+            return self.grant(claimant, claim, &units);
+        }
+        match Availability::of(item).judge_wanted(&wanted) {
+            Verdict::Recallable | Verdict::Recalled if !claim.for_later => {
+                // Named seats are recalled from whoever has them. For anything else, every idle loan is.
+                let recall = match wanted {
+                    Wanted::These(seats) => Recall { seats, units: 0 },
+                    Wanted::Any(_) | Wanted::Together(..) => Recall { units: u64::MAX, ..Recall::default() },
+                };
+                self.recall(&claim.item, recall);
+                Outcome::Waiting
+            }
+            Verdict::Refuse(refusal) => Outcome::Refused(refusal),
+            Verdict::Available | Verdict::Recallable | Verdict::Recalled => {
+                Outcome::Refused(Refusal::NoneNow)
+            }
+        }
+    }
+
+    /// Whether a claim could be met by what the sites have been asked to give back, and have yet to reply about.
+    pub fn sites_may_meet(&mut self, claim: &Claim) -> bool {
+        self.item(&claim.item).is_some_and(|item| {
+            let gathering = Outlook::of(item).gathering;
+            gathering > 0 && item.free.len() + gathering >= claim.want.count()
+        })
     }
 
     /// Lends the `wanted` units, and as many of the claim's extra ones as the policy allows.
@@ -85,7 +102,7 @@ impl Draft<'_> {
         let units = wanted | &extra;
         if units.is_empty() {
             // What is free is being kept for waiting customers.
-            return Outcome::Refused(Refusal::HeldByOthers);
+            return Outcome::Refused(Refusal::NoneNow);
         }
         let Claimant { device, holder, home } = claimant;
         let number = self.next_grant_number();
@@ -95,11 +112,10 @@ impl Draft<'_> {
         let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
-        let (sites, sequence) = (self.cut.sites().len(), self.sequence());
+        let sites = self.cut.sites().len();
         let item = self.item_mut(&claim.item);
         item.free = &spare - &extra;
         count_in(item, &loan);
-        item.last_units.iter_mut().for_each(|last_units| last_units.add(sequence, &loan.out));
         item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
         // Gather the slices, or recall some idle units, in good time: before any customer has to wait for that.
         if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {

@@ -9,6 +9,7 @@
 )]
 
 mod audit;
+mod availability;
 mod balance;
 mod book;
 mod cancellations;
@@ -16,7 +17,6 @@ mod claims;
 mod dealing;
 mod decrees;
 mod frozen;
-mod last_units;
 mod loan_counts;
 mod policy;
 mod recalls;
@@ -32,12 +32,11 @@ mod soundness;
 mod stock;
 #[cfg(test)]
 mod tests;
-mod verdict;
 
+pub use availability::{Availability, Verdict, check_claim};
 pub use book::{Book, Draft, decided_value};
 pub use claims::{Claimant, Outcome};
 pub use decrees::{Decree, Guard};
 pub use rows::{MemoryCut, Rows};
-pub use seating::Seatings;
+pub use seating::{Seating, Seatings};
 pub use soundness::Booked;
-pub use verdict::{Shelf, Verdict, check_claim};

@@ -47,7 +47,12 @@ impl Draft<'_> {
         self.recalls.keys()
     }
 
-    /// Stops customers from waiting for rights that have not come back. Those stay with their holders.
+    /// Whether this decision recalls something of an item.
+    pub fn recalls_item(&self, name: &str) -> bool {
+        self.recalls.contains_key(name)
+    }
+
+    /// Stops claims from waiting for rights that have not come back. Those stay with their holders.
     pub fn end_recall(&mut self, name: &str) {
         if fail_point!("timeout-frees-rights") {
             let loans = self.read_all::<Loan>(&Loan::open_prefix(name));

@@ -120,8 +120,6 @@ impl Draft<'_> {
         let is_open = was_open && !returned.closes && !loan.out.is_empty();
         if is_open {
             count_in(item, &loan);
-        } else if let Some(last_units) = item.last_units.as_mut().filter(|_| was_open) {
-            last_units.remove(&loan.out);
         }
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());

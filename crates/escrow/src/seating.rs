@@ -52,13 +52,25 @@ impl Seatings {
 }
 
 impl Seating {
-    pub(super) fn new(map: SeatMap) -> Self {
+    pub fn new(map: SeatMap) -> Self {
         let (mut labels, mut row_ends) = (Vec::new(), Vec::new());
         for row in map.0 {
             labels.extend(row);
             row_ends.push(labels.len() as u64);
         }
         Self { labels, row_ends, by_label: OnceLock::new() }
+    }
+
+    /// How many seats there are.
+    pub fn size(&self) -> u64 {
+        self.labels.len() as u64
+    }
+
+    /// The map that it was made from.
+    pub fn to_map(&self) -> SeatMap {
+        let starts = [0].into_iter().chain(self.row_ends.iter().copied());
+        let row = |(start, &end): (u64, &u64)| self.labels[start as usize..end as usize].to_vec();
+        SeatMap(starts.zip(&self.row_ends).map(row).collect())
     }
 
     /// The units with these labels, if they all exist.

@@ -62,8 +62,8 @@ impl Seams {
         let claimant =
             Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home };
         let (id, item, want) = (ClaimId(self.claims), name_at(scope), Want::Count(count));
-        let claim = Claim { id, scope, item, want, extra: 0, for_later: false };
-        self.decide(scope, |draft| draft.claim(claimant, &claim, 0))
+        let claim = Claim::new(id, scope, item, want);
+        self.decide(scope, |draft| draft.claim(claimant, &claim))
     }
 
     fn free(&mut self, scope: Scope) -> Units {

@@ -7,10 +7,10 @@ use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest
 use seamline_core::{DeviceId, Units, codec, fail_point};
 
 use super::Draft;
+use super::availability::Wanted;
 use super::dealing::{Outlook, deal_evenly};
 use super::recalls::Recall;
 use super::seating::Seating;
-use super::verdict::Wanted;
 
 const ITEM_NAME_BYTES_MAX: usize = 128;
 const LABEL_BYTES_MAX: usize = 64;

@@ -37,7 +37,7 @@ fn hall() -> Supply {
 }
 
 fn claim(id: u64, want: Want) -> Claim {
-    Claim { id: ClaimId(id), scope: scope(), item: ITEM.into(), want, extra: 0, for_later: false }
+    Claim::new(ClaimId(id), scope(), ITEM, want)
 }
 
 impl Seam {
@@ -86,7 +86,7 @@ impl Seam {
     }
 
     fn claim(&mut self, till: u64, claim: &Claim) -> Outcome {
-        self.decide(|draft| draft.claim(claimant(till), claim, 0))
+        self.decide(|draft| draft.claim(claimant(till), claim))
     }
 
     fn right(&mut self, till: u64) -> Right {
@@ -134,7 +134,7 @@ fn a_seat_is_held_then_taken_then_refunded_and_sold_again() {
     let mut seam = Seam::with(hall());
     let want = claim(1, Want::Seats(seats(&["2B"])));
     assert_eq!(seam.claim(1, &want), Outcome::Granted);
-    assert_eq!(seam.claim(2, &want), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(2, &want), Outcome::Refused(Refusal::NoneNow));
     let first = seam.right(1);
     assert_eq!(first.seats, [("2B".into(), 1)]);
 
@@ -145,7 +145,7 @@ fn a_seat_is_held_then_taken_then_refunded_and_sold_again() {
 
     // A second refund of the first sale must not take the seat from its new holder.
     seam.give_back(&first.grant, first.units, false);
-    assert_eq!(seam.claim(3, &want), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(3, &want), Outcome::Refused(Refusal::NoneNow));
     assert!(seam.values::<Return>(RETURN_PREFIX).is_empty());
     seam.audit();
 }
@@ -156,7 +156,7 @@ fn repeats_and_refusals_make_no_decision() {
     assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
     let decisions = seam.book.sequence();
     assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
-    assert_eq!(seam.claim(2, &claim(1, Want::Count(2))), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(2, &claim(1, Want::Count(2))), Outcome::Refused(Refusal::NoneNow));
     assert_eq!(seam.claim(2, &claim(2, Want::Count(u64::MAX))), Outcome::Refused(Refusal::SoldOut));
     assert_eq!(seam.claim(2, &claim(3, Want::Together(1))), Outcome::Refused(Refusal::UnknownSeat));
     let unknown = Claim { item: "other".into(), ..claim(4, Want::Count(1)) };
@@ -170,7 +170,7 @@ fn seats_together_do_not_wrap_around_a_row() {
     seam.claim(1, &claim(1, Want::Count(2)));
     assert_eq!(seam.claim(2, &claim(1, Want::Together(2))), Outcome::Granted);
     assert_eq!(seam.right(2).seats, [("2A".into(), 1), ("2B".into(), 1)]);
-    assert_eq!(seam.claim(3, &claim(1, Want::Together(2))), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(3, &claim(1, Want::Together(2))), Outcome::Refused(Refusal::NoneNow));
     assert_eq!(seam.claim(3, &claim(2, Want::Together(4))), Outcome::Refused(Refusal::SoldOut));
 }
 
@@ -188,7 +188,7 @@ fn a_named_seat_recalls_only_its_holder_and_only_once_and_frees_nothing() {
     assert_eq!((seam.right(1).recalled, seam.right(2).recalled), (true, false));
 
     seam.decide(|draft| draft.end_recall(ITEM));
-    assert_eq!(seam.claim(3, &want), Outcome::Refused(Refusal::HeldByOthers));
+    assert_eq!(seam.claim(3, &want), Outcome::Refused(Refusal::NoneNow));
     let right = seam.right(1);
     seam.give_back(&right.grant, right.units, true);
     assert_eq!(seam.claim(3, &want), Outcome::Granted);
@@ -384,7 +384,7 @@ fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
     // The first fits once there is room. The second would leave the loan itself in too many runs.
     for (till, free) in [(2, RUNS), (3, 0)] {
         let resumed = seam.decide(|draft| {
-            draft.claim(claimant(till), &claim(1, Want::Count(RUNS)), 0);
+            draft.claim(claimant(till), &claim(1, Want::Count(RUNS)));
             draft.resume_returns()
         });
         assert!(!resumed.is_empty());
@@ -399,7 +399,7 @@ fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
 fn a_refund_of_another_homes_sale_is_checked_there_unless_its_loan_is_closed() {
     let mut seam = Seam::with(Supply::Count(2));
     let stranger = Claimant { home: "elsewhere".parse().unwrap(), ..claimant(1) };
-    seam.decide(|draft| draft.claim(stranger, &claim(1, Want::Count(2)), 0));
+    seam.decide(|draft| draft.claim(stranger, &claim(1, Want::Count(2))));
     let Right { grant, units, .. } = seam.right(1);
     seam.cut.remove(&grant.right_key());
     let refund = Return::new(grant.clone(), units.lowest(1), false).refund_edit();

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::{Scope, codec};
-use seamline_device::{self as device, Basket, Expect, Outcome, Refusal, SeatMap, Spends, Supply, Want};
+use seamline_device::{
+    self as device, Basket, Expect, Outcome, Refusal, SeatMap, Shortage, Spends, Supply, Want,
+};
 
 use crate::device::{RawCommit, RawDevice};
 use crate::error::{Result, SeamlineError, invalid, signed, unsigned};
@@ -44,8 +46,8 @@ pub enum Refusal {
     SoldOut,
     /// That seat has a sale.
     SeatTaken,
-    /// Other devices have what is left.
-    HeldByOthers,
+    /// Nothing free can be reached in time: the rest is on other devices, or being sold.
+    NoneNow,
     /// This device has no rights and no server.
     Offline,
     /// The item's seam did not answer in time.
@@ -103,6 +105,16 @@ pub struct Holding {
     pub count: i64,
     /// For seats, their labels.
     pub seats: Vec<String>,
+}
+
+/// Something that a customer was refused, and that has not been worth offering since.
+#[uniffi::remote(Record)]
+pub struct Shortage {
+    pub scope: Scope,
+    pub item: String,
+    /// The seat that was asked for by name. With none, any unit of the item would have done.
+    #[uniffi(default = None)]
+    pub seat: Option<String>,
 }
 
 /// One item's stock, as far as servers have heard: stock = free + held + sold.
@@ -186,6 +198,14 @@ impl RawDevice {
             seats,
         };
         Ok(self.device()?.holdings()?.into_iter().map(holding).collect())
+    }
+
+    fn shortages(&self) -> Result<Vec<Shortage>> {
+        Ok(self.device()?.shortages()?)
+    }
+
+    async fn until_worth_offering(&self, shortage: Shortage) -> Result<()> {
+        Ok(self.device()?.until_worth_offering(&shortage).await?)
     }
 
     async fn hand_back(&self, scope: Scope, item: String) -> Result<Arc<RawCommit>> {

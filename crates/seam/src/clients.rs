@@ -1,54 +1,66 @@
-//! Who waits at this server's desks, and how an answer reaches each.
+//! Who waits at this server's routers, and how an answer reaches each.
 
 use std::collections::BTreeMap;
 
 use seamline_cluster::{Action, EnrolError, SessionId, Wait};
-use seamline_core::Moment;
 use seamline_core::protocol::{RequestId, ToDevice};
-use seamline_core::rights::{Claim, ClaimId, Refusal};
+use seamline_core::rights::{Claim, Refusal, Shortage};
+use seamline_core::{Moment, Scope};
 use seamline_escrow::Claimant;
 
 use super::message::Answer;
+use super::router::Router;
 use crate::Context;
 
 /// Who is waiting for an answer.
 pub(super) enum Client {
-    /// With the time at which the claim was taken in.
-    Claim(SessionId, ClaimId, Moment),
-    /// For a claim on a slice. It has the device's own claim, which goes to the root unless that one is granted.
-    Slice(SessionId, Claimant, Claim, Moment),
+    Claim(Customer),
+    /// For a claim on a slice. The device's own claim goes on to the item's seam if that one is refused.
+    Slice(Customer),
     Stock(SessionId, RequestId),
     Enrol(SessionId),
     /// A cancellation, which is answered by a right, like a grant.
     Nobody,
 }
 
-/// Tells clients their answers, and returns the claims that slices did not meet.
+/// A device's claim, as it came.
+pub(super) struct Customer {
+    pub session: SessionId,
+    pub claimant: Claimant,
+    pub claim: Claim,
+    pub taken_at: Moment,
+}
+
+/// Tells a router's clients their answers, and returns the claims that slices have refused.
+///
+/// A slice that is only slow passes nothing on. The item's seam is further away, and would get the load of every site
+/// that is behind, just when the servers have least to spare.
 pub(super) fn reply(
-    replies: Vec<(Client, Option<Answer>)>,
+    router: &mut Router<Client>,
     is_open: impl Fn(SessionId) -> bool,
     context: &mut Context,
-) -> Vec<(SessionId, Claimant, Claim, Moment)> {
+) -> Vec<Customer> {
     let mut passed_on = Vec::new();
     let mut refusals = BTreeMap::<SessionId, Vec<_>>::new();
-    for reply in replies {
-        if let (Client::Claim(.., taken_at), _) | (Client::Slice(.., taken_at), Some(Answer::Granted)) = reply
+    for reply in router.take_replies() {
+        if let (Client::Claim(customer), _) | (Client::Slice(customer), Some(Answer::Granted) | None) = &reply
         {
-            context.output.probe.waited(Wait::ClaimToAnswer, context.now - taken_at);
+            context.output.probe.waited(Wait::ClaimToAnswer, context.now - customer.taken_at);
         }
         match reply {
-            (Client::Claim(session, id, _), Some(Answer::Refused(refusal))) => {
-                refusals.entry(session).or_default().push((id, refusal));
+            (Client::Claim(Customer { session, claim, .. }), Some(Answer::Refused(refusal))) => {
+                if refusal.is_shortage() {
+                    router.note_shortage(context.now, &claim, session);
+                }
+                refusals.entry(session).or_default().push((claim.id, refusal));
             }
-            (Client::Claim(session, id, _), None) => {
-                refusals.entry(session).or_default().push((id, Refusal::Unavailable));
+            // A slice may still grant it. Nobody is waiting, and the device will ask again.
+            (Client::Slice(customer), None) if customer.claim.want.count() == 0 => {}
+            (Client::Claim(customer) | Client::Slice(customer), None) => {
+                refusals.entry(customer.session).or_default().push((customer.claim.id, Refusal::Unavailable));
             }
-            // A slice that is only slow may still grant it. Nobody is waiting, and the device will ask again.
-            (Client::Slice(_, _, claim, _), None) if claim.want.count() == 0 => {}
-            (Client::Slice(session, claimant, claim, taken_at), Some(Answer::Refused(_)) | None)
-                if is_open(session) =>
-            {
-                passed_on.push((session, claimant, claim, taken_at));
+            (Client::Slice(customer), Some(Answer::Refused(_))) if is_open(customer.session) => {
+                passed_on.push(customer);
             }
             (Client::Stock(session, id), Some(Answer::Stock(outcome))) if is_open(session) => {
                 context.tell_device(session, ToDevice::Stock(id, outcome));
@@ -65,4 +77,20 @@ pub(super) fn reply(
         context.tell_device(session, ToDevice::Refused(refused));
     }
     passed_on
+}
+
+/// Tells tills what of a scope's items is worth offering again. It must follow the refusals that they were due.
+pub(super) fn offer_again(
+    router: &mut Router<Client>,
+    scope: Scope,
+    is_open: impl Fn(SessionId) -> bool,
+    context: &mut Context,
+) {
+    let mut offers = BTreeMap::<SessionId, Vec<_>>::new();
+    for (session, item, seat) in router.take_offers() {
+        offers.entry(session).or_default().push(Shortage { scope, item, seat });
+    }
+    for (session, shortages) in offers.into_iter().filter(|(session, _)| is_open(*session)) {
+        context.tell_device(session, ToDevice::OfferAgain(shortages));
+    }
 }

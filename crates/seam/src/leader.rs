@@ -3,29 +3,32 @@
 //! Refusals change nothing, so most are sent at once. Every other answer is held until the decisions that it
 //! rests on are committed and in the leader's cut. So is "no such item": a leader may have been replaced without
 //! knowing it, and its successor may have created the item. All of this is dropped with the leadership, and the
-//! desks ask again.
+//! routers ask again.
+//!
+//! Each decision takes returns first, then waiting customers, and only then a bounded share of background work:
+//! pending sales, and claims for later.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use seamline_cluster::{CHARTER_KEY, Charter, Epoch};
-use seamline_core::rights::{ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return};
-use seamline_core::{Group, Moment, Row, Scope, ServerId, fail_point};
-use seamline_escrow::{Book, Draft, Outcome, Rows, Shelf};
+use seamline_cluster::{CHARTER_KEY, Charter, Epoch, Tuning};
+use seamline_core::rights::{Claim, ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return};
+use seamline_core::{Group, Moment, Row, Scope, ServerId};
+use seamline_escrow::{Availability, Book, Claimant, Draft, Outcome, Rows};
 
-use super::message::{Answer, Answers, Request};
-use super::queue::{Queue, Sender};
+use super::message::{Answer, Answers, Docket, Request};
+use super::publisher::{News, Publisher};
+use super::queue::{Asked, Queue, Sender};
+use super::recall_waits::RecallWaits;
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
-/// The same, when there are only returns and claims for later.
+/// The same, when there are only returns and background claims.
 const LEISURELY_INTERVAL: Duration = Duration::from_millis(40);
-/// How long customers wait for recalled rights before they are refused.
-const RECALL_WAIT: Duration = Duration::from_millis(1500);
-/// How many claims may wait for recalls.
-const WAITING_CLAIMS_MAX: usize = 10_000;
 /// Bounds the time that one decision takes, even if it only refuses.
 const REQUESTS_PER_DECISION_MAX: usize = 4096;
+/// The same for background claims. It is smaller, since a customer's grant is no sooner than its whole decision.
+const BACKGROUND_PER_DECISION_MAX: usize = 512;
 
 /// One spell of leadership.
 pub(super) struct Leader {
@@ -46,7 +49,10 @@ struct Requests {
     unanswered: BTreeSet<Sender>,
     /// Stock requests are large, and have a queue of their own so as not to hold up the tills.
     stock: Queue,
-    others: Queue,
+    /// Pending sales, and claims for later.
+    background: Queue,
+    /// Customers' claims, and the small requests that are neither of the above.
+    live: Queue,
     /// The keys of returns and notices that are in the cut and have not been acted on. They must be taken in
     /// order, which puts the return that closes a loan after those that hand back part of it.
     returns: BTreeSet<String>,
@@ -55,33 +61,13 @@ struct Requests {
     /// The items that an overruled decision has changed behind this epoch's back.
     contested: BTreeSet<String>,
     is_anyone_waiting: bool,
-    /// By item.
-    recalls: BTreeMap<String, RecallWait>,
+    recalls: RecallWaits,
     /// Answers from the decision being drafted.
     drafted: Vec<(Sender, Answer)>,
     /// Answers, each with the decision that it waits for.
     held: VecDeque<(u64, Sender, Answer)>,
-    /// For each desk, the items of which the decision being drafted refused it something.
-    refused_items: BTreeMap<ServerId, BTreeSet<String>>,
-    outbox: BTreeMap<ServerId, Answers>,
-}
-
-/// The customers, and any withdrawals, that are waiting for one item's recall, or for its last sales to settle.
-struct RecallWait {
-    ends_at: Moment,
-    /// Oldest first.
-    claims: VecDeque<Asked>,
-    units: u64,
-}
-
-/// A request that is being decided.
-struct Asked {
-    sender: Sender,
-    request: Request,
-    /// The last decision before it was taken up.
-    sequence: u64,
-    /// When it may wait no longer.
-    until: Moment,
+    publisher: Publisher,
+    outbox: BTreeMap<ServerId, Vec<(Docket, Answer)>>,
 }
 
 impl Leader {
@@ -96,6 +82,13 @@ impl Leader {
         let requests = Requests { reign, settled: sequence, returns, contested, ..Requests::default() };
         let book = Book::new(scope, sequence).kept_by(charter.writer);
         Self { book, requests, decided_at: None, stalled_since: None, has_handed_over: false }
+    }
+
+    /// The same leader, with its waits, and the servers that are in its region.
+    pub fn tuned(mut self, tuning: &Tuning, near: BTreeSet<ServerId>) -> Self {
+        self.requests.recalls = RecallWaits::new(tuning);
+        self.requests.publisher = Publisher::new(near);
+        self
     }
 
     /// The epoch and the term in which it leads.
@@ -115,10 +108,14 @@ impl Leader {
 
     pub fn take_request(&mut self, now: Moment, sender: Sender, request: Request) {
         let requests = &mut self.requests;
-        let queue =
-            if matches!(request, Request::Stock(..)) { &mut requests.stock } else { &mut requests.others };
+        let is_background = matches!(&request, Request::Claim(_, claim) if !claim.is_live());
+        let queue = match request {
+            Request::Stock(..) => &mut requests.stock,
+            _ if is_background => &mut requests.background,
+            _ => &mut requests.live,
+        };
         if queue.has_room() && requests.unanswered.insert(sender) {
-            requests.is_anyone_waiting |= !matches!(&request, Request::Claim(_, claim) if claim.for_later);
+            requests.is_anyone_waiting |= !is_background;
             queue.push(now, sender, request);
         }
     }
@@ -126,6 +123,11 @@ impl Leader {
     /// Notes that a return or a notice has come into the cut.
     pub fn note_return(&mut self, key: &str) {
         self.requests.returns.insert(key.to_owned());
+    }
+
+    /// Notes that a return or a notice may free units of an item. If routers are refusing it, that is urgent.
+    pub fn note_replenished(&mut self, item: &str) {
+        self.requests.is_anyone_waiting |= self.requests.publisher.is_watched(item);
     }
 
     /// Notes that a right has changed in the cut, perhaps by a sale that a refund waits for.
@@ -136,7 +138,7 @@ impl Leader {
         }
     }
 
-    /// Notes an item that needs an audit. That cannot wait for a claim, since desks refuse those by its row.
+    /// Notes an item that needs an audit. That cannot wait for a claim, since routers may be refusing those.
     pub fn note_contested(&mut self, item: &str) {
         self.requests.contested.insert(item.to_owned());
     }
@@ -160,25 +162,23 @@ impl Leader {
             return None;
         }
         let requests = &self.requests;
-        let is_prompt = requests.is_anyone_waiting || requests.recalls.values().any(|wait| wait.units > 0);
+        let is_prompt = requests.is_anyone_waiting || requests.recalls.is_anyone_waiting();
         let interval = if is_prompt { PROMPT_INTERVAL } else { LEISURELY_INTERVAL };
         let next_turn = self.decided_at.map_or(Moment::default(), |at| at + interval);
         if requests.has_work() || self.book.has_work() {
             return Some(next_turn);
         }
-        requests.recalls.values().map(RecallWait::due_at).min().map(|at| at.max(next_turn))
+        requests.recalls.due_at().map(|at| at.max(next_turn))
     }
 
     /// Deals with the requests that have gathered, and returns the decision if they call for one.
     pub fn decide(&mut self, now: Moment, cut: &dyn Rows) -> Option<Group> {
         let requests = &mut self.requests;
-        let sequence = self.book.sequence();
         let mut draft = self.book.draft(cut);
         if let Some(item) = requests.contested.pop_first() {
             draft.item(&item);
         }
-        // Returns come first, then those who have waited for them, then newcomers. A flood of returns must not
-        // leave those no room.
+        // A flood of returns must not leave customers no room.
         for _ in 0..REQUESTS_PER_DECISION_MAX / 2 {
             if draft.is_half_full() {
                 break;
@@ -190,20 +190,8 @@ impl Leader {
             }
         }
         draft.leave_half();
-        requests.review_recalls(now, &mut draft);
-        for _ in 0..REQUESTS_PER_DECISION_MAX {
-            let Some((sender, request)) = requests.next(now, &draft) else { break };
-            let asked = Asked { sender, request, sequence, until: now + RECALL_WAIT };
-            requests.decide(now, &mut draft, asked);
-        }
-        requests.returns.extend(draft.resume_returns());
-        requests.is_anyone_waiting &= requests.has_work();
-        for item in draft.recalled_items() {
-            requests.wait_for(item, now).ends_at = now + RECALL_WAIT;
-        }
-        requests.add_shelves(&mut draft);
-
-        let decision = draft.finish();
+        requests.decide_all(now, &mut draft);
+        let decision = requests.finish(now, draft);
         let sequence = self.book.sequence();
         requests.held.extend(requests.drafted.drain(..).map(|(sender, answer)| (sequence, sender, answer)));
         self.decided_at = decision.as_ref().map(|_| now).or(self.decided_at);
@@ -211,7 +199,7 @@ impl Leader {
         decision
     }
 
-    /// Makes the final decision, unless it has: the charter of the next epoch. The desks ask again there.
+    /// Makes the final decision, unless it has: the charter of the next epoch. The routers ask again there.
     pub fn hand_over(&mut self, next: Charter, cut: &dyn Rows) -> Option<Group> {
         if std::mem::replace(&mut self.has_handed_over, true) {
             return None;
@@ -222,11 +210,17 @@ impl Leader {
         draft.finish()
     }
 
-    /// The answers that are ready, for each desk.
-    pub fn take_answers(&mut self) -> impl Iterator<Item = (ServerId, Answers)> + use<> {
-        let (reign, settled, decided) = (self.reign(), self.settled(), self.book.sequence());
-        let outbox = std::mem::take(&mut self.requests.outbox).into_iter();
-        outbox.map(move |(desk, answers)| (desk, Answers { reign, settled, decided, ..answers }))
+    /// The answers and updates that are ready, for each router.
+    pub fn take_answers(&mut self, now: Moment) -> Vec<(ServerId, Answers)> {
+        let Requests { reign, settled, publisher, outbox, .. } = &mut self.requests;
+        for router in publisher.due(now) {
+            outbox.entry(router).or_default();
+        }
+        let message = |(router, answers)| {
+            let (version, updates) = publisher.take_updates(now, router);
+            (router, Answers { reign: *reign, settled: *settled, answers, version, updates })
+        };
+        std::mem::take(outbox).into_iter().map(message).collect()
     }
 }
 
@@ -237,135 +231,163 @@ pub(super) fn contested_item<'a>(key: &'a str, row: &Row) -> Option<&'a str> {
 
 impl Requests {
     fn has_work(&self) -> bool {
-        let has_requests = !self.others.is_empty() || !self.stock.is_empty();
+        let has_requests = [&self.live, &self.background, &self.stock].iter().any(|queue| !queue.is_empty());
         has_requests || !self.returns.is_empty() || !self.contested.is_empty()
     }
 
-    fn next(&mut self, now: Moment, draft: &Draft<'_>) -> Option<(Sender, Request)> {
-        if draft.is_full() {
-            return None;
+    /// Customers come before background work, and within each, those who have waited before newcomers.
+    fn decide_all(&mut self, now: Moment, draft: &mut Draft<'_>) {
+        let (live, background): (Vec<_>, _) =
+            self.recalls.take_due(now, draft).into_iter().partition(Asked::is_live);
+        self.decide_again(now, draft, live);
+        self.decide_queued(now, draft, REQUESTS_PER_DECISION_MAX, |requests| {
+            requests.live.pop(now, &mut requests.unanswered)
+        });
+        self.decide_again(now, draft, background);
+        self.decide_queued(now, draft, BACKGROUND_PER_DECISION_MAX, |requests| {
+            requests.background.pop(now, &mut requests.unanswered)
+        });
+        self.decide_queued(now, draft, REQUESTS_PER_DECISION_MAX, |requests| {
+            requests.stock.pop(now, &mut requests.unanswered)
+        });
+        self.returns.extend(draft.resume_returns());
+        // What a decision had no room for does not wait a leisurely interval more.
+        self.is_anyone_waiting = self.has_work();
+    }
+
+    fn decide_queued(
+        &mut self,
+        now: Moment,
+        draft: &mut Draft<'_>,
+        count_max: usize,
+        pop: impl Fn(&mut Self) -> Option<Asked>,
+    ) {
+        for _ in 0..count_max {
+            let Some(asked) = (!draft.is_full()).then(|| pop(self)).flatten() else { return };
+            if asked.is_live() {
+                self.publisher.note_decided(asked.sender.0, asked.sender.1);
+            }
+            self.decide(now, draft, asked);
         }
-        self.others.pop(now, &mut self.unanswered).or_else(|| self.stock.pop(now, &mut self.unanswered))
+    }
+
+    /// Tries requests that have waited for a recall. One for which there is no room is left to its router's next copy.
+    fn decide_again(&mut self, now: Moment, draft: &mut Draft<'_>, waited: Vec<Asked>) {
+        for asked in waited {
+            if now >= asked.deadline || draft.is_full() {
+                self.unanswered.remove(&asked.sender);
+            } else {
+                self.decide(now, draft, asked);
+            }
+        }
     }
 
     fn decide(&mut self, now: Moment, draft: &mut Draft<'_>, asked: Asked) {
-        let Asked { sender, sequence, until, .. } = asked;
-        let answer = match asked.request {
-            Request::Claim(claimant, claim) => {
-                let awaited = self.recalls.get(&claim.item).map_or(0, |wait| wait.units);
-                let outcome = draft.claim(claimant, &claim, awaited);
-                let item = draft.item(&claim.item);
-                let last_units = item.and_then(|item| item.last_units.as_ref());
-                let was_sold_out = last_units.is_some_and(|units| units.are_sold_through(sequence));
-                // The recall may be an earlier leader's, and its end is now this one's business.
-                if item.is_some_and(|item| item.recalling) {
-                    self.wait_for(&claim.item, now);
+        let sender = asked.sender;
+        let answer = match &asked.request {
+            Request::Claim(claimant, claim) => match self.decide_claim(now, draft, *claimant, claim) {
+                Outcome::Granted => Answer::Granted,
+                Outcome::Waiting => {
+                    let (item, is_for_sites) = (claim.item.clone(), draft.sites_may_meet(claim));
+                    let until = if claim.is_live() {
+                        self.recalls.customer_waits_until(&item, asked.taken_up_at, is_for_sites)
+                    } else {
+                        self.recalls.work_waits_until(asked.taken_up_at)
+                    };
+                    if now < until && self.recalls.has_room() {
+                        return self.recalls.push(now, &item, asked, until);
+                    }
+                    return self.refuse(now, sender, &item, Refusal::NoneNow);
                 }
-                match outcome {
-                    Outcome::Granted => Answer::Granted,
-                    Outcome::Waiting
-                        if was_sold_out || (fail_point!("held-told-as-sold-out") && now >= until) =>
-                    {
-                        return self.refuse(sender, claim.item, Refusal::SoldOut);
-                    }
-                    Outcome::Waiting if now < until && self.waiting_claims() < WAITING_CLAIMS_MAX => {
-                        let wait = self.wait_for(&claim.item, now);
-                        wait.units = wait.units.saturating_add(claim.want.count());
-                        return wait
-                            .claims
-                            .push_back(Asked { request: Request::Claim(claimant, claim), ..asked });
-                    }
-                    Outcome::Waiting => return self.refuse(sender, claim.item, Refusal::HeldByOthers),
-                    Outcome::Refused(refusal @ (Refusal::UnknownItem | Refusal::UnknownSeat)) => {
-                        draft.prove_leadership();
-                        Answer::Refused(refusal)
-                    }
-                    Outcome::Refused(refusal) => return self.refuse(sender, claim.item, refusal),
+                Outcome::Refused(refusal @ (Refusal::UnknownItem | Refusal::UnknownSeat)) => {
+                    draft.prove_leadership();
+                    Answer::Refused(refusal)
                 }
-            }
+                Outcome::Refused(refusal) => return self.refuse(now, sender, &claim.item, refusal),
+            },
             Request::Stock(operator, request) => {
+                let until = self.recalls.work_waits_until(asked.taken_up_at);
                 if now < until
-                    && let Some(item) = draft.gather_for(operator, &request)
+                    && self.recalls.has_room()
+                    && let Some(item) = draft.gather_for(*operator, request)
                 {
-                    let waiting = Asked { request: Request::Stock(operator, request), ..asked };
-                    return self.wait_for(&item, now).claims.push_back(waiting);
+                    return self.recalls.push(now, &item, asked, until);
                 }
-                Answer::Stock(draft.change_stock(operator, &request))
+                Answer::Stock(draft.change_stock(*operator, request))
             }
             Request::Cancel(claimant, before) => {
-                draft.cancel_claims(claimant, before);
+                draft.cancel_claims(*claimant, *before);
                 Answer::Granted
             }
-            Request::Enrol(enrolment) => Answer::Enrolled(draft.enrol(&enrolment)),
+            Request::Enrol(enrolment) => Answer::Enrolled(draft.enrol(enrolment)),
             Request::Decree(decree) => {
                 self.unanswered.remove(&sender);
-                return draft.decree(decree);
+                return draft.decree(decree.clone());
+            }
+            Request::Watch(item, seats) => {
+                if draft.item(item).is_some() {
+                    self.publisher.subscribe(now, sender.0, item, Some(*seats));
+                }
+                return self.send(sender, Answer::Granted);
             }
         };
         self.drafted.push((sender, answer));
     }
 
-    /// Tries waiting claims again if their item has changed or their time is up.
-    fn review_recalls(&mut self, now: Moment, draft: &mut Draft<'_>) {
-        let is_due = |item: &str, wait: &RecallWait| wait.due_at() <= now || draft.changes_item(item);
-        let due: Vec<String> = self
-            .recalls
-            .iter()
-            .filter(|(item, wait)| is_due(item, wait))
-            .map(|(item, _)| item.clone())
-            .collect();
-        for item in due {
-            let wait = self.wait_for(&item, now);
-            let claims = std::mem::take(&mut wait.claims);
-            wait.units = 0;
-            if wait.ends_at <= now {
-                draft.end_recall(&item);
-            }
-            if !draft.item(&item).is_some_and(|item| item.recalling) {
-                self.recalls.remove(&item);
-            }
-            for asked in claims {
-                if draft.is_full() {
-                    self.others.push(now, asked.sender, asked.request);
-                } else {
-                    self.decide(now, draft, asked);
-                }
-            }
+    fn decide_claim(
+        &mut self,
+        now: Moment,
+        draft: &mut Draft<'_>,
+        claimant: Claimant,
+        claim: &Claim,
+    ) -> Outcome {
+        let outcome = draft.claim(claimant, claim);
+        if draft.recalls_item(&claim.item) {
+            self.recalls.note_recall(now, &claim.item);
+        } else if draft.item(&claim.item).is_some_and(|item| item.recalling) {
+            self.recalls.adopt_recall(now, &claim.item);
         }
+        outcome
     }
 
-    fn waiting_claims(&self) -> usize {
-        self.recalls.values().map(|wait| wait.claims.len()).sum()
+    /// Closes a decision, and publishes what it makes of the items that routers watch.
+    fn finish(&mut self, now: Moment, mut draft: Draft<'_>) -> Option<Group> {
+        for item in draft.recalled_items() {
+            self.recalls.note_recall(now, item);
+        }
+        let mut watched = self.publisher.take_owed();
+        watched.extend(draft.changed_items().filter(|name| self.publisher.is_watched(name)).cloned());
+        let mut all_news = BTreeMap::new();
+        for name in watched {
+            // Closing the decision may change an item once more.
+            let is_final = !draft.changes_item(&name);
+            let availability =
+                draft.item(&name).filter(|_| is_final).map(Availability::of).unwrap_or_default();
+            let is_recall_recent = self.recalls.is_recent(now, &name);
+            let news = News { availability, seating: draft.seating(&name), is_recall_recent };
+            all_news.insert(name, news);
+        }
+        let decision = draft.finish_showing(|name, item| {
+            if self.publisher.is_watched(name) {
+                all_news.entry(name.to_owned()).or_default().availability = Availability::of(item);
+            }
+        });
+        for (name, news) in all_news {
+            self.publisher.publish(now, &name, news);
+        }
+        decision
     }
 
-    fn wait_for(&mut self, item: &str, now: Moment) -> &mut RecallWait {
-        let begin = || RecallWait { ends_at: now + RECALL_WAIT, claims: VecDeque::new(), units: 0 };
-        self.recalls.entry(item.to_owned()).or_insert_with(begin)
-    }
-
-    fn refuse(&mut self, sender: Sender, item: String, refusal: Refusal) {
-        self.refused_items.entry(sender.0).or_default().insert(item);
+    /// Refuses a claim. If that is for lack of units, its router can refuse the next ones itself.
+    fn refuse(&mut self, now: Moment, sender: Sender, item: &str, refusal: Refusal) {
+        if refusal.is_shortage() {
+            self.publisher.subscribe(now, sender.0, item, None);
+        }
         self.send(sender, Answer::Refused(refusal));
-    }
-
-    fn add_shelves(&mut self, draft: &mut Draft<'_>) {
-        for (desk, names) in std::mem::take(&mut self.refused_items) {
-            for name in names {
-                let Some(item) = draft.item(&name).cloned() else { continue };
-                let awaited = self.recalls.get(&name).map_or(0, |wait| wait.units);
-                self.outbox.entry(desk).or_default().shelves.push((name, Shelf { item, awaited }));
-            }
-        }
     }
 
     fn send(&mut self, sender: Sender, answer: Answer) {
         self.unanswered.remove(&sender);
-        self.outbox.entry(sender.0).or_default().answers.push((sender.1, answer));
-    }
-}
-
-impl RecallWait {
-    fn due_at(&self) -> Moment {
-        self.claims.front().map_or(self.ends_at, |oldest| self.ends_at.min(oldest.until))
+        self.outbox.entry(sender.0).or_default().push((sender.1, answer));
     }
 }

@@ -3,7 +3,7 @@
 //! A seam keeps no state of its own. Its books are rows of its scope, and its decisions are groups that go
 //! through the lanes like any others. A claim's way is:
 //!
-//! 1. the `desk` of the device's server, which refuses it or forwards it to
+//! 1. the `router` of the device's server, which refuses it with its whole basket, or forwards it to
 //! 2. the `leader`, which uses `decide` to make one decision of many requests;
 //! 3. `raft` puts the decision in order, and
 //! 4. the `voter` that leads emits it into its lane. The right reaches the device in a cut.
@@ -15,12 +15,16 @@
     reason = "only the server uses this crate, so an item that explains itself needs no comment"
 )]
 
+mod baskets;
 mod clients;
-mod desk;
 mod leader;
 mod message;
+mod publisher;
 mod queue;
 mod raft;
+mod recall_waits;
+mod router;
+mod routers;
 mod status;
 mod storage;
 #[cfg(test)]
@@ -30,25 +34,26 @@ mod voter;
 use std::collections::{BTreeMap, VecDeque};
 
 pub use message::SeamMessage;
-use seamline_cluster::{Action, ClusterMap, EnrolError, SessionId, Settings};
+use seamline_cluster::{Action, ClusterMap, EnrolError, SessionId, Settings, Tuning};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
-    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Refusal, Return, Slice,
-    StockError, StockRequest,
+    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Return, StockError,
+    StockRequest,
 };
-use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, Topology, codec};
-use seamline_escrow::{Claimant, Decree, check_claim};
+use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
+use seamline_escrow::{Claimant, Decree};
 use seamline_log::Slowdown;
 use seamline_store::Applied;
 use seamline_store::disk::{DiskError, Files, Result};
 pub use status::{SeamCondition, SeamStatus, Unsound};
 pub use storage::with_rows;
 
-use self::clients::{Client, reply};
-use self::desk::{Desk, Hosted};
+use self::clients::Client;
 use self::leader::contested_item;
 use self::message::{Body, Request};
 use self::raft::{Memory, Recollection, StartId, TICK};
+use self::router::Router;
+use self::routers::Routers;
 use self::storage::{GroupId, SeamLog};
 use self::voter::Voter;
 
@@ -64,8 +69,8 @@ pub struct Seams {
     /// finds a later charter on disk.
     dormant: BTreeMap<GroupId, Memory>,
     found: bool,
-    /// Opened on first use.
-    desks: BTreeMap<Scope, Desk<Client>>,
+    routers: Routers,
+    tuning: Tuning,
     seed: u64,
     tick_at: Moment,
     /// Stretches the timeouts of elections.
@@ -100,8 +105,18 @@ impl Seams {
         dormant.retain(|(scope, epoch), _| {
             cluster_map.charters.get(scope).is_none_or(|known| known.epoch <= *epoch)
         });
-        let (voters, desks, slowdown, post) = Default::default();
-        let mut seams = Self { log, voters, dormant, found, desks, seed, tick_at: now, slowdown, post };
+        let mut seams = Self {
+            log,
+            voters: BTreeMap::new(),
+            dormant,
+            found,
+            routers: Routers::new(seed, settings.tuning.clone()),
+            tuning: settings.tuning.clone(),
+            seed,
+            tick_at: now,
+            slowdown: Slowdown::default(),
+            post: Post::default(),
+        };
         seams.follow(settings.id, cluster_map);
         Ok(seams)
     }
@@ -163,33 +178,8 @@ impl Seams {
         context: &mut AnyContext<Message>,
     ) -> Result<()> {
         context.output.counters.claims += claims.len() as u64;
-        for claim in claims {
-            let desk =
-                check_claim(&claim).and(self.desk(claim.scope, context.topology).ok_or(Refusal::UnknownItem));
-            let desk = match desk {
-                Ok(desk) => desk,
-                Err(refusal) => {
-                    context.tell_device(session, ToDevice::Refused(vec![(claim.id, refusal)]));
-                    continue;
-                }
-            };
-            let is_for_slice = |cut: Option<Hosted<'_>>| {
-                cut.is_some_and(|cut| desk.is_for_slice(context.now, claimant, &claim, cut))
-            };
-            if claim.scope == context.topology.root && with_cut(context, claim.scope, is_for_slice)? {
-                let item = Slice::name(claim.scope, &claim.item);
-                let on_slice = Claim { scope: claimant.home, item, ..claim.clone() };
-                self.claim(
-                    Client::Slice(session, claimant, claim, context.now),
-                    claimant,
-                    on_slice,
-                    context,
-                )?;
-            } else {
-                self.claim(Client::Claim(session, claim.id, context.now), claimant, claim, context)?;
-            }
-        }
-        Ok(())
+        let has_leader = self.voters.get(&claimant.home).is_none_or(Voter::has_leader);
+        self.routers.take_claims(session, claimant, claims, has_leader, context)
     }
 
     pub fn on_cancel<Message>(
@@ -199,8 +189,8 @@ impl Seams {
         before: ClaimId,
         context: &AnyContext<Message>,
     ) {
-        if let Some(desk) = self.desk(scope, context.topology) {
-            desk.request(context.now, Client::Nobody, Request::Cancel(claimant, before));
+        if let Some(router) = self.routers.open(scope, context.topology) {
+            router.request(context.now, Client::Nobody, Request::Cancel(claimant, before));
         }
     }
 
@@ -212,27 +202,29 @@ impl Seams {
         context: &mut AnyContext<Message>,
     ) {
         let id = request.id;
-        let error = match self.desk(request.scope, context.topology) {
+        let error = match self.routers.open(request.scope, context.topology) {
             _ if !context.topology.permit(identity).permissions.change_stock => StockError::NotAnOperator,
             None => StockError::UnknownScope(request.scope),
-            Some(desk) => {
+            Some(router) => {
                 let request = Request::Stock(identity.device, request);
-                return desk.request(context.now, Client::Stock(session, id), request);
+                return router.request(context.now, Client::Stock(session, id), request);
             }
         };
         context.tell_device(session, ToDevice::Stock(id, Err(error)));
     }
 
     pub fn on_enrol(&mut self, session: SessionId, enrolment: Enrolment, context: &mut Context) {
-        match self.desk(enrolment.identity.home, context.topology) {
-            Some(desk) => desk.request(context.now, Client::Enrol(session), Request::Enrol(enrolment)),
+        match self.routers.open(enrolment.identity.home, context.topology) {
+            Some(router) => router.request(context.now, Client::Enrol(session), Request::Enrol(enrolment)),
             None => context.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
         }
     }
 
     /// Submits a decree to a scope's seam. It may be lost: watch the rows, and submit it again.
     pub fn decree(&mut self, scope: Scope, decree: &Decree, cluster_map: &ClusterMap) {
-        let Some(docket) = self.desk(scope, cluster_map.topology()).map(Desk::take_docket) else { return };
+        let Some(docket) = self.routers.open(scope, cluster_map.topology()).map(Router::take_docket) else {
+            return;
+        };
         for &voter in cluster_map.voters(scope) {
             self.post.send(voter, scope, Body::Requests(vec![(docket, Request::Decree(decree.clone()))]));
         }
@@ -254,8 +246,8 @@ impl Seams {
                 }
             }
             Body::Answers(answers) => {
-                if let Some(desk) = self.desk(message.scope, context.topology) {
-                    desk.receive(context.now, from, answers);
+                if let Some(router) = self.routers.open(message.scope, context.topology) {
+                    router.receive(context.now, from, answers);
                 }
             }
         }
@@ -287,10 +279,12 @@ impl Seams {
             if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
                 leader.note_return(key);
             }
-            if let Some(desk) = self.desks.get_mut(scope)
-                && let Some(item) = replenished_item(key, value)
-            {
-                desk.see_return(now, &item);
+            let Some(item) = replenished_item(key, value) else { continue };
+            if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
+                leader.note_replenished(&item);
+            }
+            if let Some(router) = self.routers.get_mut(*scope) {
+                router.see_return(now, &item);
             }
         }
     }
@@ -309,25 +303,15 @@ impl Seams {
                 voter.tick(may_lead, self.slowdown, &mut self.post, context)?;
             }
         }
-        let (mut due_at, mut passed_on) = (self.tick_at, Vec::new());
-        for (&scope, desk) in self.desks.iter_mut().filter(|(_, desk)| !desk.is_idle()) {
-            with_cut(context, scope, |cut| desk.advance(context.now, cut))?;
-            let (leader, messages) = desk.take_requests();
-            for &to in leader.as_ref().map_or(context.cluster_map.voters(scope), std::slice::from_ref) {
-                for requests in &messages {
-                    context.output.counters.seam_requests += requests.len() as u64;
-                    self.post.send(to, scope, Body::Requests(requests.clone()));
-                }
-            }
-            passed_on.extend(reply(desk.take_replies(), &is_open, context));
-        }
-        for (session, claimant, claim, taken_at) in passed_on {
-            self.claim(Client::Claim(session, claim.id, taken_at), claimant, claim, context)?;
-            due_at = context.now;
-        }
+        let mut due_at = self
+            .routers
+            .poll(is_open, &mut self.post, context)?
+            .map_or(self.tick_at, |at| at.min(self.tick_at));
         self.deliver(context);
         for voter in self.voters.values_mut() {
-            due_at = voter.poll(&mut self.log, &mut self.post, context)?.map_or(due_at, |at| at.min(due_at));
+            due_at = voter
+                .poll(&mut self.log, &self.tuning, &mut self.post, context)?
+                .map_or(due_at, |at| at.min(due_at));
         }
         if self.deliver(context) {
             due_at = context.now;
@@ -367,9 +351,9 @@ impl Seams {
         groups
     }
 
-    /// How many of a holder's claims are at this server's desks.
+    /// How many of a holder's claims are at this server's routers.
     pub fn open_claims(&self, holder: HolderId) -> usize {
-        self.desks.values().map(|desk| desk.open_claims(holder)).sum()
+        self.routers.open_claims(holder)
     }
 
     pub fn status(&self, now: Moment) -> Vec<SeamStatus> {
@@ -389,35 +373,6 @@ impl Seams {
         }
         was_local
     }
-
-    fn claim<Message>(
-        &mut self,
-        client: Client,
-        claimant: Claimant,
-        claim: Claim,
-        context: &AnyContext<Message>,
-    ) -> Result<()> {
-        let Some(desk) = self.desk(claim.scope, context.topology) else { return Ok(()) };
-        with_cut(context, claim.scope, |cut| desk.claim(context.now, client, claimant, claim, cut))
-    }
-
-    fn desk(&mut self, scope: Scope, topology: &Topology) -> Option<&mut Desk<Client>> {
-        let exists = topology.scopes.contains_key(&scope);
-        exists.then(|| self.desks.entry(scope).or_insert_with(|| Desk::new(self.seed)))
-    }
-}
-
-fn with_cut<T, Message>(
-    context: &AnyContext<Message>,
-    scope: Scope,
-    read: impl FnOnce(Option<Hosted<'_>>) -> T,
-) -> Result<T> {
-    let state = context.state;
-    let Some(charter) = context.cluster_map.charters.get(&scope).filter(|_| state.hosts(scope)) else {
-        return Ok(read(None));
-    };
-    let mark = state.mark(scope, charter.writer)?;
-    with_rows(state, context.topology, scope, |rows| read(Some(Hosted { rows, mark })))
 }
 
 /// The item of which a return or a notice may free something.

@@ -4,17 +4,14 @@ use std::fmt;
 use std::time::Duration;
 
 use seamline_cluster::Epoch;
-use seamline_core::rights::{Claim, ClaimId, Enrolment, Refusal, Slice, StockError, StockRequest};
+use seamline_core::rights::{Claim, ClaimId, Enrolment, Refusal, SeatMap, StockError, StockRequest};
 use seamline_core::{DeviceId, Scope};
-use seamline_escrow::{Claimant, Decree, Shelf};
+use seamline_escrow::{Availability, Claimant, Decree};
 use serde::{Deserialize, Serialize};
 
 use super::raft::{RaftMessage, Recollection, StartId};
 
-/// How long a claim is pursued. It outlasts an election and a recall.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(5);
-/// The same for a claim on a slice, which then goes on to the root.
-const SLICE_PATIENCE: Duration = Duration::from_millis(600);
+/// How long a request is pursued if it has no deadline of its own, and nobody is at a till for it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// One message about one scope's seam.
@@ -28,9 +25,9 @@ pub struct SeamMessage {
 pub(super) enum Body {
     /// Between voters.
     Voter(Epoch, VoterMessage),
-    /// From a desk. Only a leader that is ready takes notice.
+    /// From a router. Only a leader that is ready takes notice.
     Requests(Vec<(Docket, Request)>),
-    /// From a leader to a desk. A new leader sends every desk one with no answers, to say where it is.
+    /// From a leader to a router. A new leader sends every router one with no answers, to say where it is.
     Answers(Answers),
 }
 
@@ -43,7 +40,7 @@ pub(super) enum VoterMessage {
     Raft(RaftMessage),
 }
 
-/// A desk's number for a request. Each start of a server counts on from a random one.
+/// A router's number for a request. Each start of a server counts on from a random one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Docket(pub u64);
 
@@ -56,6 +53,8 @@ pub(super) enum Request {
     Decree(Decree),
     /// Of all the claimant's claims before this one.
     Cancel(Claimant, ClaimId),
+    /// For an item's availability, now and as it changes. With the size of the seat map that the router has.
+    Watch(String, u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,19 +74,35 @@ pub(super) struct Answers {
     /// Every answer but a refusal rests on committed decisions up to this one.
     pub settled: u64,
     pub answers: Vec<(Docket, Answer)>,
-    /// The decision after which `shelves` stood so. It may not be committed yet.
-    pub decided: u64,
-    /// Items of which claims were refused, so that the desk can refuse the next ones itself.
-    pub shelves: Vec<(String, Shelf)>,
+    /// How many messages with updates this leader has sent this router, this one included. A gap shows a loss.
+    pub version: u64,
+    pub updates: Vec<Update>,
+}
+
+/// An item's availability as of the leader's last decision, which may not be committed yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Update {
+    pub item: String,
+    pub availability: Availability,
+    /// If the router lacks it.
+    pub seat_map: Option<SeatMap>,
+    /// Whether the free units are this router's to claim at once. If not, others have the first turn.
+    pub has_credit: bool,
+    /// Whether the last recall is so recent that a customer may still wait for it.
+    pub is_recall_recent: bool,
+    /// The last of this router's customers' claims that the availability allows for.
+    pub decided_through: Option<Docket>,
+    /// Whether the subscription ends with this.
+    pub is_last: bool,
 }
 
 impl Request {
-    /// How long a desk pursues it.
+    /// For how long after it came it is worth any work.
     pub fn patience(&self) -> Duration {
         match self {
-            Self::Claim(_, claim) if Slice::parse_name(&claim.item).is_some() => SLICE_PATIENCE,
-            Self::Claim(..) | Self::Cancel(..) => CLAIM_PATIENCE,
-            Self::Stock(..) | Self::Enrol(_) | Self::Decree(_) => PATIENCE,
+            Self::Claim(_, claim) => claim.time_left.min(Claim::TIME_MAX),
+            Self::Cancel(..) => Claim::TIME_MAX,
+            Self::Stock(..) | Self::Enrol(_) | Self::Decree(_) | Self::Watch(..) => PATIENCE,
         }
     }
 }
@@ -102,6 +117,10 @@ impl fmt::Display for SeamMessage {
             Body::Requests(requests) => {
                 let requests: Vec<_> = requests.iter().map(|(_, request)| request.to_string()).collect();
                 write!(f, "forward {} ({scope})", requests.join(", "))
+            }
+            Body::Answers(Answers { answers, updates, .. }) if answers.is_empty() && !updates.is_empty() => {
+                let updates: Vec<_> = updates.iter().map(Update::to_string).collect();
+                write!(f, "availability {} ({scope})", updates.join(", "))
             }
             Body::Answers(Answers { answers, .. }) if answers.is_empty() => write!(f, "leading ({scope})"),
             Body::Answers(Answers { answers, .. }) => {
@@ -119,10 +138,17 @@ impl fmt::Display for Request {
                 write!(f, "the claim of {} for {}", claimant.holder, claim.item.replace('\t', ":"))
             }
             Self::Cancel(claimant, _) => write!(f, "the cancellation of {}", claimant.holder),
+            Self::Watch(item, _) => write!(f, "a watch on {}", item.replace('\t', ":")),
             Self::Stock(..) => f.write_str("a change to stock"),
             Self::Enrol(_) => f.write_str("an enrolment"),
             Self::Decree(_) => f.write_str("a decree"),
         }
+    }
+}
+
+impl fmt::Display for Update {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} has {} free", self.item.replace('\t', ":"), self.availability.free())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The requests that a leader has yet to decide.
 //!
 //! A leader that is behind, and goes on in order, reaches each claim just as its customer leaves. It then grants
-//! nothing that is sold, and every such grant costs it a return as well. So it skips what its desks have given up,
+//! nothing that is sold, and every such grant costs it a return as well. So it skips what is past its deadline,
 //! and while it is behind it takes the newest first. Dropping a request is always safe: any message may be lost.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -11,13 +11,29 @@ use seamline_core::{Moment, ServerId, codec};
 
 use super::message::{Docket, Request};
 
-/// Requests beyond this are dropped. Their desks send them again.
+/// Requests beyond this are dropped. Their routers send them again.
 const BYTES_MAX: usize = 16 << 20;
 /// The leader is behind once a claim has waited this long.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// The desk that a request came from, and its docket there.
+/// The router that a request came from, and its docket there.
 pub(super) type Sender = (ServerId, Docket);
+
+/// A request that is being decided.
+pub(super) struct Asked {
+    pub sender: Sender,
+    pub request: Request,
+    pub taken_up_at: Moment,
+    /// When its answer stops being of use.
+    pub deadline: Moment,
+}
+
+impl Asked {
+    /// Whether a customer is waiting at a till for it.
+    pub fn is_live(&self) -> bool {
+        matches!(&self.request, Request::Claim(_, claim) if claim.is_live())
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -41,7 +57,7 @@ impl Queue {
     }
 
     /// The next request to decide. Those that it drops are taken out of `unanswered`.
-    pub fn pop(&mut self, now: Moment, unanswered: &mut BTreeSet<Sender>) -> Option<(Sender, Request)> {
+    pub fn pop(&mut self, now: Moment, unanswered: &mut BTreeSet<Sender>) -> Option<Asked> {
         loop {
             let (came_at, _, oldest) = self.requests.front()?;
             let is_behind = matches!(oldest, Request::Claim(..))
@@ -49,8 +65,9 @@ impl Queue {
             let (came_at, sender, request) =
                 if is_behind { self.requests.pop_back() } else { self.requests.pop_front() }?;
             self.bytes -= codec::encoded_len(&request);
-            if now - came_at < request.patience() {
-                return Some((sender, request));
+            let deadline = came_at + request.patience();
+            if now < deadline {
+                return Some(Asked { sender, request, taken_up_at: now, deadline });
             }
             unanswered.remove(&sender);
         }

@@ -9,8 +9,10 @@
 //!   So it comes after the returns that it used, whichever server's lane it ends up in.
 //! - A new leader decides nothing until its cut includes every decision in its log.
 
-use seamline_cluster::{Charter, Epoch};
-use seamline_core::{Group, Moment, Position, Scope, ServerId, codec, fail_point};
+use std::collections::BTreeSet;
+
+use seamline_cluster::{Charter, Epoch, Tuning};
+use seamline_core::{Group, Moment, Position, Scope, ServerId, Topology, codec, fail_point};
 use seamline_log::Slowdown;
 use seamline_store::disk::{Result, Volume};
 
@@ -175,18 +177,24 @@ impl Voter {
     pub fn poll(
         &mut self,
         log: &mut SeamLog,
+        tuning: &Tuning,
         post: &mut Post,
         context: &mut Context,
     ) -> Result<Option<Moment>> {
         self.enlist(log, context)?;
         self.try_to_resume(log, context)?;
         self.flush(log)?;
-        let due_at = self.lead(post, context)?;
+        let due_at = self.lead(tuning, post, context)?;
         self.flush(log)?;
         for (to, message) in std::mem::take(&mut self.outbox) {
             self.send(to, VoterMessage::Raft(message), post);
         }
         Ok(due_at)
+    }
+
+    /// Whether the seam has a leader, as far as this voter knows.
+    pub fn has_leader(&self) -> bool {
+        matches!(&self.phase, Phase::Running(node) if node.has_leader())
     }
 
     pub fn has_rejoined(&self) -> bool {
@@ -264,7 +272,7 @@ impl Voter {
         }
     }
 
-    fn lead(&mut self, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
+    fn lead(&mut self, tuning: &Tuning, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
         let Phase::Running(node) = &mut self.phase else { return Ok(None) };
         // A scope that is still being copied has rows and a mark, but they are not those of the cut.
         let position = context.state.position().filter(|_| context.state.hosts(self.scope));
@@ -287,6 +295,7 @@ impl Voter {
             tracing::info!(%scope, term, "leading the seam");
             self.leader = Some(with_rows(context.state, context.topology, scope, |rows| {
                 Leader::new(scope, &self.charter, term, mark, rows)
+                    .tuned(tuning, servers_near(context.me, context.topology))
             })?);
             for &server in context.topology.servers.keys() {
                 post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
@@ -310,8 +319,8 @@ impl Voter {
             node.propose(group.dot.sequence, &(position, &group));
             context.output.counters.seam_entries += 1;
         }
-        for (desk, answers) in leader.take_answers() {
-            post.send(desk, scope, Body::Answers(answers));
+        for (router, answers) in leader.take_answers(context.now) {
+            post.send(router, scope, Body::Answers(answers));
         }
         Ok(leader.due_at().filter(|_| has_room))
     }
@@ -319,6 +328,12 @@ impl Voter {
     fn send(&self, to: ServerId, message: VoterMessage, post: &mut Post) {
         post.send(to, self.scope, Body::Voter(self.charter.epoch, message));
     }
+}
+
+/// The servers in one server's region.
+fn servers_near(server: ServerId, topology: &Topology) -> BTreeSet<ServerId> {
+    let region = topology.servers.get(&server).map(|info| &info.region);
+    topology.servers.iter().filter(|(_, info)| Some(&info.region) == region).map(|(&id, _)| id).collect()
 }
 
 /// Hands the lane the committed decisions that follow `emitted` and may go now. Returns the last one.

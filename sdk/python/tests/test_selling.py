@@ -7,6 +7,7 @@ import pytest
 from conftest import DEADLINE, NO_NETWORK, token
 
 from seamline import Confirmed, Device, Forecast, Need, Pending, Refusal, Refused, Spent, Transaction, errors, tickets
+from seamline import Shortage
 from seamline.tickets import Bad, BadCode, Gate, Offer, OrderState, Scanned, Till, Verdict
 
 
@@ -27,7 +28,11 @@ def test_a_seat_is_sold_once_until_it_is_refunded(device: Device, operator: Devi
     report = operator.item_report("north", name)
     assert report and report.sold == 1
 
+    shortage = Shortage(scope="north", item=name, seat="1A")
+    assert operator.shortages() == [shortage]
     operator.transact(lambda tx: tx.refund(sale.commit.value.voucher))
+    operator.until_worth_offering(shortage)
+    assert operator.shortages() == []
     deadline = time.monotonic() + DEADLINE
     while operator.hold(seat[0]) is not None:
         assert time.monotonic() < deadline, "the seat never went back on sale"

@@ -5,7 +5,7 @@ import { Stock } from "./stock.js";
 import type { Stream } from "./stream.js";
 import { Edits, Transaction, View } from "./transaction.js";
 import type { Commit, Deferred, DeviceEvent, Forecast, Holding, Need, Refused } from "./types.js";
-import type { Salvage, Shape, Spend, Spent, Status, Timeout, Wait } from "./types.js";
+import type { Salvage, Shape, Shortage, Spend, Spent, Status, Timeout, Wait } from "./types.js";
 
 export interface OpenOptions {
   /** From `seamline token`. Only the first opening needs it, and a network. */
@@ -171,7 +171,7 @@ export class Device<Rows = AnyRows> implements AsyncDisposable {
     return this.native.now({ op: "status" });
   }
 
-  /** Receipts, changes of server and settlements from now on. */
+  /** Receipts, changes of server, settlements and things to offer again, from now on. */
   events(): Stream<DeviceEvent> {
     return this.native.listen();
   }
@@ -228,6 +228,11 @@ export class Device<Rows = AnyRows> implements AsyncDisposable {
   /** Gets particular units to sell later. Like any unsold units, they go back if their seam recalls them. */
   hold(need: Need, options?: Wait): Promise<{ outcome: "held" } | Refused> {
     return this.native.ask({ op: "hold", ...need, ...options });
+  }
+
+  /** What not to offer now. Each leaves the list with an `offer_again` event. */
+  shortages(): Shortage[] {
+    return this.native.now<{ shortages: Shortage[] }>({ op: "shortages" }).shortages;
   }
 
   /** What it can sell right now with no network. */

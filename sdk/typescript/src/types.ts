@@ -44,6 +44,14 @@ export interface Holding {
   seats: string[];
 }
 
+/** Something that a customer was refused, and that has not been worth offering since. */
+export interface Shortage {
+  scope: string;
+  item: string;
+  /** The seat that was asked for by name. With none, any unit of the item would have done. */
+  seats?: string[];
+}
+
 /** Units that were sold from one grant. One need may take several. */
 export interface Spend extends Holding {
   grant: number;
@@ -54,7 +62,7 @@ export interface Spend extends Holding {
 export type Refusal =
   | "sold_out"
   | "seat_taken"
-  | "held_by_others"
+  | "none_now"
   | "offline"
   | "unavailable"
   | "unknown_item"
@@ -140,6 +148,8 @@ export type DeviceEvent =
   | { event: "received"; group: string }
   /** The device now syncs through that server, or through none. */
   | { event: "connection"; server: number | null }
+  /** What a customer was refused is worth offering again. Another till may still be first. */
+  | ({ event: "offer_again" } & Shortage)
   /** A pending transaction or sale has its answer. */
   | ({ event: "settled" } & (({ pending: string } & (Spent | Declined)) | SaleSettled));
 

@@ -26,7 +26,11 @@ test("a seat is sold once, until it is refunded", async () => {
   assert.equal((await operator.spend([seat], fail, WAIT)).outcome, "refused");
   assert.equal((await operator.stock.item("north", item, PATIENT)).sold, 1);
 
+  assert.deepEqual(operator.shortages(), [{ scope: "north", ...seat }]);
+  const events = operator.events();
   await operator.transact((tx) => tx.refund(sale.value.token));
+  for await (const event of events) if (event.event === "offer_again") break;
+  assert.deepEqual(operator.shortages(), []);
   const deadline = Date.now() + PATIENT.timeout_ms;
   while ((await operator.hold(seat)).outcome !== "held") {
     assert(Date.now() < deadline, "the seat never went back on sale");

@@ -217,6 +217,9 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     if tuning.copy_bytes_per_s < 1 << 20 {
         tuning.bulk_turn = Duration::from_micros(tuning.copy_bytes_per_s / 1000);
     }
+    tuning.recall_wait = dice.millis(0..=600);
+    tuning.recall_timeout = dice.millis(1500..=2500);
+    tuning.offer_interval = dice.millis(10..=200);
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning
 }

@@ -235,7 +235,7 @@ fn sell_off(world: &mut World) -> Verdict {
         world.coverage.add("stock: slice topped up", account.topped_up_slices);
         world.coverage.add("stock: slice gathered", account.gathered_slices);
         let free: u64 = account.free.values().map(Units::len).sum();
-        let none_left = if account.is_held { Refusal::HeldByOthers } else { Refusal::SoldOut };
+        let none_left = if account.is_held { Refusal::NoneNow } else { Refusal::SoldOut };
         for (count, due) in [(free, Ok(())), (1, Err(none_left))] {
             let Some(device) = world.dice.pick(&devices).filter(|_| count > 0) else { continue };
             world.with_app(device, |app| app.insist(index, count))?;

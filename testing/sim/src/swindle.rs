@@ -30,7 +30,7 @@ pub(crate) fn swindle(world: &mut World) -> Verdict {
     heal(world)?;
 
     let (scope, item) = (world.plan.stock[index].scope, world.plan.stock[index].item.clone());
-    let claim = Claim { id: ClaimId(1), scope, item, want: Want::Count(1), extra: 0, for_later: true };
+    let claim = Claim { for_later: true, ..Claim::new(ClaimId(1), scope, item, Want::Count(1)) };
     world.say_as_forger((one, home), run, ToServer::Claims(vec![claim]));
     world.run_for(STEP_TIME)?;
     let (rows, prefix) = (world.inspect(one, home)?, Right::prefix(HolderId::of_life(FORGER, LifeId(0))));

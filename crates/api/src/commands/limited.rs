@@ -41,6 +41,11 @@ impl Commands {
         Ok(basket(needs.collect::<Result<_, _>>()?, wait_ms))
     }
 
+    pub fn shortages(&self) -> Reply {
+        let shortages: Vec<_> = self.device.shortages()?.into_iter().map(show::shortage).collect();
+        Ok(json!({ "shortages": shortages }))
+    }
+
     pub fn holdings(&self) -> Reply {
         Ok(show::holdings(self.device.holder(), self.device.holdings()?))
     }

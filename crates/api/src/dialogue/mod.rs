@@ -85,6 +85,7 @@ impl Dialogue {
             }
             Op::HeldBy { scope, devices } => within(timeout, commands.held_by(scope, devices)).await,
             Op::Holdings {} => commands.holdings(),
+            Op::Shortages {} => commands.shortages(),
             Op::Prepare { items, hours } => commands.prepare(items, hours).await,
             Op::Hold(hold) => commands.hold(hold).await,
             Op::HandBack { scope, item } => commands.hand_back(scope, item).await,
@@ -125,7 +126,8 @@ impl Dialogue {
             let event = match events.recv().await {
                 Ok(Event::Received(dot)) => json!({ "event": "received", "group": show::group(dot) }),
                 Ok(Event::Server(server)) => json!({ "event": "connection", "server": server }),
-                // A receipt covers those before it.
+                Ok(Event::OfferAgain(shortage)) => show::offer_again(shortage),
+                // A receipt covers those before it, and `shortages` says what is still short.
                 Err(RecvError::Lagged(_)) => continue,
                 Err(RecvError::Closed) => return,
             };

@@ -165,7 +165,7 @@ async fn scatter_rights(holder: &RawDevice, cluster: &Cluster, operator: &Device
     operator.create_item(north(), "sand", Supply::Count(units * SCATTERED_RIGHTS as u64)).await.unwrap();
     let claim = |id| {
         let (id, want) = (ClaimId(id as u64), Want::Count(units));
-        Claim { id, scope: north(), item: "sand".into(), want, extra: 0, for_later: false }
+        Claim::new(id, north(), "sand", want)
     };
     let mut session = holder.welcomed(cluster, 1).await;
     session.sender.send(&ToServer::Claims((1..=SCATTERED_RIGHTS).map(claim).collect())).await.unwrap();
@@ -271,7 +271,7 @@ fn read(number: u64, keys: Vec<String>, prefixes: Vec<String>) -> Option<ToServe
 fn claims(number: u64, count: usize, want: impl Fn(u64) -> Want) -> Option<ToServer> {
     let claim = |index| {
         let id = ClaimId(number * count as u64 + index);
-        Claim { id, scope: north(), item: "arena".into(), want: want(index), extra: 0, for_later: false }
+        Claim::new(id, north(), "arena", want(index))
     };
     Some(ToServer::Claims((0..count as u64).map(claim).collect()))
 }

@@ -68,7 +68,7 @@ struct RowsQuery {
     after: Option<String>,
 }
 
-fn routes() -> [Route; 9] {
+fn routes() -> [Route; 10] {
     [
         route(Method::POST, "/v1/sales", sell),
         route(Method::POST, "/v1/refunds", refund),
@@ -78,6 +78,7 @@ fn routes() -> [Route; 9] {
         route(Method::GET, "/v1/stock", stock),
         route(Method::GET, "/v1/rows", rows),
         route(Method::GET, "/v1/changes", changes::stream),
+        route(Method::GET, "/v1/shortages", shortages),
         route(Method::GET, "/v1/status", status),
     ]
 }
@@ -190,6 +191,10 @@ async fn rows(
     let read = Read { scope, keys: Vec::new(), prefixes, after };
     let (entries, next) = within(READ_TIME, gateway.commands.device.fetch_page(&read)).await?;
     Ok(Json(show::merged(show::rows(&entries, false), json!({ "next": next }))))
+}
+
+async fn shortages(State(gateway): State<Arc<Gateway>>) -> Answer {
+    Ok(Json(gateway.commands.shortages()?))
 }
 
 async fn status(State(gateway): State<Arc<Gateway>>) -> Answer {

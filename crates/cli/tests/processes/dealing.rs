@@ -41,7 +41,7 @@ async fn a_site_whose_seam_is_down_strands_only_its_slice_and_only_until_it_is_b
     for server in 4..=6 {
         cluster.kill(server).await;
     }
-    ada.until(spend(STOCK), json!({ "reason": "held_by_others" })).await;
+    ada.until(spend(STOCK), json!({ "reason": "none_now" })).await;
     ada.until(spend(STOCK * 3 / 4), confirmed()).await;
     (4..=6).for_each(|server| cluster.restart(server));
     ada.until(spend(STOCK / 4), confirmed()).await;

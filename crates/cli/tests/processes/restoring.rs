@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::harness::*;
 
 /// Why a frozen unit is refused. It is not known to be sold.
-const FROZEN: &str = "held_by_others";
+const FROZEN: &str = "none_now";
 
 async fn back_up(cluster: &Cluster) {
     output_of(&mut cluster.command("backup", "backup.bin --cluster .")).await;

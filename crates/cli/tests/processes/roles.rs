@@ -26,14 +26,7 @@ async fn set_roles(cluster: &Cluster, roles: &str) {
 }
 
 fn claim(id: u64, scope: Scope, count: u64) -> Claim {
-    Claim {
-        id: ClaimId(id),
-        scope,
-        item: "shirt".into(),
-        want: Want::Count(count),
-        extra: 0,
-        for_later: true,
-    }
+    Claim { for_later: true, ..Claim::new(ClaimId(id), scope, "shirt", Want::Count(count)) }
 }
 
 async fn refusals(session: &mut RawSession<ToServer>, claims: Vec<Claim>) -> Vec<(ClaimId, Refusal)> {

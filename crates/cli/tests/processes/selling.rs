@@ -108,7 +108,7 @@ async fn each_refusal_says_why() {
     let cases = [
         (shirts(1), "sold_out"),
         (line("1A", 100), "seat_taken"),
-        (line("1B", 100), "held_by_others"),
+        (line("1B", 100), "none_now"),
         (line("9Z", 100), "unknown_seat"),
         (json!({ "item": "cap", "price": 1 }), "unknown_item"),
     ];
@@ -124,13 +124,34 @@ async fn each_refusal_says_why() {
     .await;
 
     // An upgrade that is refused leaves the old seat.
-    ben.until(
-        json!({ "op": "upgrade", "sale": sale("s"), "to": line("1B", 200) }),
-        refused("held_by_others"),
-    )
-    .await;
+    ben.until(json!({ "op": "upgrade", "sale": sale("s"), "to": line("1B", 200) }), refused("none_now"))
+        .await;
     let order = ben.ask(json!({ "op": "order", "sale": sale("s") })).await;
     assert_has(&order["order"]["lines"], json!([{ "ended": false }, { "ended": false }]));
+}
+
+#[tokio::test]
+async fn a_doomed_basket_claims_nothing_else_and_its_till_is_told_when_to_offer_the_line_again() {
+    let cluster = Cluster::start(3).await;
+    let (mut ada, mut ben) =
+        tokio::join!(Staff::open_shop(&cluster, "ada", north()), Staff::join(&cluster, "ben", north()));
+    ada.sell("s", &[line("1A", 100)]).await;
+    ada.sync().await;
+    ben.until_stock("north", "arena", json!({ "sold": 1 })).await;
+
+    // Ben's server has not refused this item yet, so the first time it goes by its cut.
+    for _ in 0..2 {
+        let answer = ben.ask(sell("t", &[shirts(1), line("1A", 100)])).await;
+        assert_has(&answer, json!({ "outcome": "refused", "index": 1 }));
+    }
+    let seat = json!({ "scope": "north", "item": "arena", "seats": ["1A"] });
+    assert_eq!(ben.ask(json!({ "op": "shortages" })).await["shortages"], json!([seat]));
+    ben.sync().await;
+    assert_eq!(ben.events_like(&json!({ "event": "received" })), 0, "it had a shirt to hand back");
+
+    ada.ask(json!({ "op": "refund", "sale": sale("s") })).await;
+    ben.event(json!({ "event": "offer_again", "item": "arena", "seats": ["1A"] })).await;
+    assert_has(&ben.ask(sell("t", &[shirts(1), line("1A", 100)])).await, json!({ "outcome": "confirmed" }));
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Asking a seam for rights.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Scope;
@@ -23,6 +25,48 @@ pub struct Claim {
     pub extra: u64,
     /// Whether `want` itself is for later, and no customer is waiting for it.
     pub for_later: bool,
+    /// Whether it is for a sale that was left pending. Its customer has gone, so it goes behind those who are waiting.
+    pub is_pending: bool,
+    /// The same for all the claims of one sale, which are sent side by side and judged together.
+    pub basket: ClaimId,
+    /// For how much longer an answer is of use, as of when this copy was sent. Nobody starts work on it after that.
+    pub time_left: Duration,
+}
+
+impl Claim {
+    /// The longest that a server pursues one copy of a claim. It outlasts an election and a recall.
+    pub const TIME_MAX: Duration = Duration::from_secs(5);
+
+    /// A waiting customer's claim, alone in its basket.
+    pub fn new(id: ClaimId, scope: Scope, item: impl Into<String>, want: Want) -> Self {
+        Self {
+            id,
+            scope,
+            item: item.into(),
+            want,
+            extra: 0,
+            for_later: false,
+            is_pending: false,
+            basket: id,
+            time_left: Self::TIME_MAX,
+        }
+    }
+
+    /// Whether a customer is waiting at the till for the answer.
+    pub fn is_live(&self) -> bool {
+        !self.for_later && !self.is_pending
+    }
+}
+
+/// Something that a customer was refused, and that has not been worth offering since.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shortage {
+    /// The scope that owns the item.
+    pub scope: Scope,
+    /// The item.
+    pub item: String,
+    /// The seat that was asked for by name. With none, any unit of the item would have done.
+    pub seat: Option<String>,
 }
 
 /// Which units of an item will do.
@@ -45,6 +89,14 @@ impl Want {
             Self::Seats(labels) => labels.len() as u64,
         }
     }
+
+    /// What is short if this is refused: each seat that it names, or else any unit. See [`Shortage::seat`].
+    pub fn shortages(&self) -> Vec<Option<String>> {
+        match self {
+            Self::Count(_) | Self::Together(_) => vec![None],
+            Self::Seats(labels) => labels.iter().cloned().map(Some).collect(),
+        }
+    }
 }
 
 /// Why units could not be had.
@@ -56,8 +108,8 @@ pub enum Refusal {
     SoldOut,
     #[error("that seat is taken")]
     SeatTaken,
-    #[error("what is left is held by other devices, or frozen by a restore")]
-    HeldByOthers,
+    #[error("none now: what is left is on other devices, being sold, or frozen by a restore")]
+    NoneNow,
     #[error("offline with no rights")]
     Offline,
     #[error("no answer from the item's seam in time")]
@@ -74,4 +126,11 @@ pub enum Refusal {
     Unwritable,
     #[error("it was left pending by a device that has since been lost or restored")]
     Abandoned,
+}
+
+impl Refusal {
+    /// Whether it is for lack of units, so that a refund, a recall or new stock can change the answer.
+    pub fn is_shortage(self) -> bool {
+        matches!(self, Self::SoldOut | Self::SeatTaken | Self::NoneNow)
+    }
 }

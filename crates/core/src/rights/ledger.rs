@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClaimId, Deal, Grant, LastUnits, RIGHT_PREFIX, Right, Slice, Totals};
+use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
 use crate::{DeviceId, HolderId, Identity, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
@@ -43,8 +43,6 @@ pub struct Item {
     pub recalled: Lent,
     /// Whether a recall is under way, so that units may soon be free.
     pub recalling: bool,
-    /// Present while counted stock is all but sold out.
-    pub last_units: Option<LastUnits>,
     /// For an item of the root, what has been dealt out to sites.
     pub deal: Deal,
     /// Present if this is a site's slice of an item of the root.

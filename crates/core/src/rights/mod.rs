@@ -24,14 +24,12 @@
 //! A site's [`Slice`] of one of the root's items counts here as an item of that site.
 
 mod claim;
-mod last_units;
 mod ledger;
 mod right;
 mod slice;
 mod stock;
 
-pub use claim::{Claim, ClaimId, Refusal, Want};
-pub use last_units::LastUnits;
+pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
 pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
 };

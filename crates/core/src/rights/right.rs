@@ -76,7 +76,7 @@ pub struct Return {
     /// Refunded or unsold units. None, when this only closes a grant that has sold in full.
     pub units: Units,
     /// Set by the holder when it has nothing left of the grant: all that is still out on it is sold.
-    /// This is how a seam, which sees no sales, can tell "sold out" from "held by other devices".
+    /// This is how a seam, which sees no sales, can tell "sold out" from "none now".
     pub closes: bool,
     /// Set by a holder that has just heard of a restore: what its outbox sold of the grant.
     pub sold: Units,

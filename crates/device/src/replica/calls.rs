@@ -20,7 +20,7 @@ use crate::view::ViewState;
 use crate::wallet::{self, EditLists};
 use crate::{
     BasketId, DetachedRows, Entry, Error, Forecast, GroupNumber, Holding, Need, Pending, PendingRow, QueryId,
-    QueryStep, Refused, Reply, Spends, Transaction, View,
+    QueryStep, Refused, Reply, Shortage, Spends, Transaction, View,
 };
 
 /// A transaction that has been written and shown, but perhaps not yet saved.
@@ -360,6 +360,16 @@ impl<S: Storage> Replica<S> {
     /// What the device can sell with no network.
     pub fn holdings(&self) -> Vec<Holding> {
         self.wallet.holdings()
+    }
+
+    /// What customers were refused on this connection, and is not yet worth offering again.
+    pub fn shortages(&self) -> Vec<Shortage> {
+        self.wallet.shortages().list()
+    }
+
+    /// Whether something is among the [`Self::shortages`].
+    pub fn is_short(&self, shortage: &Shortage) -> bool {
+        self.wallet.shortages().contains(shortage)
     }
 
     /// Gives up one item's unsold units, and its forecast. Returns the last group that it took.

@@ -275,6 +275,8 @@ impl<S: Storage> Replica<S> {
             }
             ToDevice::Cut(cut) => self.take_cut(now, &cut)?,
             ToDevice::Refused(refusals) => self.wallet.take_refusals(now, refusals),
+            ToDevice::Skipped(claims) => self.wallet.take_skipped(&claims),
+            ToDevice::OfferAgain(shortages) => self.wallet.take_offers(&shortages),
             ToDevice::Read(id, page) => {
                 self.uplink.note_reply(io, id, page.map(Reply::Page).map_err(Error::from));
             }

@@ -321,7 +321,7 @@ impl Device {
         self.shared().look(|replica| Ok(replica.status(self.shared().now())))
     }
 
-    /// Receipts and changes of server from now on. A listener that lags skips the oldest.
+    /// Receipts, changes of server and things to offer again, from now on. A listener that lags skips the oldest.
     pub fn events(&self) -> broadcast::Receiver<Event> {
         self.shared().events.subscribe()
     }

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use super::{Commit, Device};
 use crate::{
-    BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Refused, Replica, Signal, Spends,
-    Transaction,
+    BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Refused, Replica, Shortage, Signal,
+    Spends, Transaction,
 };
 
 /// Long enough for a seam to elect a new leader, or for the device to find another server.
@@ -21,7 +21,8 @@ const PREPARE_TIME: Duration = Duration::from_secs(30);
 pub struct Basket {
     /// The needs.
     pub needs: Vec<Need>,
-    /// How long to wait for a seam if the device lacks the rights. Offline, it doesn't wait at all.
+    /// How long to wait for a seam if the device lacks the rights. Offline, it doesn't wait at all. A seam that is
+    /// working answers at once, so this matters only during a fault.
     pub wait: Duration,
 }
 
@@ -175,6 +176,19 @@ impl Device {
     /// What this device can sell right now with no network, in order of scope and item.
     pub fn holdings(&self) -> Result<Vec<Holding>, Error> {
         self.shared().look(|replica| Ok(replica.holdings()))
+    }
+
+    /// What not to offer now: the items and seats that customers were refused for lack of units. Each leaves this list
+    /// with a [`crate::Event::OfferAgain`], once some may be had or the connection has ended.
+    pub fn shortages(&self) -> Result<Vec<Shortage>, Error> {
+        self.shared().look(|replica| Ok(replica.shortages()))
+    }
+
+    /// Waits until an item, or one seat of it, is not among the [`Self::shortages`]. After a refusal, grey out the
+    /// button, await this, and light it again.
+    pub async fn until_worth_offering(&self, shortage: &Shortage) -> Result<(), Error> {
+        let is_over = |replica: &mut Replica<Store>, _| (!replica.is_short(shortage)).then_some(());
+        self.shared().until(Signal::Offers, is_over).await
     }
 
     /// Puts this device's unsold units of an item back on sale, and stops topping it up.

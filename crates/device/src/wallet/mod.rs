@@ -9,7 +9,7 @@
 //!
 //! | module | what is in it |
 //! | --- | --- |
-//! | `rights` | holdings, baskets, claims and demand, all in memory |
+//! | `rights` | holdings, baskets, claims, shortages and demand, all in memory |
 //! | `pending` | sales that could get no answer, and were saved to be settled later |
 //! | `shift` | ending a shift with no right left on its way |
 
@@ -22,14 +22,14 @@ use std::time::Duration;
 
 use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX};
 use seamline_core::protocol::{Cut, ToServer};
-use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Want};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, Want};
 use seamline_core::{Dot, Edit, HolderId, Identity, LifeId, Moment, Op, Row, Scope, Shape, Topology, codec};
 
 use pending::Pendings;
 pub use pending::{Pending, PendingRow, PendingState};
 pub(crate) use pending::{Settlement, list_pendings};
 pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
-use rights::{ItemId, Level, Till};
+use rights::{ItemId, Level, Purpose, Shortages, Till};
 use shift::Cancellation;
 
 use crate::io::Io;
@@ -37,7 +37,7 @@ use crate::outbox::HolderEpoch;
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::uplink::Uplink;
 use crate::view::ViewState;
-use crate::{Error, Signal, View};
+use crate::{Error, Event, Output, Signal, View};
 
 /// Edits to commit, each list as one group.
 pub(crate) type EditLists = Vec<Vec<Edit>>;
@@ -109,6 +109,11 @@ impl Wallet {
                 io.signal(Signal::Decided(basket));
             }
         }
+        let offers = self.till.take_offers();
+        if !offers.is_empty() {
+            io.signal(Signal::Offers);
+        }
+        io.outputs().extend(offers.into_iter().map(|offer| Output::Event(Event::OfferAgain(offer))));
     }
 
     pub fn wake_at(&self, uplink: &Uplink) -> Option<Moment> {
@@ -135,6 +140,22 @@ impl Wallet {
         for (claim, reason) in refusals {
             self.till.claim_refused(now, claim, reason);
         }
+    }
+
+    pub fn take_skipped(&mut self, claims: &[ClaimId]) {
+        for &claim in claims {
+            self.till.claim_skipped(claim);
+        }
+    }
+
+    pub fn take_offers(&mut self, shortages: &[Shortage]) {
+        for shortage in shortages {
+            self.till.shortages.end(shortage);
+        }
+    }
+
+    pub fn shortages(&self) -> &Shortages {
+        &self.till.shortages
     }
 
     pub fn connection_lost(&mut self) {
@@ -205,7 +226,7 @@ impl Wallet {
         for need in needs.iter().filter(|need| matches!(need.want, Want::Count(_))) {
             self.till.demand.asked(now, &need.item_id(), need.want.count());
         }
-        self.till.open_basket(now, needs, false, deadline(now, uplink, wait))
+        self.till.open_basket(now, needs, Purpose::Customer, deadline(now, uplink, wait))
     }
 
     /// Opens a basket for units to keep and sell later.
@@ -216,7 +237,7 @@ impl Wallet {
         needs: &[Need],
         wait: Duration,
     ) -> Result<BasketId, Error> {
-        self.till.open_basket(now, needs, true, deadline(now, uplink, wait))
+        self.till.open_basket(now, needs, Purpose::Hold, deadline(now, uplink, wait))
     }
 
     pub fn decision(&self, basket: BasketId) -> Option<Result<Spends, Refused>> {
@@ -357,7 +378,7 @@ impl Wallet {
     }
 
     /// A right that no basket needs may have been granted for a pending sale, before a restart. If it went back
-    /// before that sale had its turn, the seam would still count it as out, and refuse the new claim as held by others.
+    /// before that sale had its turn, the seam would still count it as out, and answer the new claim with "none now".
     fn may_hand_back(&self, uplink: &Uplink) -> bool {
         !self.pendings.has_idle() || uplink.is_up_to_date()
     }

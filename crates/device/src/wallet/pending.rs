@@ -19,7 +19,7 @@ use seamline_core::rights::Refusal;
 use seamline_core::{Bytes, Dot, LifeId, Moment, Scope, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Holder, Till, deadline};
+use super::{Holder, Purpose, Till, deadline};
 use crate::io::Io;
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::uplink::Uplink;
@@ -200,7 +200,10 @@ impl Pendings {
                 match (epoch == holder.epoch, is_settled) {
                     (true, false) => {
                         let deadline = deadline(now, uplink, TURN_TIME);
-                        self.claiming.insert(till.open_basket(now, &pending.needs, false, deadline)?, number);
+                        self.claiming.insert(
+                            till.open_basket(now, &pending.needs, Purpose::Pending, deadline)?,
+                            number,
+                        );
                     }
                     // This copy's lost future has settled it.
                     (false, true) => io.write(&WriteBatch { changes: vec![(record_key(number), None)] })?,

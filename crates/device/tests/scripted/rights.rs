@@ -1,7 +1,10 @@
 //! Baskets, claims, prefetching and handing back.
 
+use std::time::Duration;
+
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::Return;
+use seamline_core::rights::{Claim, Shortage};
 use seamline_core::{Edit, Op, codec};
 use seamline_device::*;
 
@@ -75,10 +78,12 @@ fn a_claim_is_repeated_until_its_time_is_up_and_its_id_never_after() {
     let basket = bench.reserve(&needs);
     let claim = bench.claim();
     bench.idle_ms(1000);
-    assert_eq!(bench.claim(), claim);
+    assert_eq!(bench.claim(), Claim { time_left: claim.time_left - Duration::from_secs(1), ..claim.clone() });
     bench.wait_ms(1000);
     bench.connect();
-    assert_eq!(bench.claim(), claim);
+    let last = bench.claim();
+    assert!(last.time_left <= claim.time_left - Duration::from_secs(2));
+    assert_eq!(Claim { time_left: claim.time_left, ..last }, claim);
     bench.idle_ms(2000);
     assert_eq!(bench.replica.decision(basket), Some(Err(Refused { need: 0, reason: Refusal::Unavailable })));
 
@@ -251,4 +256,40 @@ fn a_shift_ends_only_when_no_second_grant_can_be_on_its_way() {
     bench.deliver(&answer);
     bench.poll();
     assert!(!bench.replica.is_ending_shift());
+}
+
+#[test]
+fn a_skipped_line_is_claimed_again_as_soon_as_the_doubtful_one_is_met() {
+    let mut bench = Bench::online();
+    bench.reserve(&[Need::count(home(), "cap", 1), Need::count(home(), "mug", 1)]);
+    let [cap, mug] = bench.claims().try_into().unwrap();
+    assert_eq!(cap.basket, mug.basket);
+    bench.receive(ToDevice::Skipped(vec![mug.id]));
+    assert!(bench.claims().is_empty());
+    bench.grant(&cap, 0..1);
+    assert_eq!(bench.claim().id, mug.id);
+}
+
+#[test]
+fn a_refused_item_is_offered_again_when_the_server_says_so_or_is_lost_but_only_after_the_app_has_the_refusal()
+{
+    let cap = Shortage { scope: home(), item: "cap".into(), seat: None };
+    for is_server_lost in [false, true] {
+        let mut bench = Bench::online();
+        let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+        let claim = bench.claim();
+        bench.receive(ToDevice::Refused(vec![(claim.id, Refusal::NoneNow)]));
+        assert_eq!(bench.replica.shortages(), std::slice::from_ref(&cap));
+
+        if is_server_lost {
+            bench.wait_ms(5000);
+        } else {
+            bench.receive(ToDevice::OfferAgain(vec![cap.clone()]));
+        }
+        assert!(bench.replica.shortages().is_empty());
+        assert!(!bench.events.contains(&Event::OfferAgain(cap.clone())));
+        bench.replica.release(basket);
+        bench.wait_ms(1);
+        assert!(bench.events.contains(&Event::OfferAgain(cap.clone())));
+    }
 }

@@ -3,7 +3,7 @@
 //! All of it is counted by device, and outlasts a connection, so calling again or under a new life gains nothing.
 //! Holdings are counted only for roles that limit them, and only when such a device claims: a sale pays nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use seamline_store::disk::Result;
 
 use crate::cuts::Context;
 
-/// How long an unanswered claim counts as held, and a departed device is remembered. A desk gives up sooner.
+/// How long an unanswered claim counts as held, and a departed device is remembered. A router gives up sooner.
 const LINGER: Duration = Duration::from_secs(10);
 /// A device may use up this much of its rate of claims at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -79,6 +79,7 @@ impl Allowances {
         let allowance = self.devices.entry(identity.device).or_default();
         let cost = BURST.checked_div(permit.permissions.claim_rate()).unwrap_or(Duration::MAX);
         let mut refused = Vec::new();
+        let mut refused_baskets = BTreeSet::new();
         claims.retain_mut(|claim| {
             let verdict = match &mut holdings {
                 _ if !permit.may_sell(claim.scope, &claim.item) => Err(Refusal::NotAllowed),
@@ -86,9 +87,15 @@ impl Allowances {
                 Some((holdings, units_max)) => holdings.ask(holder, claim, *units_max, now),
                 None => Ok(true),
             };
-            verdict.inspect_err(|&refusal| refused.push((claim.id, refusal))) == Ok(true)
+            if let Err(refusal) = verdict {
+                refused.push((claim.id, refusal));
+                refused_baskets.insert(claim.basket);
+            }
+            verdict == Ok(true)
         });
         if !refused.is_empty() {
+            // A basket is judged whole. The device withdraws its other claims when it hears the refusal.
+            claims.retain(|claim| !refused_baskets.contains(&claim.basket));
             context.output.counters.screened_claims += refused.len() as u64;
             context.tell_device(session, ToDevice::Refused(refused));
         }
@@ -100,14 +107,24 @@ impl Allowances {
         self.devices.entry(device).or_default().pay(CANCELLATION_COST, now)
     }
 
-    /// Stops counting the claims that got nothing.
-    pub fn on_refused(&mut self, device: DeviceId, holder: HolderId, refused: &[(ClaimId, Refusal)]) {
-        if !self.holdings.is_empty()
-            && let Some(holdings) = self.holdings.get_mut(&Right::prefix_of_device(device))
-        {
+    /// Stops counting the claims that a message to their device says will get nothing.
+    pub fn on_sent(&mut self, device: DeviceId, holder: HolderId, message: &ToDevice) {
+        if self.holdings.is_empty() {
+            return;
+        }
+        let ended = match message {
             // One that is refused for want of an answer may still be granted.
-            for (claim, _) in refused.iter().filter(|(_, refusal)| *refusal != Refusal::Unavailable) {
-                holdings.asked.remove(&(holder, *claim));
+            ToDevice::Refused(refused) => refused
+                .iter()
+                .filter(|(_, refusal)| *refusal != Refusal::Unavailable)
+                .map(|(id, _)| *id)
+                .collect(),
+            ToDevice::Skipped(skipped) => skipped.clone(),
+            _ => return,
+        };
+        if let Some(holdings) = self.holdings.get_mut(&Right::prefix_of_device(device)) {
+            for claim in ended {
+                holdings.asked.remove(&(holder, claim));
             }
         }
     }
@@ -196,7 +213,8 @@ impl Holdings {
         let name = (holder, claim.id);
         if let Some((counted, asked_at)) = self.asked.get_mut(&name) {
             // A retry asks for what was counted, whatever it says now.
-            (*claim, *asked_at) = (counted.clone(), now);
+            *claim = Claim { time_left: claim.time_left, ..counted.clone() };
+            *asked_at = now;
             return Ok(true);
         } else if self.rights.values().any(|(answered, _)| *answered == name) {
             return Ok(false);

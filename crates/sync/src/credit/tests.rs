@@ -141,7 +141,7 @@ fn bytes_go_in_at_their_rate() {
 #[test]
 fn dear_claims_go_in_a_few_at_a_time() {
     let (scope, want) = ("north".parse().unwrap(), Want::Seats(vec!["1A".into(); SEATS_MAX]));
-    let claim = Claim { id: ClaimId(1), scope, item: "arena".into(), want, extra: 0, for_later: false };
+    let claim = Claim::new(ClaimId(1), scope, "arena", want);
     let mut credit = Credit::new(&Tuning::default());
     assert!(!is_live(&mut credit, 1, ToServer::Claims(vec![claim; 30])));
     assert!(take_all(&mut credit, START).len() <= 3);
@@ -150,7 +150,7 @@ fn dear_claims_go_in_a_few_at_a_time() {
 #[test]
 fn empty_labels_count_for_what_they_take_in_memory() {
     let (scope, want) = ("north".parse().unwrap(), Want::Seats(vec![String::new(); 2_000_000]));
-    let claim = Claim { id: ClaimId(1), scope, item: "arena".into(), want, extra: 0, for_later: false };
+    let claim = Claim::new(ClaimId(1), scope, "arena", want);
     assert!(Credit::new(&Tuning::default()).offer(till(1), ToServer::Claims(vec![claim]), START).is_err());
 }
 

@@ -388,8 +388,8 @@ impl Sessions {
                         now,
                     );
                 }
-                if let (ToDevice::Refused(refused), Phase::Open(holder)) = (message, &session.phase) {
-                    self.allowances.on_refused(session.identity.device, *holder, refused);
+                if let Phase::Open(holder) = session.phase {
+                    self.allowances.on_sent(session.identity.device, holder, message);
                 }
             }
         }

@@ -10,7 +10,7 @@ import { ask, frame, money, redraw } from "./handheld.js";
 const REFUSALS: Partial<Record<Refusal, string>> = {
   sold_out: "That has sold out.",
   seat_taken: "That seat has just been sold.",
-  held_by_others: "Another till is holding that, and cannot be reached.",
+  none_now: "None just now. It will light up if some comes back.",
   offline: "This till does not hold that, and has no network.",
   unavailable: "No answer in time. Please try again.",
 };

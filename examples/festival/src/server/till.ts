@@ -1,12 +1,10 @@
 /** A box office: what it can offer now, and its sales. It knows only what its own device knows. */
 
-import { type Offer, type Receipt, type Refusal, type Refused, SeamlineError, type Takings, Till } from "seamline";
+import { type Offer, type Receipt, type Refused, SeamlineError, type Takings, Till } from "seamline";
 import { DAY, GOODS, ROWS, STAGE, type TILLS } from "../programme.js";
 import type { Availability, Basket, TillScreen } from "../screens.js";
 import type { Handheld } from "./handheld.js";
 
-/** These say that there is none to be had, so the button goes grey until there is a reason to offer it again. */
-const NONE_TO_BE_HAD: Refusal[] = ["sold_out", "seat_taken", "held_by_others"];
 /** No customer is waiting for these. */
 const HOLD_WAIT_MS = 60_000;
 const SITE_TAKINGS_INTERVAL_MS = 1000;
@@ -15,8 +13,6 @@ export class BoxOffice {
   readonly #till: Till;
   /** The seats of each sale that this device has heard of, less those refunded. */
   readonly #seatsBySale = new Map<string, string[]>();
-  /** The seats and goods that were refused. */
-  readonly #greyed = new Set<string>();
   #siteTakings: Takings | null = null;
 
   private constructor(
@@ -43,13 +39,7 @@ export class BoxOffice {
       if (goods[item]) offers.push({ item, count: goods[item], price, admits });
     }
     const sale = `${this.handheld.device.home}/${DAY}/${this.post.id}/${id}`;
-    const answer = await this.#till.sell(sale, offers, { cashier: this.post.cashier, tender, codes: true });
-    if (answer.outcome === "refused" && NONE_TO_BE_HAD.includes(answer.reason)) {
-      const { item, seats, count = 1 } = offers[answer.index]!;
-      // If several were refused, one may still be had.
-      if (count === 1) this.#greyed.add(seats?.[0] ?? item);
-    }
-    return answer;
+    return this.#till.sell(sale, offers, { cashier: this.post.cashier, tender, codes: true });
   }
 
   refund({ sale, tender }: { sale: string; tender: string }): Promise<{ total: number }> {
@@ -61,8 +51,10 @@ export class BoxOffice {
     const holdings = this.handheld.device.holdings();
     const heldSeats = new Set(holdings.flatMap((holding) => holding.seats));
     const soldSeats = new Set([...this.#seatsBySale.values()].flat());
+    // What was refused stays grey until the library says that it is worth offering again.
+    const short = new Set(this.handheld.device.shortages().flatMap(({ item, seats }) => seats ?? [item]));
     const availability = (name: string, isHeld: boolean): Availability =>
-      isHeld ? "held" : screen.isOnline && !this.#greyed.has(name) ? "free" : "out";
+      isHeld ? "held" : screen.isOnline && !short.has(name) ? "free" : "out";
 
     const seats: TillScreen["seats"] = {};
     for (const seat of ROWS.flat()) seats[seat] = soldSeats.has(seat) ? "sold" : availability(seat, heldSeats.has(seat));
@@ -88,24 +80,14 @@ export class BoxOffice {
       for (const sale of new Set([...sold, ...ended.map(([sale]) => sale)])) {
         const { lines } = await this.#till.order(sale);
         this.#seatsBySale.set(sale, lines.flatMap((line) => (line.ended ? [] : line.seats)));
-        for (const line of lines) if (line.ended) this.#offerAgain(line.item, line.seats);
       }
     }
   }
 
   async #followDevice(): Promise<void> {
     for await (const event of this.handheld.device.events()) {
-      if (event.event === "connection" && event.server !== null) {
-        // What was refused on an earlier connection may have come back since.
-        this.#greyed.clear();
-        void this.#stockUp();
-      }
+      if (event.event === "connection" && event.server !== null) void this.#stockUp();
     }
-  }
-
-  /** Lights greyed buttons again. Whatever says that refused units may be back should call this. */
-  #offerAgain(item: string, seats: string[] = ROWS.flat()): void {
-    for (const name of item === STAGE.item ? seats : [item]) this.#greyed.delete(name);
   }
 
   async #followSiteTakings(): Promise<void> {

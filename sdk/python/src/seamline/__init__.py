@@ -8,6 +8,7 @@ from ._device import Commit as Commit, Confirmed as Confirmed, Device as Device
 from ._device import Outcome as Outcome, Pending as Pending
 from ._native.seamline import Changes as Changes, Entry as Entry, Fetched as Fetched, Forecast as Forecast
 from ._native.seamline import Holding as Holding, ItemReport as ItemReport, Need as Need
+from ._native.seamline import Shortage as Shortage
 from ._native.seamline import PendingTransaction as PendingTransaction, Refusal as Refusal, Refused as Refused
 from ._native.seamline import Salvage as Salvage
 from ._native.seamline import SeamlineError as SeamlineError, Shape as Shape, Spent as Spent, Status as Status

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, Self, TypeAlias, TypeVar
 
 from ._native import seamline as native
-from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Need, PendingTransaction
+from ._native.seamline import Entry, Fetched, Forecast, Holding, ItemReport, Need, PendingTransaction, Shortage
 from ._native.seamline import Refused, Salvage, Shape, Spent, Status
 from ._queries import Index, LiveQuery
 from ._transaction import Closure, Settlement, Transaction, View, as_bytes, settling
@@ -237,6 +237,14 @@ class Device:
     def holdings(self) -> list[Holding]:
         """What it can sell right now with no network."""
         return self._raw.holdings()
+
+    def shortages(self) -> list[Shortage]:
+        """What not to offer now: the items and seats that customers were refused, until some may be had again."""
+        return self._raw.shortages()
+
+    def until_worth_offering(self, shortage: Shortage) -> None:
+        """Waits until an item, or one seat of it, is not among the `shortages`."""
+        wait_for(self._raw.until_worth_offering(shortage))
 
     def hand_back(self, scope: str, item: str) -> Commit[None]:
         """Puts its unsold units of an item back on sale."""

@@ -76,8 +76,7 @@ fn ask(draft: &mut Draft<'_>, scope: Scope, sequence: u64) {
     for ((item, want, extra), id) in wants.into_iter().zip(sequence * 8..) {
         draft.claim(
             claimant,
-            &Claim { id: ClaimId(id), scope, item: item.into(), want, extra, for_later: false },
-            0,
+            &Claim { extra, ..Claim::new(ClaimId(id), scope, item, want) },
         );
     }
     let changes = [StockChange::Withdraw(Want::Count(1)), StockChange::Add(Supply::Count(1))];

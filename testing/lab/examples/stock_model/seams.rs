@@ -6,7 +6,7 @@ use std::mem;
 use seamline_core::protocol::RequestId;
 use seamline_core::rights::*;
 use seamline_core::{DeviceId, Dot, Edit, Group, HolderId, LifeId, Op, Row, Scope, codec};
-use seamline_escrow::{Book, Claimant, Draft, Outcome, Rows};
+use seamline_escrow::{Book, Claimant, Outcome, Rows};
 use seamline_lab::world::{DeviceIndex, Line, ROOT, World};
 
 use crate::{Agenda, Event, Input};
@@ -56,7 +56,6 @@ struct Leader {
 struct Asked {
     till: DeviceIndex,
     claim: Claim,
-    sequence: u64,
     until_ms: u64,
 }
 
@@ -211,7 +210,7 @@ impl Leader {
         cut: &Cut<'_>,
         claimant: impl Fn(DeviceIndex) -> Claimant,
     ) -> (Option<Group>, Vec<(Asked, Refusal)>) {
-        let (sequence, until_ms) = (self.book.sequence(), now_ms + RECALL_WAIT_MS);
+        let until_ms = now_ms + RECALL_WAIT_MS;
         let (mut draft, mut queue, mut refused) = (self.book.draft(cut), Vec::new(), Vec::new());
         mem::take(&mut self.returns).iter().for_each(|key| draft.take_returns(key));
         self.recalls.retain(|item, (ends_ms, waiting)| {
@@ -224,15 +223,10 @@ impl Leader {
             queue.append(waiting);
             draft.item(item).is_some_and(|item| item.recalling)
         });
-        queue.extend(self.claims.drain(..).map(|(till, claim)| Asked { till, claim, sequence, until_ms }));
+        queue.extend(self.claims.drain(..).map(|(till, claim)| Asked { till, claim, until_ms }));
         for asked in queue {
-            // Every customer wants one unit.
-            let awaited = self.recalls.get(&asked.claim.item).map_or(0, |(_, waiting)| waiting.len() as u64);
-            match draft.claim(claimant(asked.till), &asked.claim, awaited) {
+            match draft.claim(claimant(asked.till), &asked.claim) {
                 Outcome::Granted => {}
-                Outcome::Waiting if was_sold_out(&mut draft, &asked) => {
-                    refused.push((asked, Refusal::SoldOut))
-                }
                 Outcome::Waiting if now_ms < asked.until_ms => {
                     self.recalls
                         .entry(asked.claim.item.clone())
@@ -240,7 +234,7 @@ impl Leader {
                         .1
                         .push(asked);
                 }
-                Outcome::Waiting => refused.push((asked, Refusal::HeldByOthers)),
+                Outcome::Waiting => refused.push((asked, Refusal::NoneNow)),
                 Outcome::Refused(refusal) => refused.push((asked, refusal)),
             }
         }
@@ -249,9 +243,4 @@ impl Leader {
         }
         (draft.finish(), refused)
     }
-}
-
-fn was_sold_out(draft: &mut Draft<'_>, asked: &Asked) -> bool {
-    let last_units = draft.item(&asked.claim.item).and_then(|item| item.last_units.as_ref());
-    last_units.is_some_and(|units| units.are_sold_through(asked.sequence))
 }

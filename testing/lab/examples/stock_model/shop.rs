@@ -193,7 +193,10 @@ impl<'a> Shop<'a> {
         let needs: Vec<_> = request.items.iter().map(|&item| self.need(item, seams)).collect();
         needs.iter().for_each(|need| counter.till.demand.asked(now, &need.item_id(), 1));
         let deadline = if is_online { Ok(now + WAIT) } else { Err(Refusal::Offline) };
-        let basket = counter.till.open_basket(now, &needs, false, deadline).expect("a till is not that busy");
+        let basket = counter
+            .till
+            .open_basket(now, &needs, crate::rights::Purpose::Customer, deadline)
+            .expect("a till is not that busy");
         counter.baskets.insert(basket, request);
     }
 

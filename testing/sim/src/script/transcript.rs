@@ -186,6 +186,11 @@ pub(super) fn describe_to_device(message: &ToDevice) -> String {
         ToDevice::Refused(refusals) => {
             format!("refuse {}", join(refusals.iter().map(|(_, refusal)| refusal.to_string()), ", "))
         }
+        ToDevice::OfferAgain(shortages) => {
+            let names =
+                shortages.iter().map(|short| short.seat.clone().unwrap_or_else(|| short.item.clone()));
+            format!("offer-again {}", join(names, ", "))
+        }
         ToDevice::Goodbye(reason) => format!("goodbye {reason}"),
         other => kind_of(other),
     }

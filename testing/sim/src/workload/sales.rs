@@ -84,7 +84,7 @@ impl App<'_> {
             }
             (_, Some(Err(refused))) => self.coverage.note(match refused.reason {
                 Refusal::SoldOut | Refusal::SeatTaken => "sale: refused as sold",
-                Refusal::HeldByOthers => "sale: refused as held by others",
+                Refusal::NoneNow => "sale: refused as none now",
                 _ => "sale: refused for want of a seam",
             }),
             _ => {}

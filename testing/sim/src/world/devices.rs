@@ -259,6 +259,7 @@ impl World {
             }
             Output::Event(Event::Received(dot)) => self.oracle.on_receipt(dot),
             Output::Event(Event::Server(server)) => tracing::info!(?server, "syncing through"),
+            Output::Event(Event::OfferAgain(_)) => self.coverage.note("sale: told to offer again"),
             Output::Signal(_) => {}
         }
     }

@@ -29,8 +29,11 @@ pub(super) struct Open {
     pub claim: Claim,
     /// The basket that waits for it, and which of that basket's needs.
     pub owner: Option<(BasketId, usize)>,
+    /// When that basket stops waiting.
+    deadline: Option<Moment>,
     resend_at: Moment,
     resends: u32,
+    is_skipped: bool,
 }
 
 impl Claims {
@@ -52,7 +55,7 @@ impl Claims {
     }
 
     /// Takes a claim that has [`Self::next_id`].
-    pub fn add(&mut self, claim: Claim, owner: Option<(BasketId, usize)>) {
+    pub fn add(&mut self, claim: Claim, owner: Option<(BasketId, usize)>, deadline: Option<Moment>) {
         assert_eq!(claim.id, self.next, "claim ids are used once each, in order");
         self.next.0 += 1;
         self.scopes.insert(claim.scope);
@@ -60,7 +63,25 @@ impl Claims {
             self.unsent.retain(|id| self.open.contains_key(id));
         }
         self.unsent.push_back(claim.id);
-        self.open.insert(claim.id, Open { claim, owner, resend_at: Moment::default(), resends: 0 });
+        let open =
+            Open { claim, owner, deadline, resend_at: Moment::default(), resends: 0, is_skipped: false };
+        self.open.insert(open.claim.id, open);
+    }
+
+    pub fn note_skipped(&mut self, id: ClaimId) {
+        if let Some(open) = self.open.get_mut(&id) {
+            open.is_skipped = true;
+        }
+    }
+
+    /// Makes a claim due at once, if the server skipped its last copy.
+    pub fn resume_skipped(&mut self, id: ClaimId) {
+        if let Some(open) = self.open.get_mut(&id).filter(|open| open.is_skipped)
+            && self.sent.remove(&(open.resend_at, id))
+        {
+            open.resend_at = Moment::default();
+            self.sent.insert((open.resend_at, id));
+        }
     }
 
     /// Stops asking. A grant may still come, and is then kept or handed back like any other.
@@ -84,7 +105,9 @@ impl Claims {
             open.resend_at = now + RESEND_INTERVAL * (1 << doublings);
             open.resends += 1;
             self.sent.insert((open.resend_at, id));
-            due.push(open.claim.clone());
+            open.is_skipped = false;
+            let time_left = open.deadline.map_or(Claim::TIME_MAX, |deadline| deadline - now);
+            due.push(Claim { time_left, ..open.claim.clone() });
         }
         due
     }

@@ -5,14 +5,16 @@ mod claims;
 mod demand;
 mod holdings;
 mod need;
+mod shortages;
 mod till;
 
 pub(crate) use demand::{Demand, Level};
 pub use demand::{Expect, Forecast};
 pub use holdings::Holding;
 pub use need::{Need, Refused, Spends};
+pub(crate) use shortages::Shortages;
 pub use till::BasketId;
-pub(crate) use till::Till;
+pub(crate) use till::{Purpose, Till};
 
 /// An item's scope and name.
 pub(crate) type ItemId = (seamline_core::Scope, String);

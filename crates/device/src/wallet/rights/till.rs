@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use seamline_core::limits::CLAIMS_MAX;
-use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Spend, Want};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, Spend, Want};
 use seamline_core::{Moment, Scope, Units};
 
 use super::claims::{Claims, Open};
 use super::holdings::{Holdings, item_of};
+use super::shortages::Shortages;
 use super::{Demand, ItemId, Need, Refused, Spends};
 use crate::Error;
 
@@ -24,10 +25,22 @@ const PREFETCH_CLAIMS_MAX: usize = CLAIMS_MAX / 4;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BasketId(u64);
 
+/// Who is waiting for a basket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A customer, at the till.
+    Customer,
+    /// A sale that was left pending.
+    Pending,
+    /// Nobody: the units are to be held, and sold later.
+    Hold,
+}
+
 #[derive(Debug)]
 pub(crate) struct Till {
     pub holdings: Holdings,
     pub demand: Demand,
+    pub shortages: Shortages,
     /// Rights that may have units to hand back, by key.
     pub to_review: BTreeSet<String>,
     /// Items that may have run low.
@@ -49,8 +62,9 @@ pub(crate) struct Till {
 struct Basket {
     lines: Vec<Line>,
     deadline: Moment,
-    /// Whether the units are to be held, and no customer is waiting.
-    for_later: bool,
+    purpose: Purpose,
+    /// The number that its first claim has, which names it to the servers.
+    first_claim: ClaimId,
     refused: Option<Refused>,
 }
 
@@ -67,6 +81,7 @@ impl Till {
         Self {
             holdings: Holdings::default(),
             demand: Demand::default(),
+            shortages: Shortages::default(),
             to_review: BTreeSet::new(),
             to_restock: BTreeSet::new(),
             claims: Claims::new(first_claim),
@@ -85,7 +100,7 @@ impl Till {
         &mut self,
         now: Moment,
         needs: &[Need],
-        for_later: bool,
+        purpose: Purpose,
         deadline: Result<Moment, Refusal>,
     ) -> Result<BasketId, Error> {
         if self.baskets.len() >= BASKETS_MAX {
@@ -93,10 +108,11 @@ impl Till {
         }
         self.baskets_made += 1;
         let id = BasketId(self.baskets_made);
-        let lines = self.reserve_lines(needs, for_later);
+        let lines = self.reserve_lines(needs, purpose == Purpose::Hold);
         let short: Vec<_> = (0..lines.len()).filter(|index| lines[*index].missing.is_some()).collect();
-        self.baskets
-            .insert(id, Basket { lines, deadline: deadline.unwrap_or(now), for_later, refused: None });
+        let first_claim = self.claims.next_id();
+        let basket = Basket { lines, deadline: deadline.unwrap_or(now), purpose, first_claim, refused: None };
+        self.baskets.insert(id, basket);
         match (short.first(), deadline) {
             (None, _) => self.decided.push(id),
             (Some(&need), Err(reason)) => self.refuse(id, Refused { need, reason }),
@@ -138,6 +154,9 @@ impl Till {
             if let Some(right) = self.holdings.set(&key, right) {
                 let (item, claim, granted) = (item_of(&right.grant), right.grant.claim, right.units.len());
                 self.demand.granted(now, &item, right.seats.is_empty());
+                if right.for_later && !right.recalled {
+                    self.shortages.note_held(&item, right.seats.iter().map(|(label, _)| label.clone()));
+                }
                 if let Some(open) = self.end_claim(claim) {
                     self.note_grant(now, &item, &open.claim, granted);
                     answered.extend(open.owner);
@@ -161,10 +180,23 @@ impl Till {
 
     pub fn claim_refused(&mut self, now: Moment, claim: ClaimId, reason: Refusal) {
         let Some(Open { claim, owner, .. }) = self.end_claim(claim) else { return };
-        self.demand.was_short(now, &(claim.scope, claim.item));
         if let Some((id, need)) = owner {
+            if claim.is_live() && reason.is_shortage() {
+                self.shortages.note(&claim, id);
+            }
             self.refuse(id, Refused { need, reason });
         }
+        self.demand.was_short(now, &(claim.scope, claim.item));
+    }
+
+    /// The server has left a claim aside, until another line of its basket is met.
+    pub fn claim_skipped(&mut self, claim: ClaimId) {
+        self.claims.note_skipped(claim);
+    }
+
+    /// What has become worth offering again since the last call.
+    pub fn take_offers(&mut self) -> Vec<Shortage> {
+        self.shortages.take_ended(|basket| self.baskets.contains_key(&basket))
     }
 
     /// Refuses the baskets that have waited long enough, which offline is all of them.
@@ -187,7 +219,7 @@ impl Till {
         {
             self.has_stock_news = true;
             if !self.demand.is_resting(now, &item) && self.extra(now, &item) > 0 {
-                self.claim(now, item, Want::Count(0), true, None);
+                self.claim(now, item, Want::Count(0), None);
             }
         }
     }
@@ -219,6 +251,7 @@ impl Till {
 
     pub fn connection_lost(&mut self) {
         self.claims.connection_lost();
+        self.shortages.end_all();
     }
 
     /// The baskets decided since the last call.
@@ -262,9 +295,13 @@ impl Till {
         };
         let line = &mut basket.lines[index];
         let Some(want) = line.missing.take() else { return };
-        line.missing = self.holdings.reserve(&line.item, want, basket.for_later, &mut line.taken);
+        line.missing =
+            self.holdings.reserve(&line.item, want, basket.purpose == Purpose::Hold, &mut line.taken);
         if line.missing.is_none() {
             let (item, claim) = (line.item.clone(), line.claim.take());
+            for other in basket.lines.iter().filter_map(|line| line.claim) {
+                self.claims.resume_skipped(other);
+            }
             if basket.first_short().is_none() {
                 self.waiting.remove(&(basket.deadline, id));
                 self.decided.push(id);
@@ -281,25 +318,25 @@ impl Till {
         let line = &mut basket.lines[index];
         let Some(want) = line.missing.clone() else { return };
         line.claim = Some(self.claims.next_id());
-        let (item, for_later) = (line.item.clone(), basket.for_later);
+        let item = line.item.clone();
         self.short.entry(item.clone()).or_default().insert((id, index));
-        self.claim(now, item, want, for_later, Some((id, index)));
+        self.claim(now, item, want, Some((id, index)));
     }
 
-    fn claim(
-        &mut self,
-        now: Moment,
-        item: ItemId,
-        want: Want,
-        for_later: bool,
-        owner: Option<(BasketId, usize)>,
-    ) {
+    fn claim(&mut self, now: Moment, item: ItemId, want: Want, owner: Option<(BasketId, usize)>) {
         let id = self.claims.next_id();
         let extra = if matches!(want, Want::Count(_)) { self.extra(now, &item) } else { 0 };
         if extra > 0 {
             self.restocking.insert(item.clone(), id);
         }
-        self.claims.add(Claim { id, scope: item.0, item: item.1, want, extra, for_later }, owner);
+        let mut claim = Claim { extra, for_later: true, ..Claim::new(id, item.0, item.1, want) };
+        let basket = owner.map(|(basket, _)| &self.baskets[&basket]);
+        if let Some(basket) = basket {
+            claim.for_later = basket.purpose == Purpose::Hold;
+            claim.is_pending = basket.purpose == Purpose::Pending;
+            claim.basket = basket.first_claim;
+        }
+        self.claims.add(claim, owner, basket.map(|basket| basket.deadline));
     }
 
     fn extra(&self, now: Moment, item: &ItemId) -> u64 {

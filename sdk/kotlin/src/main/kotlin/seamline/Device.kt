@@ -163,6 +163,12 @@ class Device private constructor(internal val raw: RawDevice) {
     /** What it can sell right now with no network. */
     suspend fun holdings(): List<Holding> = offload { raw.holdings() }
 
+    /** What not to offer now: the items and seats that customers were refused, until some may be had again. */
+    suspend fun shortages(): List<Shortage> = offload { raw.shortages() }
+
+    /** Waits until an item, or one seat of it, is not among the [shortages]. */
+    suspend fun untilWorthOffering(shortage: Shortage): Unit = offload { raw.untilWorthOffering(shortage) }
+
     /** Puts its unsold units of an item back on sale. */
     suspend fun handBack(scope: Scope, item: String): Commit<Unit> = offload { Commit(raw.handBack(scope, item), Unit) }
 

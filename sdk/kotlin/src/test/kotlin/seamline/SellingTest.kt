@@ -6,6 +6,15 @@ import main as exampleTill
 
 class SellingTest : ClusterTest() {
     @Test
+    fun `what was refused is offered again once there is more`() = withDevices { device, operator ->
+        operator.createItem("north", name, stock = 1)
+        assertIs<Outcome.Refused>(device.spend(listOf(Need("north", name, count = 2))) {})
+        operator.addStock("north", name, stock = 5)
+        device.untilWorthOffering(Shortage("north", name))
+        assertEquals(emptyList(), device.shortages())
+    }
+
+    @Test
     fun `offline it sells what it holds and defers the rest`() = withDevices { _, operator ->
         operator.createItem("north", name, stock = 1000)
         val directory = enrolled { device ->

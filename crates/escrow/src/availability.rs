@@ -1,0 +1,156 @@
+//! What can be had of an item, and how soon. The leader and every claim router judge by this one rule.
+//!
+//! The rule looks ever further for the units: among those that are free, those that a recall could free, and those
+//! that are not known to be sold. Only if even the last would not do does it say "sold out". So that answer needs
+//! every unit to be on a closed loan, and nobody waits to learn how the open ones end: until then there is "none now".
+
+use seamline_core::limits::SEATS_MAX;
+use seamline_core::rights::{Claim, Item, Lent, Refusal, Want};
+use seamline_core::{Units, fail_point};
+use serde::{Deserialize, Serialize};
+
+use super::dealing::Outlook;
+use super::seating::Seating;
+use super::stock::{is_item_name, is_label};
+
+/// All that an answer depends on. For counted stock it is four numbers, whatever the item's row has grown to.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Availability {
+    free: Lent,
+    /// On devices that may keep them and in sites' slices, and not yet asked for.
+    idle: Lent,
+    /// Asked for by a recall that is under way.
+    recalled: Lent,
+    /// Neither free nor known to be sold. This includes the two above.
+    out: Lent,
+    /// The size of the item's seat map, or zero for counted stock.
+    pub seats: u64,
+}
+
+/// What can be done for a claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// Free units meet it.
+    Available,
+    /// It could be met if idle rights were recalled, or slices gathered, and came back unsold.
+    Recallable,
+    /// It could be met if what has been recalled already came back unsold.
+    Recalled,
+    /// It cannot be met.
+    Refuse(Refusal),
+}
+
+/// Refuses a claim that no item could meet, which bounds the size of those that are queued.
+pub fn check_claim(claim: &Claim) -> Result<(), Refusal> {
+    match &claim.want {
+        _ if !is_item_name(&claim.item) => Err(Refusal::UnknownItem),
+        Want::Seats(labels) if labels.len() > SEATS_MAX || !labels.iter().all(|label| is_label(label)) => {
+            Err(Refusal::UnknownSeat)
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Availability {
+    pub fn of(item: &Item) -> Self {
+        let outlook = Outlook::of(item);
+        let seats_of = |units: &Units| if item.seated { units.clone() } else { Units::default() };
+        let out = Lent {
+            count: outlook.held() + item.frozen.len(),
+            seats: &item.open.seats | &seats_of(&item.frozen),
+        };
+        let mut availability = Self {
+            free: Lent { count: item.free.len(), seats: seats_of(&item.free) },
+            out,
+            seats: if item.seated { item.next_unit } else { 0 },
+            ..Self::default()
+        };
+        // Nobody waits for a slice's units: a claim that it cannot meet goes on to the item's own seam.
+        if item.slice.is_none() {
+            availability.idle =
+                Lent { count: outlook.lent.idle + outlook.dealt, seats: item.idle.seats.clone() };
+            if item.recalling {
+                let count = outlook.lent.recalled + outlook.gathering;
+                availability.recalled = Lent { count, seats: item.recalled.seats.clone() };
+            }
+        }
+        availability
+    }
+
+    /// How many units are free.
+    pub fn free(&self) -> u64 {
+        self.free.count
+    }
+
+    /// The most units that are free or could come back by a recall.
+    pub fn within_reach(&self) -> u64 {
+        self.free.count.saturating_add(self.idle.count).saturating_add(self.recalled.count)
+    }
+
+    /// Judges a want. `seating` is needed unless that is a mere count.
+    pub fn judge(&self, want: &Want, seating: Option<&Seating>) -> Verdict {
+        Wanted::resolve(want, seating).map_or_else(Verdict::Refuse, |wanted| self.judge_wanted(&wanted))
+    }
+
+    pub(super) fn judge_wanted(&self, wanted: &Wanted<'_>) -> Verdict {
+        if wanted.is_met_by(&[&self.free]) {
+            Verdict::Available
+        } else if wanted.is_met_by(&[&self.free, &self.idle]) {
+            Verdict::Recallable
+        } else if wanted.is_met_by(&[&self.free, &self.idle, &self.recalled]) {
+            Verdict::Recalled
+        } else if wanted.is_met_by(&[&self.free, &self.out]) && !fail_point!("held-told-as-sold-out") {
+            Verdict::Refuse(Refusal::NoneNow)
+        } else if matches!(wanted, Wanted::These(_)) {
+            Verdict::Refuse(Refusal::SeatTaken)
+        } else {
+            Verdict::Refuse(Refusal::SoldOut)
+        }
+    }
+}
+
+/// A [`Want`] in terms of units.
+pub(super) enum Wanted<'a> {
+    Any(u64),
+    These(Units),
+    Together(u64, &'a Seating),
+}
+
+impl<'a> Wanted<'a> {
+    pub(super) fn resolve(want: &Want, seating: Option<&'a Seating>) -> Result<Self, Refusal> {
+        let seating = || seating.ok_or(Refusal::UnknownSeat);
+        match want {
+            _ if want.count() == 0 => Ok(Self::Any(0)),
+            Want::Count(count) => Ok(Self::Any(*count)),
+            Want::Together(count) => Ok(Self::Together(*count, seating()?)),
+            Want::Seats(labels) => match seating()?.units(labels) {
+                None => Err(Refusal::UnknownSeat),
+                // One seat, named twice.
+                Some(units) if units.len() < want.count() => Err(Refusal::SeatTaken),
+                Some(units) => Ok(Self::These(units)),
+            },
+        }
+    }
+
+    /// Whether these pools together have enough. A claim that only stocks up is met by any one unit.
+    fn is_met_by(&self, pools: &[&Lent]) -> bool {
+        match self {
+            Self::Any(count) => {
+                pools.iter().map(|pool| pool.count).fold(0, u64::saturating_add) >= (*count).max(1)
+            }
+            Self::These(units) => units.iter().all(|unit| pools.iter().any(|pool| pool.seats.contains(unit))),
+            Self::Together(..) => {
+                self.among(&pools.iter().fold(Units::default(), |all, pool| &all | &pool.seats)).is_some()
+            }
+        }
+    }
+
+    /// Units that would do, if there are any among these.
+    pub(super) fn among(&self, units: &Units) -> Option<Units> {
+        match self {
+            Self::Any(count) => (units.len() >= *count).then(|| units.lowest(*count)),
+            Self::These(these) => these.iter().all(|unit| units.contains(unit)).then(|| these.clone()),
+            Self::Together(count, seating) => seating.together(*count, units),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! What a server does with one basket's claims: it judges them together before it forwards any.
+//!
+//! A unit that is granted for a basket which is then refused is kept from other customers until it is handed back, and
+//! the last units of a best-seller can go round such baskets for ever. So if the availability caches refuse one line,
+//! no line is forwarded. If one is only in doubt, it goes first and alone, and the device sends the rest once it is met.
+
+use std::collections::BTreeMap;
+
+use seamline_core::Scope;
+use seamline_core::rights::{Claim, Item, Loan, Refusal, SeatMap, Slice, Want};
+use seamline_escrow::{Availability, Booked, Claimant, Rows, Seatings, Verdict, decided_value};
+
+/// Where one line of a basket would go, if it were alone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Route {
+    /// To the seam of the device's home, which has a slice of the item.
+    Slice,
+    /// To the item's own seam.
+    Owner,
+    /// The same, but it may well be refused there.
+    Doubtful,
+    /// Nowhere: an earlier copy has been granted, and its right is on its way.
+    Granted,
+    Refuse(Refusal),
+}
+
+/// A line of a basket.
+pub(super) struct Line {
+    pub claim: Claim,
+    pub route: Route,
+    /// Whether an earlier copy of it is with a seam.
+    pub is_under_way: bool,
+}
+
+/// What is done with a whole basket.
+#[derive(Default)]
+pub(super) struct Plan {
+    pub refused: Option<(Claim, Refusal)>,
+    pub forwarded: Vec<(Claim, Route)>,
+    pub skipped: Vec<Claim>,
+}
+
+impl Plan {
+    pub fn of(lines: Vec<Line>) -> Self {
+        let is_doomed = lines.iter().any(|line| matches!(line.route, Route::Refuse(_)));
+        let is_in_doubt = lines.iter().any(|line| line.route == Route::Doubtful);
+        let mut plan = Self::default();
+        for Line { claim, route, is_under_way } in lines {
+            match route {
+                Route::Granted => {}
+                Route::Refuse(refusal) if plan.refused.is_none() => plan.refused = Some((claim, refusal)),
+                _ if is_under_way => plan.forwarded.push((claim, route)),
+                _ if is_doomed || (is_in_doubt && route != Route::Doubtful) => plan.skipped.push(claim),
+                _ => plan.forwarded.push((claim, route)),
+            }
+        }
+        plan
+    }
+}
+
+/// A claim as it is put to the seam of its device's home.
+pub(super) fn on_slice(claim: &Claim, home: Scope) -> Claim {
+    Claim { scope: home, item: Slice::name(claim.scope, &claim.item), ..claim.clone() }
+}
+
+/// Whether a cut shows a claim to have been granted.
+pub(super) fn has_loan(cut: &dyn Rows, claimant: Claimant, claim: &Claim) -> bool {
+    !cut.row(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_empty()
+}
+
+/// The items of one scope that claims have lately asked about, decoded from this server's cut.
+///
+/// A cut is behind the leader, so it never refuses a claim. It only says where to send one, and which to send first.
+#[derive(Default)]
+pub(super) struct CutItems {
+    /// Only the seam writes items, so they hold until its mark moves.
+    mark: u64,
+    items: BTreeMap<String, Option<Item>>,
+    seatings: Seatings,
+}
+
+impl CutItems {
+    /// Past this many, they are all read again.
+    const ITEMS_MAX: usize = 1024;
+
+    /// Whether the device's home has a slice that it may lend from.
+    pub fn has_slice(&mut self, cut: &dyn Rows, mark: u64, claim: &Claim, home: Scope) -> bool {
+        matches!(claim.want, Want::Count(_))
+            && self.read(cut, mark, &claim.item).is_some_and(|item| item.deal.lets_lend(home))
+    }
+
+    /// Whether free units meet a claim.
+    pub fn has_enough(&mut self, cut: &dyn Rows, mark: u64, claim: &Claim) -> bool {
+        self.read(cut, mark, &claim.item);
+        let Some(item) = &self.items[&claim.item] else { return false };
+        if let Want::Count(count) = claim.want {
+            return item.free.len() >= count;
+        }
+        let read_map = |key: &str| SeatMap::decode(decided_value(&cut.row(key))?);
+        let seating = self.seatings.get(&claim.item, item, read_map);
+        Availability::of(item).judge(&claim.want, seating.as_deref()) == Verdict::Available
+    }
+
+    fn read(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<&Item> {
+        if self.mark != mark || self.items.len() >= Self::ITEMS_MAX {
+            self.mark = mark;
+            self.items.clear();
+        }
+        let decode = || decided_value(&cut.row(&Item::key(name))).and_then(Item::decode);
+        self.items.entry(name.to_owned()).or_insert_with(decode).as_ref()
+    }
+}

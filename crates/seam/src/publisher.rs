@@ -1,0 +1,157 @@
+//! The leader's side of the availability caches: which routers watch which items, and what each is told.
+//!
+//! A router is subscribed to an item when the leader refuses it a claim, or when it asks. From then on it is sent the
+//! item's availability after every decision that changes it. An item that does not change costs nothing.
+//!
+//! When only a few units come free, every router with a crowd would send a claim, and most of those customers would
+//! cross the backbone to hear "no". So the leader gives *credit* for them to no more far routers than there are units
+//! to spare, and the others leave the units alone for one turn. Nothing here bears on safety: only a decision grants.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_core::{Moment, ServerId};
+use seamline_escrow::{Availability, Seating};
+
+use super::message::{Docket, Update};
+
+/// How often a router with subscriptions hears from the leader at least, so that it notices a lost update.
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A subscription this old ends with its item's next change. A router that still cares subscribes again.
+const SUBSCRIPTION_TIME: Duration = Duration::from_secs(10);
+/// Bounds the items that are watched, here and so in every router's cache.
+const ITEMS_MAX: usize = 1 << 17;
+
+#[derive(Default)]
+pub(super) struct Publisher {
+    /// The servers in the leader's region. A claim from one of them is refused quickly, so they always have credit.
+    near: BTreeSet<ServerId>,
+    items: BTreeMap<String, Topic>,
+    /// The items that some router must be sent, whether or not they change.
+    owed: BTreeSet<String>,
+    streams: BTreeMap<ServerId, Stream>,
+}
+
+#[derive(Default)]
+struct Topic {
+    subscribers: BTreeMap<ServerId, Subscriber>,
+    published: Availability,
+}
+
+#[derive(Default)]
+struct Subscriber {
+    since: Moment,
+    /// The size of the seat map that it has.
+    seats: u64,
+    is_owed: bool,
+}
+
+/// All that goes to one router.
+#[derive(Default)]
+struct Stream {
+    version: u64,
+    updates: Vec<Update>,
+    /// When it last heard from this leader, if it was ever sent an update.
+    sent_at: Option<Moment>,
+    decided_through: Option<Docket>,
+}
+
+/// An item as a decision leaves it.
+#[derive(Default)]
+pub(super) struct News {
+    pub availability: Availability,
+    pub seating: Option<Arc<Seating>>,
+    pub is_recall_recent: bool,
+}
+
+impl Publisher {
+    pub fn new(near: BTreeSet<ServerId>) -> Self {
+        Self { near, ..Self::default() }
+    }
+
+    pub fn is_watched(&self, item: &str) -> bool {
+        self.items.contains_key(item)
+    }
+
+    /// Starts or renews a subscription. `seats` is given if the router has said how much of the seat map it has.
+    pub fn subscribe(&mut self, now: Moment, router: ServerId, item: &str, seats: Option<u64>) {
+        if self.items.len() >= ITEMS_MAX && !self.is_watched(item) {
+            self.forget_all();
+        }
+        let subscriber =
+            self.items.entry(item.to_owned()).or_default().subscribers.entry(router).or_default();
+        *subscriber = Subscriber { since: now, seats: seats.unwrap_or(subscriber.seats), is_owed: true };
+        self.owed.insert(item.to_owned());
+    }
+
+    /// Notes that a customer's claim has been looked at, so that its router need no longer allow for it.
+    pub fn note_decided(&mut self, router: ServerId, docket: Docket) {
+        self.streams.entry(router).or_default().decided_through = Some(docket);
+    }
+
+    /// The items that must be published with the decision being drafted, even if it leaves them alone.
+    pub fn take_owed(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.owed)
+    }
+
+    /// Tells an item's subscribers how it stands, unless they know.
+    pub fn publish(&mut self, now: Moment, item: &str, news: News) {
+        let Some(topic) = self.items.get_mut(item) else { return };
+        let News { availability, seating, is_recall_recent } = news;
+        let has_changed = topic.published != availability;
+        let near_routers = topic.subscribers.keys().filter(|router| self.near.contains(router)).count();
+        let mut credits = availability.free().saturating_sub(near_routers as u64);
+        topic.subscribers.retain(|&router, subscriber| {
+            let is_near = self.near.contains(&router);
+            let has_credit = is_near || credits > 0;
+            credits = credits.saturating_sub(u64::from(!is_near));
+            if !std::mem::take(&mut subscriber.is_owed) && !has_changed {
+                return true;
+            }
+            let unsent_seating = seating.as_ref().filter(|seating| seating.size() != subscriber.seats);
+            subscriber.seats = unsent_seating.map_or(subscriber.seats, |seating| seating.size());
+            let is_last = now - subscriber.since >= SUBSCRIPTION_TIME;
+            let stream = self.streams.entry(router).or_default();
+            stream.updates.push(Update {
+                item: item.to_owned(),
+                availability: availability.clone(),
+                seat_map: unsent_seating.map(|seating| seating.to_map()),
+                has_credit,
+                is_recall_recent,
+                decided_through: stream.decided_through,
+                is_last,
+            });
+            !is_last
+        });
+        topic.published = availability;
+        if topic.subscribers.is_empty() {
+            self.items.remove(item);
+        }
+    }
+
+    /// The routers that must be sent a message now, even if they are due no answers.
+    pub fn due(&self, now: Moment) -> impl Iterator<Item = ServerId> {
+        let is_due = move |stream: &Stream| {
+            !stream.updates.is_empty() || stream.sent_at.is_some_and(|at| now - at >= HEARTBEAT_INTERVAL)
+        };
+        self.streams.iter().filter(move |(_, stream)| is_due(stream)).map(|(&router, _)| router)
+    }
+
+    /// The version and the updates for a message that is going to a router.
+    pub fn take_updates(&mut self, now: Moment, router: ServerId) -> (u64, Vec<Update>) {
+        let stream = self.streams.entry(router).or_default();
+        stream.version += u64::from(!stream.updates.is_empty());
+        stream.sent_at = (stream.version > 0).then_some(now);
+        (stream.version, std::mem::take(&mut stream.updates))
+    }
+
+    /// Ends every subscription. Each router sees a gap in its versions, and subscribes again to what it still needs.
+    fn forget_all(&mut self) {
+        self.items.clear();
+        for stream in self.streams.values_mut() {
+            stream.updates.clear();
+            stream.version += 1;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The requests that wait at a leader for recalled units to come back.
+//!
+//! A customer waits for one round trip to a holder that answers promptly, counted from the recall. So a slow or silent
+//! holder delays only those who asked in that moment, and by no more than a prompt one would. Pending sales, holds and
+//! withdrawals have nobody at the till, and wait for longer. The end of a wait frees nothing.
+//!
+//! Sites are servers, and each replies to a gathering without waiting for any device. So a customer who asks as it
+//! begins sees that round trip out, however far they are: a large order is not refused while the sites have plenty.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_cluster::Tuning;
+use seamline_core::Moment;
+use seamline_escrow::Draft;
+
+use super::queue::Asked;
+
+/// How many requests may wait.
+const WAITING_MAX: usize = 10_000;
+
+#[derive(Default)]
+pub(super) struct RecallWaits {
+    customer_wait: Duration,
+    timeout: Duration,
+    items: BTreeMap<String, RecallWait>,
+    waiting: usize,
+}
+
+struct RecallWait {
+    recalled_at: Moment,
+    /// Oldest first.
+    requests: Vec<Asked>,
+    /// When the first of them may wait no longer.
+    due_at: Option<Moment>,
+}
+
+impl RecallWaits {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { customer_wait: tuning.recall_wait, timeout: tuning.recall_timeout, ..Self::default() }
+    }
+
+    pub fn is_anyone_waiting(&self) -> bool {
+        self.waiting > 0
+    }
+
+    pub fn due_at(&self) -> Option<Moment> {
+        self.items.values().map(|wait| wait.due_at(self.timeout)).min()
+    }
+
+    /// Whether a customer may still wait for an item's last recall.
+    pub fn is_recent(&self, now: Moment, item: &str) -> bool {
+        self.items.get(item).is_some_and(|wait| now - wait.recalled_at < self.customer_wait)
+    }
+
+    /// Notes that something of an item has just been recalled.
+    pub fn note_recall(&mut self, now: Moment, item: &str) {
+        self.wait_for(now, item).recalled_at = now;
+    }
+
+    /// Notes that a recall is under way. If it is an earlier leader's, its end is now this one's business.
+    pub fn adopt_recall(&mut self, now: Moment, item: &str) {
+        self.wait_for(now, item);
+    }
+
+    /// Until when a customer may wait. `is_for_sites` says that what the sites have yet to give back could be enough.
+    pub fn customer_waits_until(&self, item: &str, taken_up_at: Moment, is_for_sites: bool) -> Moment {
+        let recalled_at = self.items.get(item).map_or(taken_up_at, |wait| wait.recalled_at.min(taken_up_at));
+        let until = recalled_at + self.customer_wait;
+        if is_for_sites && taken_up_at <= until { self.work_waits_until(taken_up_at) } else { until }
+    }
+
+    /// Until when a request with nobody at the till may wait.
+    pub fn work_waits_until(&self, taken_up_at: Moment) -> Moment {
+        taken_up_at + self.timeout
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.waiting < WAITING_MAX
+    }
+
+    /// Keeps a request until its item changes, or its time is up.
+    pub fn push(&mut self, now: Moment, item: &str, asked: Asked, until: Moment) {
+        let until = until.min(asked.deadline);
+        let wait = self.wait_for(now, item);
+        wait.due_at = Some(wait.due_at.map_or(until, |at| at.min(until)));
+        wait.requests.push(asked);
+        self.waiting += 1;
+    }
+
+    /// Ends the recalls that have timed out, and returns the requests to try again.
+    pub fn take_due(&mut self, now: Moment, draft: &mut Draft<'_>) -> Vec<Asked> {
+        let mut due = Vec::new();
+        self.items.retain(|item, wait| {
+            if now < wait.due_at(self.timeout) && !draft.changes_item(item) {
+                return true;
+            }
+            due.append(&mut wait.requests);
+            wait.due_at = None;
+            if now - wait.recalled_at >= self.timeout {
+                draft.end_recall(item);
+            }
+            draft.item(item).is_some_and(|item| item.recalling)
+        });
+        self.waiting -= due.len();
+        due
+    }
+
+    fn wait_for(&mut self, now: Moment, item: &str) -> &mut RecallWait {
+        let begin = || RecallWait { recalled_at: now, requests: Vec::new(), due_at: None };
+        self.items.entry(item.to_owned()).or_insert_with(begin)
+    }
+}
+
+impl RecallWait {
+    fn due_at(&self, timeout: Duration) -> Moment {
+        let ends_at = self.recalled_at + timeout;
+        self.due_at.map_or(ends_at, |at| at.min(ends_at))
+    }
+}

@@ -1,0 +1,141 @@
+//! The availability cache: what the leader last said of the items that are scarce, so that a router can refuse at once.
+//!
+//! The leader [pushes](crate::publisher) every change, in messages that it numbers. An entry is *current* while no
+//! message is missing and the leader is heard from. An entry that is not current never says "sold out", and is used at
+//! all only while a crowd is asking: forwarding them all would swamp a seam that is perhaps only just recovering.
+//! The cache can only refuse. Whatever it gets wrong, no unit is granted that the seam didn't grant.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_core::Moment;
+use seamline_core::rights::{Claim, Refusal, Want};
+use seamline_escrow::{Availability, Seating, Verdict};
+
+use crate::message::{Docket, Update};
+
+pub(super) struct AvailabilityCache {
+    /// How long other routers have the first turn at free units. Customers who come closer together are a crowd.
+    turn: Duration,
+    entries: BTreeMap<String, Entry>,
+}
+
+pub(super) struct Entry {
+    availability: Availability,
+    seating: Option<Seating>,
+    is_recall_recent: bool,
+    decided_through: Option<Docket>,
+    is_current: bool,
+    /// From when this router has credit for the units that are free.
+    credit_at: Moment,
+    /// Until when there is a crowd, unless more customers are refused.
+    crowded_until: Moment,
+}
+
+impl AvailabilityCache {
+    pub fn new(turn: Duration) -> Self {
+        Self { turn, entries: BTreeMap::new() }
+    }
+
+    pub fn get(&self, item: &str) -> Option<&Entry> {
+        self.entries.get(item)
+    }
+
+    pub fn apply(&mut self, now: Moment, update: Update) {
+        let earlier = self.entries.remove(&update.item);
+        let was_free = earlier.as_ref().filter(|entry| entry.availability.free() > 0);
+        let credit_at =
+            if update.has_credit { now } else { was_free.map_or(now + self.turn, |entry| entry.credit_at) };
+        let crowded_until = earlier.as_ref().map(|entry| entry.crowded_until).unwrap_or_default();
+        let seating = update.seat_map.map(Seating::new).or(earlier.and_then(|entry| entry.seating));
+        let entry = Entry {
+            seating: seating.filter(|seating| seating.size() == update.availability.seats),
+            availability: update.availability,
+            is_recall_recent: update.is_recall_recent,
+            decided_through: update.decided_through,
+            is_current: true,
+            credit_at,
+            crowded_until,
+        };
+        self.entries.insert(update.item, entry);
+    }
+
+    pub fn note_refusal(&mut self, now: Moment, item: &str) {
+        if let Some(entry) = self.entries.get_mut(item) {
+            entry.crowded_until = now + self.turn;
+        }
+    }
+
+    /// Notes that an entry may be out of date, and drops it unless it has a crowd or `is_needed`. Says if it is kept.
+    pub fn doubt(&mut self, now: Moment, item: &str, is_needed: bool) -> bool {
+        let Some(entry) = self.entries.get_mut(item) else { return false };
+        entry.is_current = false;
+        let is_kept = is_needed || entry.is_crowded(now);
+        if !is_kept {
+            self.entries.remove(item);
+        }
+        is_kept
+    }
+
+    pub fn items(&self) -> Vec<String> {
+        self.entries.keys().cloned().collect()
+    }
+}
+
+impl Entry {
+    /// Whether it is current, and has the item's seat map if there is one.
+    pub fn is_complete(&self) -> bool {
+        self.is_current && self.seats() == self.availability.seats
+    }
+
+    /// The size of the seat map that it has.
+    pub fn seats(&self) -> u64 {
+        self.seating.as_ref().map_or(0, Seating::size)
+    }
+
+    pub fn free(&self) -> u64 {
+        self.availability.free()
+    }
+
+    pub fn credit_at(&self) -> Moment {
+        self.credit_at
+    }
+
+    /// The last claim from this router that the entry allows for.
+    pub fn decided_through(&self) -> Option<Docket> {
+        self.decided_through
+    }
+
+    /// Whether a customer who asked for this would stand a chance.
+    pub fn is_worth_offering(&self, want: &Want) -> bool {
+        matches!(
+            self.availability.judge(want, self.seating.as_ref()),
+            Verdict::Available | Verdict::Recallable
+        )
+    }
+
+    /// Judges a claim that is behind claims for `ahead` units. None if only the leader can tell.
+    pub fn judge(&self, now: Moment, claim: &Claim, ahead: u64) -> Option<Verdict> {
+        let is_crowded = self.is_crowded(now);
+        if !self.is_current && !is_crowded {
+            return None;
+        }
+        let none_now = Some(Verdict::Refuse(Refusal::NoneNow));
+        let is_spoken_for = ahead.saturating_add(claim.want.count()) > self.availability.within_reach();
+        match self.availability.judge(&claim.want, self.seating.as_ref()) {
+            // A seat that was added just now, perhaps.
+            Verdict::Refuse(Refusal::UnknownSeat) => None,
+            Verdict::Refuse(_) if !self.is_current => none_now,
+            verdict @ Verdict::Refuse(_) => Some(verdict),
+            verdict if !claim.is_live() => Some(verdict),
+            _ if is_spoken_for => none_now,
+            Verdict::Available if is_crowded && now < self.credit_at => none_now,
+            Verdict::Recalled if !self.is_recall_recent => none_now,
+            verdict => Some(verdict),
+        }
+    }
+
+    fn is_crowded(&self, now: Moment) -> bool {
+        now < self.crowded_until
+    }
+}

@@ -1,0 +1,262 @@
+//! The claim router: where requests for one seam are taken, at every server.
+//!
+//! It refuses the claims that its availability [`cache`] shows to be hopeless, and forwards no more than could succeed.
+//! So the seam's traffic grows with the seats, not with the crowd. No claim waits here: it is refused or forwarded as it
+//! comes. The tills that were refused go on a [`waitlist`], and are told when to offer the item again.
+//!
+//! A router can only refuse, so nothing that it gets wrong can oversell.
+
+mod cache;
+mod in_flight;
+mod requests;
+mod waitlist;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seamline_cluster::{SessionId, Tuning};
+use seamline_core::limits::CLAIMS_MAX;
+use seamline_core::rights::{Claim, ClaimId};
+use seamline_core::{DeviceId, HolderId, Moment, ServerId};
+use seamline_escrow::{Claimant, Verdict};
+pub(super) use waitlist::Offer;
+
+use self::cache::{AvailabilityCache, Entry};
+use self::in_flight::InFlight;
+use self::requests::Requests;
+use self::waitlist::Waitlist;
+use super::message::{Answer, Answers, Docket, Request, Update};
+use super::publisher::HEARTBEAT_INTERVAL;
+
+/// How often every request is looked at, to send it again or give it up.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// A leader that has missed so many heartbeats may have been replaced.
+const HEARTBEATS_MISSED_MAX: u32 = 3;
+
+/// One server's router for one seam. `Client` says where an answer is to go.
+pub(super) struct Router<Client> {
+    /// The router's own requests have no client.
+    requests: Requests<Option<Client>>,
+    in_flight: InFlight,
+    cache: AvailabilityCache,
+    /// Of the last updates from this leader.
+    version: u64,
+    /// Whether the cache has taken an update since it was last doubted as a whole.
+    is_subscribed: bool,
+    /// The items for which a [`Request::Watch`] is pending.
+    watching: BTreeSet<String>,
+    waitlist: Waitlist,
+    /// Stock requests that are done, each with the decision that this server's cut must include first.
+    settling: Vec<(u64, Client, Answer)>,
+    swept_at: Moment,
+    replies: Vec<(Client, Option<Answer>)>,
+}
+
+impl<Client> Router<Client> {
+    pub fn new(seed: u64, tuning: &Tuning) -> Self {
+        Self {
+            requests: Requests::new(seed),
+            in_flight: InFlight::default(),
+            cache: AvailabilityCache::new(tuning.offer_interval),
+            version: 0,
+            is_subscribed: false,
+            watching: BTreeSet::new(),
+            waitlist: Waitlist::new(tuning.offer_interval),
+            settling: Vec::new(),
+            swept_at: Moment::default(),
+            replies: Vec::new(),
+        }
+    }
+
+    pub fn open_claims(&self, holder: HolderId) -> usize {
+        self.in_flight.of_holder(holder)
+    }
+
+    /// Whether an earlier copy of a claim is with the seam.
+    pub fn has_claim(&self, holder: HolderId, claim: ClaimId) -> bool {
+        self.in_flight.docket(holder, claim).is_some()
+    }
+
+    /// What the cache says of a claim that is not with the seam yet. None if only the leader can tell.
+    pub fn judge(&self, now: Moment, device: DeviceId, claim: &Claim) -> Option<Verdict> {
+        let entry = self.cache.get(&claim.item)?;
+        entry.judge(now, claim, self.in_flight.units_ahead(&claim.item, device, entry.decided_through()))
+    }
+
+    /// Sends the seam a claim that has passed [`seamline_escrow::check_claim`].
+    pub fn forward(&mut self, now: Moment, client: Client, claimant: Claimant, claim: Claim) {
+        let earlier = self.in_flight.docket(claimant.holder, claim.id);
+        if let Some(known) = earlier.and_then(|docket| self.requests.client_mut(docket)) {
+            // A retry, perhaps on a new connection.
+            *known = Some(client);
+            return;
+        }
+        let request = Request::Claim(claimant, claim.clone());
+        if !self.requests.has_room_for(&request) || self.in_flight.of_device(claimant.device) >= CLAIMS_MAX {
+            return self.replies.push((client, None));
+        }
+        let docket = self.requests.insert(now, Some(client), request);
+        self.in_flight.add(docket, claimant, &claim);
+    }
+
+    /// Notes that a claim was refused for lack of units. If a customer was waiting, its till is told when to offer it again.
+    pub fn note_shortage(&mut self, now: Moment, claim: &Claim, session: SessionId) {
+        if !claim.is_live() {
+            return;
+        }
+        self.cache.note_refusal(now, &claim.item);
+        self.waitlist.add(now, session, &claim.item, &claim.want);
+        if !self.cache.get(&claim.item).is_some_and(Entry::is_complete) {
+            self.watch(now, &claim.item);
+        }
+    }
+
+    /// Takes any request but a claim.
+    pub fn request(&mut self, now: Moment, client: Client, request: Request) {
+        if self.requests.has_room_for(&request) {
+            self.requests.insert(now, Some(client), request);
+        } else {
+            self.replies.push((client, None));
+        }
+    }
+
+    /// A number for a request that will not be followed up.
+    pub fn take_docket(&mut self) -> Docket {
+        self.requests.take_docket()
+    }
+
+    pub fn receive(&mut self, now: Moment, from: ServerId, answers: Answers) {
+        if self.requests.hear(now, from, answers.reign) {
+            self.version = 0;
+            self.doubt_all(now);
+        }
+        for (docket, answer) in answers.answers {
+            match self.release(docket) {
+                Some((Some(client), Request::Stock(..))) => {
+                    self.settling.push((answers.settled, client, answer))
+                }
+                Some((Some(client), _)) => self.replies.push((client, Some(answer))),
+                Some((None, _)) | None => {}
+            }
+        }
+        if self.requests.is_leader(from, answers.reign) && answers.version > self.version {
+            if answers.version > self.version + u64::from(!answers.updates.is_empty()) {
+                self.doubt_all(now);
+            }
+            self.version = answers.version;
+            answers.updates.into_iter().for_each(|update| self.apply(now, update));
+        }
+    }
+
+    /// Notes that a return of an item is in this server's cut. A till may have seen it before the leader's news comes.
+    pub fn see_return(&mut self, now: Moment, item: &str) {
+        self.doubt(now, item);
+    }
+
+    /// Does what the time calls for. `mark` is the seam's last decision in this server's cut, if it hosts the scope.
+    pub fn advance(&mut self, now: Moment, mark: Option<u64>, is_open: impl Fn(SessionId) -> bool) {
+        if now >= self.swept_at + SWEEP_INTERVAL {
+            self.sweep(now);
+            self.waitlist.sweep(now, is_open);
+        }
+        self.waitlist.advance(now, &self.cache);
+        let settled =
+            self.settling.extract_if(.., |(sequence, ..)| mark.is_none_or(|mark| *sequence <= mark));
+        self.replies.extend(settled.map(|(_, client, answer)| (client, Some(answer))));
+    }
+
+    /// Whether [`Self::advance`] needs the mark.
+    pub fn is_settling(&self) -> bool {
+        !self.settling.is_empty()
+    }
+
+    /// Whether the router has nothing to look after.
+    pub fn is_idle(&self) -> bool {
+        let has_output = !self.replies.is_empty() || self.is_settling();
+        self.requests.is_empty() && !self.is_subscribed && self.waitlist.is_idle() && !has_output
+    }
+
+    /// When it next has tills to wake.
+    pub fn due_at(&self) -> Option<Moment> {
+        self.waitlist.due_at()
+    }
+
+    /// Whom to send to, and the requests of each message. With no leader named, they go to every voter.
+    pub fn take_requests(&mut self, now: Moment) -> (Option<ServerId>, Vec<Vec<(Docket, Request)>>) {
+        self.requests.take_messages(now)
+    }
+
+    /// What to tell clients. No answer means that the router is full or has given up.
+    pub fn take_replies(&mut self) -> Vec<(Client, Option<Answer>)> {
+        std::mem::take(&mut self.replies)
+    }
+
+    /// What to tell tills to offer again.
+    pub fn take_offers(&mut self) -> Vec<Offer> {
+        self.waitlist.take_offers()
+    }
+
+    fn apply(&mut self, now: Moment, update: Update) {
+        let (item, is_last) = (update.item.clone(), update.is_last);
+        let free_before = self.cache.get(&item).map_or(0, Entry::free);
+        self.cache.apply(now, update);
+        self.is_subscribed = true;
+        self.waitlist.note_update(now, &item, free_before, self.cache.get(&item).expect("just applied"));
+        if is_last {
+            self.doubt(now, &item);
+        }
+    }
+
+    /// Stops relying on an item's entry, and asks for it afresh if anyone needs it.
+    fn doubt(&mut self, now: Moment, item: &str) {
+        if self.cache.doubt(now, item, self.waitlist.has(item)) {
+            self.watch(now, item);
+        }
+    }
+
+    /// Some update may have been lost, or the leader's subscriptions with the leader.
+    fn doubt_all(&mut self, now: Moment) {
+        self.is_subscribed = false;
+        for item in self.cache.items() {
+            self.doubt(now, &item);
+        }
+        for item in self.waitlist.items().cloned().collect::<Vec<_>>() {
+            self.watch(now, &item);
+        }
+    }
+
+    fn watch(&mut self, now: Moment, item: &str) {
+        if !self.watching.contains(item) {
+            self.watching.insert(item.to_owned());
+            let seats = self.cache.get(item).map_or(0, Entry::seats);
+            self.requests.insert(now, None, Request::Watch(item.to_owned(), seats));
+        }
+    }
+
+    /// Gives up what is past its deadline, and sends again what is overdue.
+    fn sweep(&mut self, now: Moment) {
+        self.swept_at = now;
+        for docket in self.requests.expired(now) {
+            match self.release(docket) {
+                Some((Some(client), _)) => self.replies.push((client, None)),
+                Some((None, Request::Watch(item, _))) if self.waitlist.has(&item) => self.watch(now, &item),
+                Some((None, _)) | None => {}
+            }
+        }
+        self.requests.resend_overdue(now);
+        let silence = now - self.requests.leader_heard_at();
+        if self.is_subscribed && silence >= HEARTBEAT_INTERVAL * HEARTBEATS_MISSED_MAX {
+            self.doubt_all(now);
+        }
+    }
+
+    fn release(&mut self, docket: Docket) -> Option<(Option<Client>, Request)> {
+        let (client, request) = self.requests.remove(docket)?;
+        match &request {
+            Request::Claim(claimant, claim) => self.in_flight.remove(docket, *claimant, claim),
+            Request::Watch(item, _) => drop(self.watching.remove(item)),
+            _ => {}
+        }
+        Some((client, request))
+    }
+}

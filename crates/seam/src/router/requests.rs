@@ -1,0 +1,167 @@
+//! The requests that a router has sent to a seam: it finds the leader, and sends each again until it is answered or
+//! its deadline has passed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_cluster::Epoch;
+use seamline_core::{Moment, ServerId, codec};
+
+use crate::message::{Docket, Request};
+
+/// Before a request is first sent again. Each further wait is longer by all the waiting so far, because a leader
+/// that is merely behind must not get every claim a dozen times. A new leader is sent everything at once.
+const RESEND_INTERVAL: Duration = Duration::from_millis(400);
+/// The longest such wait. Stock requests start with it: they are large, and nobody is waiting at a till for them.
+const RESEND_INTERVAL_MAX: Duration = Duration::from_secs(2);
+/// Bounds the requests that one router holds. Only customers' claims and enrolments may take more than half of it.
+const BYTES_MAX: usize = 32 << 20;
+/// What holding a request costs, besides its encoded size.
+const OVERHEAD_BYTES: usize = 256;
+const MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+/// `Client` is whatever the router wants back with the answer.
+pub(super) struct Requests<Client> {
+    /// The last leader heard from, and its epoch and term.
+    leader: Option<(ServerId, (Epoch, u64))>,
+    leader_heard_at: Moment,
+    /// Whether the leader has left something unanswered, so that it may be the wrong one.
+    is_leader_in_doubt: bool,
+    next_docket: u64,
+    pending: BTreeMap<Docket, Pending<Client>>,
+    bytes: usize,
+    /// Those that are due to be sent, for the first time or again.
+    unsent: Vec<Docket>,
+}
+
+struct Pending<Client> {
+    client: Client,
+    request: Request,
+    taken_at: Moment,
+    sent_at: Moment,
+}
+
+impl<Client> Requests<Client> {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            leader: None,
+            leader_heard_at: Moment::default(),
+            is_leader_in_doubt: false,
+            next_docket: seed >> 1,
+            pending: BTreeMap::new(),
+            bytes: 0,
+            unsent: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn leader_heard_at(&self) -> Moment {
+        self.leader_heard_at
+    }
+
+    pub fn has_room_for(&self, request: &Request) -> bool {
+        let is_urgent = match request {
+            Request::Claim(_, claim) => claim.is_live(),
+            other => matches!(other, Request::Enrol(_)),
+        };
+        self.bytes < if is_urgent { BYTES_MAX } else { BYTES_MAX / 2 }
+    }
+
+    /// Keeps a request until it is [removed](Self::remove).
+    pub fn insert(&mut self, now: Moment, client: Client, request: Request) -> Docket {
+        let docket = self.take_docket();
+        self.unsent.push(docket);
+        self.bytes += OVERHEAD_BYTES + codec::encoded_len(&request);
+        self.pending.insert(docket, Pending { client, request, taken_at: now, sent_at: now });
+        docket
+    }
+
+    pub fn client_mut(&mut self, docket: Docket) -> Option<&mut Client> {
+        self.pending.get_mut(&docket).map(|pending| &mut pending.client)
+    }
+
+    pub fn remove(&mut self, docket: Docket) -> Option<(Client, Request)> {
+        let Pending { client, request, .. } = self.pending.remove(&docket)?;
+        self.bytes -= OVERHEAD_BYTES + codec::encoded_len(&request);
+        Some((client, request))
+    }
+
+    pub fn take_docket(&mut self) -> Docket {
+        self.next_docket += 1;
+        Docket(self.next_docket - 1)
+    }
+
+    /// Notes a message from a leader, and says whether that one is new. It knows nothing of what the last was asked.
+    pub fn hear(&mut self, now: Moment, from: ServerId, reign: (Epoch, u64)) -> bool {
+        let is_new = self.leader.is_none_or(|(_, known)| known < reign);
+        if is_new {
+            self.leader = Some((from, reign));
+            self.resend(now, |_| Duration::ZERO);
+        }
+        if self.is_leader(from, reign) {
+            self.leader_heard_at = now;
+        }
+        is_new
+    }
+
+    pub fn is_leader(&self, server: ServerId, reign: (Epoch, u64)) -> bool {
+        self.leader == Some((server, reign))
+    }
+
+    /// The requests that are past their deadlines.
+    pub fn expired(&self, now: Moment) -> Vec<Docket> {
+        let expired = self.pending.iter().filter(|(_, pending)| pending.time_left(now).is_zero());
+        expired.map(|(&docket, _)| docket).collect()
+    }
+
+    pub fn resend_overdue(&mut self, now: Moment) {
+        let has_resent = self.resend(now, |pending| match &pending.request {
+            Request::Stock(..) => RESEND_INTERVAL_MAX,
+            _ => (RESEND_INTERVAL + (pending.sent_at - pending.taken_at)).min(RESEND_INTERVAL_MAX),
+        });
+        self.is_leader_in_doubt |= has_resent && now - self.leader_heard_at >= RESEND_INTERVAL;
+    }
+
+    /// Whom to send to, and the requests of each message. With no leader named, they go to every voter.
+    pub fn take_messages(&mut self, now: Moment) -> (Option<ServerId>, Vec<Vec<(Docket, Request)>>) {
+        let (mut messages, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+        self.unsent.sort_unstable();
+        self.unsent.dedup();
+        for docket in self.unsent.drain(..) {
+            let Some(pending) = self.pending.get(&docket) else { continue };
+            let mut request = pending.request.clone();
+            if let Request::Claim(_, claim) = &mut request {
+                claim.time_left = pending.time_left(now);
+            }
+            if messages.is_empty() || bytes >= MESSAGE_BYTES_MAX {
+                messages.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += codec::encoded_len(&request);
+            messages.last_mut().expect("one was just made if there was none").push((docket, request));
+        }
+        let is_in_doubt = std::mem::take(&mut self.is_leader_in_doubt);
+        (self.leader.filter(|_| !is_in_doubt).map(|(leader, _)| leader), messages)
+    }
+
+    /// Sends again whatever has been unanswered for so long, and says whether there was anything.
+    fn resend(&mut self, now: Moment, interval: impl Fn(&Pending<Client>) -> Duration) -> bool {
+        let before = self.unsent.len();
+        for (&docket, pending) in &mut self.pending {
+            if now - pending.sent_at >= interval(pending) {
+                pending.sent_at = now;
+                self.unsent.push(docket);
+            }
+        }
+        self.unsent.len() > before
+    }
+}
+
+impl<Client> Pending<Client> {
+    fn time_left(&self, now: Moment) -> Duration {
+        self.taken_at + self.request.patience() - now
+    }
+}

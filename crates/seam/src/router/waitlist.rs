@@ -1,0 +1,175 @@
+//! The connections whose customers were refused, and when each is told to offer the item again.
+//!
+//! One refund must not wake every till, yet must not lie unsold while tills turn customers away. Nobody knows how many
+//! tills it takes to find a buyer, so the waitlist finds out: it wakes a few for each free unit, longest waiting first,
+//! and several times as many after each interval in which no unit was taken.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use seamline_cluster::SessionId;
+use seamline_core::Moment;
+use seamline_core::rights::Want;
+
+use super::cache::{AvailabilityCache, Entry};
+
+/// How many tills are woken for each unit at first, and by what factor that grows. Five rounds reach a server's tills.
+const FAN_OUT: u64 = 4;
+/// A closed connection's places cost only memory, and a sweep looks at every place.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+/// Past either, a till is told to offer the item again at once, so it merely goes on asking.
+const PLACES_MAX: usize = 1 << 18;
+const ITEMS_MAX: usize = 1 << 12;
+
+/// A connection, an item, and the seat if one was named.
+pub(crate) type Offer = (SessionId, String, Option<String>);
+
+pub(super) struct Waitlist {
+    interval: Duration,
+    /// By item, and then by seat.
+    items: BTreeMap<String, BTreeMap<Option<String>, Line>>,
+    places: usize,
+    swept_at: Moment,
+    /// The items that may have tills to wake.
+    rounds: BTreeMap<String, Round>,
+    offers: Vec<Offer>,
+}
+
+/// Those who wait for one thing.
+#[derive(Default)]
+struct Line {
+    oldest_first: VecDeque<SessionId>,
+    members: BTreeSet<SessionId>,
+}
+
+struct Round {
+    at: Moment,
+    tills_per_unit: u64,
+}
+
+impl Waitlist {
+    pub fn new(interval: Duration) -> Self {
+        Self {
+            interval,
+            items: BTreeMap::new(),
+            places: 0,
+            swept_at: Moment::default(),
+            rounds: BTreeMap::new(),
+            offers: Vec::new(),
+        }
+    }
+
+    pub fn has(&self, item: &str) -> bool {
+        self.items.contains_key(item)
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = &String> {
+        self.items.keys()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.rounds.is_empty() && self.offers.is_empty()
+    }
+
+    pub fn due_at(&self) -> Option<Moment> {
+        self.rounds.values().map(|round| round.at).min()
+    }
+
+    pub fn add(&mut self, now: Moment, session: SessionId, item: &str, want: &Want) {
+        for seat in want.shortages() {
+            if self.places >= PLACES_MAX || (self.items.len() >= ITEMS_MAX && !self.has(item)) {
+                self.offers.push((session, item.to_owned(), seat));
+                continue;
+            }
+            let line = self.items.entry(item.to_owned()).or_default().entry(seat).or_default();
+            if line.members.insert(session) {
+                line.oldest_first.push_back(session);
+                self.places += 1;
+                // The item need not change for this till to be due: it may have asked for more than is free.
+                self.rounds.entry(item.to_owned()).or_insert(Round::first(now + self.interval));
+            }
+        }
+    }
+
+    /// Notes that an item's entry has changed, from one that had `free_before` units free.
+    pub fn note_update(&mut self, now: Moment, item: &str, free_before: u64, entry: &Entry) {
+        if !self.has(item) {
+            return;
+        }
+        let first = Round::first(if entry.free() > 0 { entry.credit_at() } else { now });
+        match self.rounds.get_mut(item) {
+            // Someone is buying, so enough tills are awake.
+            Some(round) if entry.free() < free_before => round.tills_per_unit = FAN_OUT,
+            Some(_) if free_before > 0 => {}
+            _ => drop(self.rounds.insert(item.to_owned(), first)),
+        }
+    }
+
+    /// Wakes the tills that are due.
+    pub fn advance(&mut self, now: Moment, cache: &AvailabilityCache) {
+        let due = self.rounds.iter().filter(|(_, round)| round.at <= now);
+        for (item, tills_per_unit) in
+            due.map(|(item, round)| (item.clone(), round.tills_per_unit)).collect::<Vec<_>>()
+        {
+            self.rounds.remove(&item);
+            if cache.get(&item).is_some_and(|entry| self.wake(&item, entry, tills_per_unit)) {
+                let tills_per_unit = tills_per_unit.saturating_mul(FAN_OUT);
+                self.rounds.insert(item, Round { at: now + self.interval, tills_per_unit });
+            }
+        }
+    }
+
+    pub fn take_offers(&mut self) -> Vec<Offer> {
+        std::mem::take(&mut self.offers)
+    }
+
+    /// Drops the places of closed connections, now and then.
+    pub fn sweep(&mut self, now: Moment, is_open: impl Fn(SessionId) -> bool) {
+        if now - self.swept_at < SWEEP_INTERVAL {
+            return;
+        }
+        self.swept_at = now;
+        self.items.retain(|_, lines| {
+            lines.retain(|_, line| {
+                line.oldest_first.retain(|&session| is_open(session) || !line.members.remove(&session));
+                !line.members.is_empty()
+            });
+            !lines.is_empty()
+        });
+        self.places = self.items.values().flat_map(BTreeMap::values).map(|line| line.members.len()).sum();
+    }
+
+    /// Wakes some of those who wait for what can be had, and says whether any of them are left.
+    fn wake(&mut self, item: &str, entry: &Entry, tills_per_unit: u64) -> bool {
+        let Some(lines) = self.items.get_mut(item).filter(|_| entry.is_worth_offering(&Want::Count(1)))
+        else {
+            return false;
+        };
+        let mut are_any_left = false;
+        lines.retain(|seat, line| {
+            let units = match seat {
+                None => entry.free().max(1),
+                Some(seat) if entry.is_worth_offering(&Want::Seats(vec![seat.clone()])) => 1,
+                Some(_) => return true,
+            };
+            let count = units.saturating_mul(tills_per_unit).min(line.members.len() as u64) as usize;
+            for session in line.oldest_first.drain(..count) {
+                line.members.remove(&session);
+                self.offers.push((session, item.to_owned(), seat.clone()));
+            }
+            self.places -= count;
+            are_any_left |= !line.members.is_empty();
+            !line.members.is_empty()
+        });
+        if lines.is_empty() {
+            self.items.remove(item);
+        }
+        are_any_left
+    }
+}
+
+impl Round {
+    fn first(at: Moment) -> Self {
+        Self { at, tills_per_unit: FAN_OUT }
+    }
+}

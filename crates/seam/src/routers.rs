@@ -1,0 +1,242 @@
+//! A server's claim routers, one for each seam, and which of them a claim goes to.
+//!
+//! A count of an item that is dealt out goes first to the seam of its device's home. It goes on to the item's own seam
+//! if the home refuses it or has no leader, but not if the home is merely slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_cluster::{SessionId, Tuning, Wait};
+use seamline_core::protocol::ToDevice;
+use seamline_core::rights::{Claim, Refusal};
+use seamline_core::{HolderId, Moment, Scope, Topology};
+use seamline_escrow::{Claimant, Rows, Verdict, check_claim};
+use seamline_store::disk::Result;
+
+use super::baskets::{CutItems, Line, Plan, Route, has_loan, on_slice};
+use super::clients::{Client, Customer, offer_again, reply};
+use super::message::Body;
+use super::router::Router;
+use super::{AnyContext, Context, Post, with_rows};
+
+pub(super) struct Routers {
+    /// Opened on first use.
+    routers: BTreeMap<Scope, Router<Client>>,
+    cut_items: BTreeMap<Scope, CutItems>,
+    seed: u64,
+    tuning: Tuning,
+}
+
+impl Routers {
+    pub fn new(seed: u64, tuning: Tuning) -> Self {
+        Self { routers: BTreeMap::new(), cut_items: BTreeMap::new(), seed, tuning }
+    }
+
+    pub fn get_mut(&mut self, scope: Scope) -> Option<&mut Router<Client>> {
+        self.routers.get_mut(&scope)
+    }
+
+    pub fn open_claims(&self, holder: HolderId) -> usize {
+        self.routers.values().map(|router| router.open_claims(holder)).sum()
+    }
+
+    /// Refuses or forwards a device's claims, a basket at a time.
+    pub fn take_claims<Message>(
+        &mut self,
+        session: SessionId,
+        claimant: Claimant,
+        claims: Vec<Claim>,
+        has_home_leader: bool,
+        context: &mut AnyContext<Message>,
+    ) -> Result<()> {
+        let mut claims = claims.into_iter().peekable();
+        while let Some(first) = claims.next() {
+            let mut basket = vec![first];
+            while let Some(next) = claims.next_if(|next| next.basket == basket[0].basket) {
+                basket.push(next);
+            }
+            let is_alone = basket.len() == 1;
+            let lines = basket
+                .into_iter()
+                .map(|claim| self.route(claimant, claim, is_alone, has_home_leader, context));
+            let plan = Plan::of(lines.collect::<Result<_>>()?);
+            self.carry_out(session, claimant, plan, context);
+        }
+        Ok(())
+    }
+
+    /// Sends the routers' requests and replies, and returns when one of them next has something to do.
+    pub fn poll(
+        &mut self,
+        is_open: impl Fn(SessionId) -> bool,
+        post: &mut Post,
+        context: &mut Context,
+    ) -> Result<Option<Moment>> {
+        let (now, mut passed_on) = (context.now, Vec::new());
+        for (&scope, router) in self.routers.iter_mut().filter(|(_, router)| !router.is_idle()) {
+            let mark = if router.is_settling() { with_cut(context, scope, |_, mark| mark)? } else { None };
+            router.advance(now, mark, &is_open);
+            passed_on.extend(reply(router, &is_open, context));
+        }
+        for Customer { session, claimant, mut claim, taken_at } in passed_on {
+            claim.time_left = claim.time_left.saturating_sub(now - taken_at);
+            let route = self.route_to_owner(claimant, &claim, true, context)?;
+            self.carry_out(
+                session,
+                claimant,
+                Plan::of(vec![Line { claim, route, is_under_way: false }]),
+                context,
+            );
+        }
+        for (&scope, router) in self.routers.iter_mut().filter(|(_, router)| !router.is_idle()) {
+            offer_again(router, scope, &is_open, context);
+            let (leader, messages) = router.take_requests(now);
+            for &to in leader.as_ref().map_or(context.cluster_map.voters(scope), std::slice::from_ref) {
+                for requests in &messages {
+                    context.output.counters.seam_requests += requests.len() as u64;
+                    post.send(to, scope, Body::Requests(requests.clone()));
+                }
+            }
+        }
+        Ok(self.routers.values().filter_map(Router::due_at).min())
+    }
+
+    /// Where a claim would go, if it were alone in its basket.
+    fn route<Message>(
+        &mut self,
+        claimant: Claimant,
+        claim: Claim,
+        is_alone: bool,
+        has_home_leader: bool,
+        context: &AnyContext<Message>,
+    ) -> Result<Line> {
+        let is_with = |scope| {
+            self.routers.get(&scope).is_some_and(|router| router.has_claim(claimant.holder, claim.id))
+        };
+        let (is_with_owner, is_with_home) = (is_with(claim.scope), is_with(claimant.home));
+        let route = if let Err(refusal) = check_claim(&claim) {
+            Route::Refuse(refusal)
+        } else if is_with_owner {
+            Route::Owner
+        } else if has_home_leader && self.goes_to_slice(claimant, &claim, context)? {
+            let on_slice = on_slice(&claim, claimant.home);
+            match self.judge(claimant, &on_slice, context)? {
+                Some(Route::Refuse(_)) if !is_with_home => {
+                    self.route_to_owner(claimant, &claim, is_alone, context)?
+                }
+                Some(Route::Granted) => Route::Granted,
+                _ => Route::Slice,
+            }
+        } else {
+            self.route_to_owner(claimant, &claim, is_alone, context)?
+        };
+        let is_under_way = (is_with_owner || is_with_home) && !matches!(route, Route::Refuse(_));
+        Ok(Line { claim, route, is_under_way })
+    }
+
+    /// Whether a claim is first tried on its device's home.
+    fn goes_to_slice<Message>(
+        &mut self,
+        claimant: Claimant,
+        claim: &Claim,
+        context: &AnyContext<Message>,
+    ) -> Result<bool> {
+        if claim.scope != context.topology.root {
+            return Ok(false);
+        }
+        let items = self.cut_items.entry(claim.scope).or_default();
+        Ok(with_cut(context, claim.scope, |cut, mark| items.has_slice(cut, mark, claim, claimant.home))?
+            == Some(true))
+    }
+
+    fn route_to_owner<Message>(
+        &mut self,
+        claimant: Claimant,
+        claim: &Claim,
+        is_alone: bool,
+        context: &AnyContext<Message>,
+    ) -> Result<Route> {
+        if let Some(route) = self.judge(claimant, claim, context)? {
+            return Ok(route);
+        }
+        if is_alone {
+            return Ok(Route::Owner);
+        }
+        let items = self.cut_items.entry(claim.scope).or_default();
+        let has_enough = with_cut(context, claim.scope, |cut, mark| items.has_enough(cut, mark, claim))?;
+        Ok(if has_enough == Some(false) { Route::Doubtful } else { Route::Owner })
+    }
+
+    /// What the availability cache of a claim's scope makes of it, if anything.
+    fn judge<Message>(
+        &mut self,
+        claimant: Claimant,
+        claim: &Claim,
+        context: &AnyContext<Message>,
+    ) -> Result<Option<Route>> {
+        let Some(router) = self.open(claim.scope, context.topology) else {
+            return Ok(Some(Route::Refuse(Refusal::UnknownItem)));
+        };
+        Ok(match router.judge(context.now, claimant.device, claim) {
+            None => None,
+            Some(Verdict::Available) => Some(Route::Owner),
+            Some(Verdict::Recallable | Verdict::Recalled) => Some(Route::Doubtful),
+            Some(Verdict::Refuse(refusal)) => {
+                // A claim that is sent again may itself have taken the last units.
+                let is_granted = with_cut(context, claim.scope, |cut, _| has_loan(cut, claimant, claim))?;
+                Some(if is_granted == Some(true) { Route::Granted } else { Route::Refuse(refusal) })
+            }
+        })
+    }
+
+    fn carry_out<Message>(
+        &mut self,
+        session: SessionId,
+        claimant: Claimant,
+        plan: Plan,
+        context: &mut AnyContext<Message>,
+    ) {
+        let now = context.now;
+        if let Some((claim, refusal)) = plan.refused {
+            if let Some(router) = self.routers.get_mut(&claim.scope).filter(|_| refusal.is_shortage()) {
+                router.note_shortage(now, &claim, session);
+            }
+            context.output.probe.waited(Wait::ClaimToAnswer, Duration::ZERO);
+            context.tell_device(session, ToDevice::Refused(vec![(claim.id, refusal)]));
+        }
+        if !plan.skipped.is_empty() {
+            context
+                .tell_device(session, ToDevice::Skipped(plan.skipped.iter().map(|claim| claim.id).collect()));
+        }
+        for (claim, route) in plan.forwarded {
+            let forwarded =
+                if route == Route::Slice { on_slice(&claim, claimant.home) } else { claim.clone() };
+            let customer = Customer { session, claimant, claim, taken_at: now };
+            let client =
+                if route == Route::Slice { Client::Slice(customer) } else { Client::Claim(customer) };
+            if let Some(router) = self.open(forwarded.scope, context.topology) {
+                router.forward(now, client, claimant, forwarded);
+            }
+        }
+    }
+
+    /// The router for a scope, unless there is no such scope.
+    pub fn open(&mut self, scope: Scope, topology: &Topology) -> Option<&mut Router<Client>> {
+        let exists = topology.scopes.contains_key(&scope);
+        exists.then(|| self.routers.entry(scope).or_insert_with(|| Router::new(self.seed, &self.tuning)))
+    }
+}
+
+/// Reads a scope's rows in this server's cut, with the seam's last decision in it. None if the scope is not hosted.
+fn with_cut<T, Message>(
+    context: &AnyContext<Message>,
+    scope: Scope,
+    read: impl FnOnce(&dyn Rows, u64) -> T,
+) -> Result<Option<T>> {
+    let state = context.state;
+    let Some(charter) = context.cluster_map.charters.get(&scope).filter(|_| state.hosts(scope)) else {
+        return Ok(None);
+    };
+    let mark = state.mark(scope, charter.writer)?;
+    with_rows(state, context.topology, scope, |rows| Some(read(rows, mark)))
+}

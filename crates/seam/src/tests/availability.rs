@@ -1,0 +1,216 @@
+//! What routers answer from their caches, and whom they wake.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+#[test]
+fn in_a_rush_the_seams_work_grows_with_the_seats_and_latecomers_are_refused_at_the_router() {
+    let (mut fleet, mut dice) = (Fleet::with_seats(SEATS), ChaCha8Rng::seed_from_u64(1));
+    for _ in 0..4000 {
+        for _ in 0..50 {
+            fleet.claim(if dice.random_bool(0.3) {
+                seat(dice.random_range(0..SEATS))
+            } else {
+                Want::Count(1)
+            });
+        }
+        fleet.run(1);
+    }
+    fleet.run(1000);
+    let waits: Vec<u64> = fleet.answers().iter().map(|(waited_ms, _)| *waited_ms).collect();
+    let (early, late) = waits.split_at(50 * 400);
+    assert_eq!(fleet.granted(), SEATS);
+    assert!(fleet.forwarded as u64 <= 3 * SEATS && fleet.mark < 50, "{} {}", fleet.forwarded, fleet.mark);
+    assert!(early.iter().all(|&ms| ms < 400) && late.iter().all(|&ms| ms == 0));
+}
+
+#[test]
+fn when_demand_barely_exceeds_supply_only_the_last_are_refused() {
+    let mut fleet = Fleet::with_seats(SEATS);
+    // A refusal has each router watch the item from the start.
+    (0..ROUTERS).for_each(|_| fleet.claim(Want::Count(SEATS + 1)));
+    fleet.run(500);
+    for _ in 0..SEATS + 100 {
+        fleet.claim(Want::Count(1));
+        fleet.run(3);
+    }
+    fleet.run(1000);
+    let first_refusal = fleet.answers()[ROUTERS..].iter().position(|(_, answer)| *answer != Answer::Granted);
+    assert_eq!((fleet.granted(), first_refusal), (SEATS, Some(SEATS as usize)));
+}
+
+#[test]
+fn a_unit_that_is_being_sold_is_none_now_at_once_and_sold_out_only_when_its_loan_is_closed() {
+    let mut fleet = Fleet::with(Supply::Count(1));
+    fleet.ask(Want::Count(1));
+    for _ in 0..ROUTERS {
+        assert!(matches!(fleet.ask(Want::Count(1)), (..100, answer) if answer == refused(Refusal::NoneNow)));
+    }
+    assert_eq!(fleet.ask(Want::Count(1)), (0, refused(Refusal::NoneNow)));
+    fleet.close(0, false);
+    fleet.run(100);
+    assert_eq!(fleet.ask(Want::Count(1)), (0, refused(Refusal::SoldOut)));
+}
+
+#[test]
+fn nobody_hears_sold_out_while_a_unit_that_was_handed_back_has_no_sale() {
+    // Both returns come into one cut. Their keys have a hash of their units, so any one unit may pass by luck.
+    for unit in 0..16 {
+        let mut fleet = Fleet::with(Supply::Count(16));
+        fleet.ask(Want::Count(16));
+        fleet.rush(100);
+        fleet.post_return(0, |_| (unit..unit + 1).into(), false);
+        fleet.close(0, false);
+        fleet.rush(500);
+        fleet.run(500);
+        let none_now =
+            fleet.answers().iter().filter(|(_, it)| *it == Answer::Refused(Refusal::NoneNow)).count();
+        assert_eq!((fleet.granted(), none_now), (2, 599));
+    }
+}
+
+#[test]
+fn a_seat_can_be_claimed_as_soon_as_its_refund_is_in_the_routers_cut() {
+    let mut fleet = sold_out(Supply::Seats(SeatMap(vec![vec!["seat 0".into()]])), 100);
+    assert_eq!(fleet.ask(seat(0)), (0, refused(Refusal::SeatTaken)));
+    fleet.close(0, true);
+    let now = fleet.now();
+    fleet.routers.iter_mut().for_each(|router| router.see_return(now, ITEM));
+    assert_eq!(fleet.ask(seat(0)).1, Some(Answer::Granted));
+}
+
+#[test]
+fn one_refund_in_a_rush_keeps_one_customer_waiting_and_not_one_at_each_router() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    fleet.rush(100);
+    let earlier = fleet.forwarded;
+    fleet.close(0, true);
+    fleet.rush(1000);
+    assert_eq!((fleet.granted(), fleet.forwarded - earlier), (2, 1));
+}
+
+#[test]
+fn a_refund_that_the_router_with_credit_does_not_use_goes_to_another() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    fleet.close(0, true);
+    for _ in 0..500 {
+        let is_first_routers_turn = fleet.customers.len().is_multiple_of(ROUTERS);
+        fleet.claim(Want::Count(if is_first_routers_turn { 2 } else { 1 }));
+        fleet.run(1);
+    }
+    fleet.run(500);
+    assert_eq!(fleet.granted(), 2);
+}
+
+#[test]
+fn a_refund_that_finds_a_buyer_wakes_a_few_of_many_tills() {
+    let mut fleet = sold_out(Supply::Count(1), 3000);
+    assert!(fleet.woken.is_empty());
+    fleet.close(0, true);
+    while fleet.woken.is_empty() {
+        fleet.run(1);
+    }
+    assert_eq!(fleet.ask(Want::Count(1)).1, Some(Answer::Granted));
+    assert!(fleet.woken.len() <= 4, "{} woken", fleet.woken.len());
+}
+
+#[test]
+fn a_refund_that_finds_no_buyer_wakes_every_till_once_within_a_second() {
+    // The second time, the subscriptions have run out.
+    for idle_ms in [0, 60_000] {
+        let mut fleet = sold_out(Supply::Count(1), 3000);
+        fleet.run(idle_ms);
+        fleet.close(0, true);
+        fleet.run(700);
+        fleet.woken.sort_unstable();
+        assert_eq!(fleet.woken, (1..=3000).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_refunded_seat_wakes_those_who_asked_for_it_or_for_any_and_no_others() {
+    let mut fleet = Fleet::with_seats(2);
+    for want in [seat(0), seat(1), seat(0), seat(1), Want::Count(1)] {
+        fleet.ask(want);
+    }
+    fleet.close(1, true);
+    fleet.run(1000);
+    fleet.woken.sort_unstable();
+    assert_eq!(fleet.woken, [3, 4]);
+}
+
+#[test]
+fn a_lost_update_is_noticed_and_made_good() {
+    let mut fleet = sold_out(Supply::Count(1), 12);
+    fleet.is_leader_cut_off = true;
+    fleet.close(0, true);
+    fleet.run(100);
+    fleet.is_leader_cut_off = false;
+    fleet.run(1000);
+    assert_eq!(fleet.woken.len(), 12);
+    assert_eq!(fleet.ask(Want::Count(1)).1, Some(Answer::Granted));
+}
+
+#[test]
+fn a_router_that_no_longer_hears_the_leader_stops_saying_sold_out_and_still_holds_back_a_crowd() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    let earlier = fleet.forwarded;
+    fleet.is_leader_cut_off = true;
+    fleet.rush(2000);
+    assert_eq!(
+        (fleet.told(fleet.customers.len() - 1), fleet.forwarded),
+        (refused(Refusal::NoneNow), earlier)
+    );
+}
+
+#[test]
+fn a_new_leader_wakes_the_tills_that_the_old_one_refused() {
+    let mut fleet = sold_out(Supply::Count(1), 12);
+    fleet.leader = leader(2, fleet.mark, &fleet.rows);
+    fleet.announce_leader();
+    fleet.close(0, true);
+    fleet.run(1000);
+    assert_eq!(fleet.woken.len(), 12);
+}
+
+#[test]
+fn no_claims_of_one_device_get_another_refused_or_keep_it_waiting_at_its_router() {
+    let waits_for_a_recall = Want::Count(100);
+    let every_seat = Want::Seats((0..100).map(|number| format!("seat {number}")).collect());
+    let hopeless = Want::Seats(vec!["no such seat".into(); 10]);
+    for want in [waits_for_a_recall, every_seat, hopeless] {
+        let mut fleet = Fleet::with_seats(100);
+        fleet.hold(seat(0));
+        // A refusal has the router watch the item.
+        fleet.ask(Want::Count(101));
+        // All are one device's, and come to the router of the next customer.
+        for number in 0..50 {
+            let (now, claim) = (fleet.now(), claim_of(7 + 3000 * number, want.clone()));
+            fleet.routers[1].forward(now, fleet.customers.len(), claimant(1007), claim.clone());
+            fleet.customers.push(Customer { asked_ms: fleet.ms, claim, answer: None });
+        }
+        while fleet.customers.len() % ROUTERS != 1 {
+            fleet.claim(Want::Count(101));
+        }
+        fleet.claim(seat(50));
+        fleet.run(2 * ONE_WAY_MS + SETTLE_MS + 10);
+        assert_eq!(fleet.told(fleet.customers.len() - 1), Some(Answer::Granted), "{want:?}");
+    }
+}
+
+#[test]
+fn a_device_gets_no_more_room_at_a_router_by_claiming_to_be_many_lives() {
+    let mut router = Router::new(0, &Tuning::default());
+    for life in 0..=limits::CLAIMS_MAX {
+        let holder = HolderId::of_life(claimant(0).device, LifeId(life as u64));
+        router.forward(
+            Moment::default(),
+            life,
+            Claimant { holder, ..claimant(0) },
+            claim_of(0, Want::Count(1)),
+        );
+    }
+    assert_eq!(router.take_replies(), [(limits::CLAIMS_MAX, None)]);
+}
