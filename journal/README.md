@@ -27,6 +27,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Dealing the root's stock out to sites](dealing-stock.md)
 - [Saying "sold out" of a best-seller, truthfully](selling-out.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
+- [Levels: one rule shares stock among tills and sites](levels.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [Telling a restart from a restore](device-witness.md)
 - [Damage on a device must not read as absence](device-damage.md)

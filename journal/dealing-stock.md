@@ -1,5 +1,7 @@
 # Dealing the root's stock out to sites
 
+**[Levels](levels.md) has since replaced the policy here. The two growing sets stay.**
+
 **Problem.** A till that lacks the right to one of the root's items claims it from the root's seam, whose voters are in several regions. Several
 sales in a hundred do that, so they are the p99. With three regions 80 ms apart, the median such sale had its answer after 170 to 210 ms. A claim on the
 till's own site took 45 to 90 ms. And every server applies the loan, its closing and the item's row.

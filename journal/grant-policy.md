@@ -1,5 +1,7 @@
 # The grant policy
 
+**[Levels](levels.md) has since replaced this policy.**
+
 **Problem.** Hundreds of tills get ready for the same popular item, and the seam doesn't know how many more will ask. We want 95% of offline
 sales confirmed while there is stock, and at most 1% false refusals as it runs out.
 

@@ -5,7 +5,7 @@
 **Problem.** [At full size](full-size-again.md) we missed three figures: a typical site's p99, offline fill (65% against 95%), and false refusals in trade (5% against 1%).
 Best-sellers there last from seconds to minutes, and the tills' forecasts ask for more than all of each. So the root gathered their slices almost at once, and every claim for them then crossed the backbone.
 
-**The model.** `cargo run --release -p seamline-lab --example stock_model -- FILE [SEED]` plays the lab's world against the real tills' and seams' decisions, with fixed delays, no desks and no load.
+**The model**, which went when [levels](levels.md) came. `cargo run --release -p seamline-lab --example stock_model -- FILE [SEED]` plays the lab's world against the real tills' and seams' decisions, with fixed delays, no desks and no load.
 For `brightwater.toml` it gave a fill of 66.1% and 7.2% of sales refused, where the real run had 65.5% and 7.0%. Below, that workload is cut to 220 s, which is when its outage ends.
 
 ## 95% is out of reach

@@ -27,7 +27,11 @@ pub struct Counters {
     pub pulls: u64,
     /// Claims that devices sent.
     pub claims: u64,
-    /// Those that were refused for their device's role or rate.
+    /// Top-ups that devices sent.
+    pub top_ups: u64,
+    /// Trims that were sent to devices.
+    pub trims: u64,
+    /// Claims and top-ups that were refused for their device's role or rate.
     pub screened_claims: u64,
     /// Messages that had to wait because their device was over its budget.
     pub held_messages: u64,

@@ -52,6 +52,9 @@ pub struct Tuning {
     /// How long units that have come free are left to a few tills and servers, before more are invited to take them.
     #[serde(rename = "offer_interval_ms", deserialize_with = "milliseconds")]
     pub offer_interval: Duration,
+    /// The least time between two sharings of one item among its tills or sites. Every wait in sharing is a multiple.
+    #[serde(rename = "share_interval_ms", deserialize_with = "milliseconds")]
+    pub share_interval: Duration,
     /// How much goes into one message of a catch-up, between servers or to a device.
     pub page_bytes: usize,
     /// How much of a shape's latest changes is kept in memory, and of the whole server's.
@@ -90,6 +93,7 @@ impl Tuning {
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
             ("recall_timeout_ms", self.recall_timeout.as_millis() as u64, 4000),
             ("offer_interval_ms", self.offer_interval.as_millis() as u64, 1000),
+            ("share_interval_ms", self.share_interval.as_millis() as u64, 500),
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
             ("bulk_turn_ms", self.bulk_turn.as_millis() as u64, 1000),
@@ -123,6 +127,7 @@ impl Default for Tuning {
             recall_wait: Duration::from_millis(200),
             recall_timeout: Duration::from_millis(1500),
             offer_interval: Duration::from_millis(100),
+            share_interval: Duration::from_millis(250),
             page_bytes: 256 << 10,
             recent_bytes: 16 << 20,
             tombstones: 100_000,

@@ -48,6 +48,7 @@ impl ToServer {
             Self::Watch(_, shape, _) => check_key(&shape.prefix),
             Self::Read(_, read) => read.check(),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
+            Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
             // A seam answers a stock request that is too large.
             Self::Stock(_) | Self::Unwatch(_) | Self::Applied(_) | Self::Heartbeat | Self::Cancel(..) => {
                 Ok(())

@@ -45,6 +45,8 @@ pub const CLAIMS_MAX: usize = 1024;
 /// How many claims a second a server takes from one device, unless its role says otherwise. It is far above any
 /// till's need, so that a web shop's one device fits too.
 pub const CLAIMS_PER_S_DEFAULT: u32 = 10_000;
+/// How many unsold units a `member` or an `operator` may hold firmly: ten of the largest seat maps.
+pub const HOLD_MAX_DEFAULT: u64 = 10 * SEATS_MAX as u64;
 /// How many connections a device may have to one server. One more ends the oldest, which is most likely dead.
 pub const CONNECTIONS_MAX: usize = 4;
 /// How many changes one stock request may carry.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::key::shortened;
-use crate::limits::CLAIMS_PER_S_DEFAULT;
+use crate::limits::{CLAIMS_PER_S_DEFAULT, HOLD_MAX_DEFAULT};
 use crate::protocol::Read;
 use crate::rights::{REFUND_PREFIX, Right};
 use crate::{Area, Edit, Identity, Op, Role, Scope, key};
@@ -26,6 +26,8 @@ pub struct Permissions {
     pub change_stock: bool,
     /// How many unsold units it may hold, of all items together. None is no limit.
     pub units_max: Option<u64>,
+    /// How many of those it may hold firmly, so that no other till can have them. With 0 it may not `hold` at all.
+    pub hold_max: u64,
     /// How many claims a second one server takes from it. None is [`CLAIMS_PER_S_DEFAULT`].
     pub claims_per_s: Option<u32>,
 }
@@ -59,7 +61,7 @@ impl Permissions {
     pub(crate) fn member() -> Self {
         let read = vec![Area::anywhere(""), Area::anywhere("$")];
         let write = vec![Area::anywhere("")];
-        Self { sell: read.clone(), read, write, refund: true, ..Self::default() }
+        Self { sell: read.clone(), read, write, refund: true, hold_max: HOLD_MAX_DEFAULT, ..Self::default() }
     }
 
     pub(crate) fn operator() -> Self {

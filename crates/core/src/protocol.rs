@@ -22,7 +22,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use crate::id::RequestId;
-use crate::rights::{Claim, ClaimId, Refusal, Shortage, StockError, StockRequest};
+use crate::rights::{Claim, ClaimId, Refusal, Shortage, StockError, StockRequest, TopUp, Trim};
 use crate::{Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
 
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
@@ -50,6 +50,8 @@ pub enum ToServer {
     Heartbeat,
     /// Asks a scope's seam to grant none of the device's claims before this one. Sending it again is harmless.
     Cancel(Scope, ClaimId),
+    /// Requests to stock up. They are answered as claims are, and sending one again is harmless.
+    TopUps(Vec<TopUp>),
 }
 
 /// A message from a server.
@@ -91,6 +93,8 @@ pub enum ToDevice {
     Skipped(Vec<ClaimId>),
     /// Things that a customer was refused on this connection, and that are now worth offering again.
     OfferAgain(Vec<Shortage>),
+    /// Items of which others need units more than this device does.
+    Trims(Vec<Trim>),
 }
 
 /// Why a device may only deliver its outbox.

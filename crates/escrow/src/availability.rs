@@ -5,7 +5,7 @@
 //! every unit to be on a closed loan, and nobody waits to learn how the open ones end: until then there is "none now".
 
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Claim, Item, Lent, Refusal, Want};
+use seamline_core::rights::{Claim, Item, Lent, Refusal, TopUp, Want};
 use seamline_core::{Units, fail_point};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,11 @@ pub enum Verdict {
     Recalled,
     /// It cannot be met.
     Refuse(Refusal),
+}
+
+/// Refuses a top-up for what can be no item's name.
+pub fn check_top_up(top_up: &TopUp) -> Result<(), Refusal> {
+    if is_item_name(&top_up.item) { Ok(()) } else { Err(Refusal::UnknownItem) }
 }
 
 /// Refuses a claim that no item could meet, which bounds the size of those that are queued.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_core::rights::{Grant, Item, Loan, Right};
 use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
@@ -15,7 +16,8 @@ use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
 use super::scatter::Postponed;
 use super::seating::{Seating, Seatings};
-use super::{Booked, Rows};
+use super::tally::Tallies;
+use super::{Booked, Rows, Shared};
 
 /// A decision takes no more requests once it has grown to this, and its recalls stop once they have added as much.
 /// The request or the loan that takes it there may be larger.
@@ -23,7 +25,7 @@ pub(super) const DECISION_BYTES_MAX: usize = 1 << 20;
 
 /// A leader's own decisions, for as long as its cut lacks them.
 pub struct Book {
-    scope: Scope,
+    pub(super) scope: Scope,
     writer: WriterId,
     /// Whether the seam was ever forced, so that its rows may have versions by other writers.
     was_forced: bool,
@@ -36,6 +38,7 @@ pub struct Book {
     seatings: Seatings,
     pub(super) loan_counts: LoanCounts,
     pub(super) postponed: Postponed,
+    pub(super) tallies: Tallies,
     /// What the last decision had no room to recall.
     pub(super) unfinished_recalls: BTreeMap<String, Recall>,
 }
@@ -58,6 +61,7 @@ pub struct Draft<'a> {
     /// Whether it is to be committed even if it changes nothing.
     is_needed: bool,
     pub(super) recalls: BTreeMap<String, Recall>,
+    pub(super) shared: Shared,
 }
 
 impl Book {
@@ -75,6 +79,7 @@ impl Book {
             seatings,
             loan_counts,
             postponed: Postponed::new(),
+            tallies: Tallies::new(Duration::ZERO),
             unfinished_recalls,
         }
     }
@@ -82,6 +87,11 @@ impl Book {
     /// The same book, kept by the writer that the seam's charter names.
     pub fn kept_by(self, writer: WriterId) -> Self {
         Self { writer, was_forced: writer != self.writer, ..self }
+    }
+
+    /// The same book, sharing no item out more often than once in an interval.
+    pub fn sharing_every(self, interval: Duration) -> Self {
+        Self { tallies: Tallies::new(interval), ..self }
     }
 
     /// The same book, replacing whatever other writers left in the rows that it writes.
@@ -128,6 +138,7 @@ impl Book {
             grants: 0,
             is_needed: false,
             recalls,
+            shared: Shared::default(),
         }
     }
 }

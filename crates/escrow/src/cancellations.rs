@@ -14,7 +14,7 @@ impl Draft<'_> {
         self.write(key(holder), &before);
         let (grant, (units, seats)) =
             (Grant::of_cancellation(self.scope(), holder, before), Default::default());
-        let answer = Right { grant, device, units, seats, for_later: false, recalled: false };
+        let answer = Right { grant, device, units, seats, for_later: false, recalled: false, firm: false };
         self.put(home, answer.grant.right_key(), Some(codec::encode(&answer).into()));
     }
 

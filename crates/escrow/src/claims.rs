@@ -1,13 +1,13 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
-use seamline_core::rights::{Claim, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms};
+use seamline_core::rights::{Claim, ClaimId, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms};
 use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point, invariant};
 use serde::{Deserialize, Serialize};
 
 use super::availability::Wanted;
 use super::dealing::Outlook;
 use super::recalls::Recall;
-use super::{Availability, Draft, Verdict, policy};
+use super::{Availability, Draft, Verdict};
 
 /// Who a claim is from, as its server knows from the device's certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,36 +37,31 @@ impl Draft<'_> {
         if self.item(&claim.item).is_none() {
             return Outcome::Refused(Refusal::UnknownItem);
         }
-        if self.value(&Loan::open_key(&claim.item, claimant.holder, claim.id)).is_some() {
-            return Outcome::Granted;
+        if let Some(outcome) = self.screen(claimant, &claim.item, claim.id) {
+            return outcome;
         }
-        if self.is_cancelled(claimant.holder, claim.id) && !fail_point!("cancelled-claim-granted") {
-            return Outcome::Refused(Refusal::Unavailable);
+        if claim.for_later && !self.can_spare(claimant, claim) {
+            // What it was judged by may be out of date.
+            self.book.tallies.touch(&claim.item);
+            return Outcome::Refused(Refusal::NoneNow);
         }
-        if self.has_too_many_loans(&claim.item, claimant.device) {
-            return Outcome::Refused(Refusal::HoldsTooMany);
-        }
-        self.ask_ahead(claim);
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
         let wanted = match Wanted::resolve(&claim.want, seating.as_deref()) {
             Ok(wanted) => wanted,
             Err(refusal) => return Outcome::Refused(refusal),
         };
-        if claim.for_later && !policy::can_fill(item, claim) {
-            let gatherable = Outlook::gatherable(item);
-            if gatherable > 0 && item.free.len() + gatherable >= claim.want.count() {
-                // Rather than be given short measure, a till that is stocking up waits for the sites' slices. No
-                // till gives up a right so that another can stock up.
-                self.recall(&claim.item, Recall::default());
-                return Outcome::Waiting;
-            } else if item.slice.is_some() {
-                // A device that gets less than it asks for stops asking for a while, and the root may have it all.
-                return Outcome::Refused(Refusal::NoneNow);
-            }
+        if let Some(units) = wanted.among(&item.free).filter(|units| !units.is_empty()) {
+            let terms = if claim.for_later { Terms::Firm } else { Terms::ForNow };
+            self.lend(claimant, &claim.item, claim.id, units, terms);
+            self.book.tallies.touch(&claim.item);
+            return Outcome::Granted;
         }
-        if let Some(units) = wanted.among(&item.free).filter(|_| !item.free.is_empty()) {
-            return self.grant(claimant, claim, &units);
+        let missing = claim.want.count().saturating_sub(item.free.len());
+        if claim.for_later && (1..=Outlook::gatherable(item)).contains(&missing) {
+            // A hold waits for what the sites can spare. No till gives up a right so that another can hold it.
+            self.call_in_surplus(&claim.item);
+            return Outcome::Waiting;
         }
         match Availability::of(item).judge_wanted(&wanted) {
             Verdict::Recallable | Verdict::Recalled if !claim.for_later => {
@@ -93,47 +88,45 @@ impl Draft<'_> {
         })
     }
 
-    /// Lends the `wanted` units, and as many of the claim's extra ones as the policy allows.
-    fn grant(&mut self, claimant: Claimant, claim: &Claim, wanted: &Units) -> Outcome {
-        let item = self.item(&claim.item).expect("the claim was judged by it");
-        let spare = &item.free - wanted;
-        let extra = spare.lowest(policy::extra_units(item, spare.len(), claim.extra));
-        invariant!(wanted.is_subset(&item.free), "only free units are granted");
-        let units = wanted | &extra;
-        if units.is_empty() {
-            // What is free is being kept for waiting customers.
-            return Outcome::Refused(Refusal::NoneNow);
+    /// The outcome of a claim or a top-up that must get no new loan, whatever is free.
+    pub(super) fn screen(&mut self, claimant: Claimant, name: &str, id: ClaimId) -> Option<Outcome> {
+        if self.value(&Loan::open_key(name, claimant.holder, id)).is_some() {
+            Some(Outcome::Granted)
+        } else if self.is_cancelled(claimant.holder, id) && !fail_point!("cancelled-claim-granted") {
+            Some(Outcome::Refused(Refusal::Unavailable))
+        } else {
+            self.has_too_many_loans(name, claimant.device).then_some(Outcome::Refused(Refusal::HoldsTooMany))
         }
+    }
+
+    /// Lends free units, for a claim or a top-up that has passed [`Self::screen`].
+    pub(super) fn lend(
+        &mut self,
+        claimant: Claimant,
+        name: &str,
+        claim: ClaimId,
+        units: Units,
+        terms: Terms,
+    ) {
         let Claimant { device, holder, home } = claimant;
         let number = self.next_grant_number();
         let lender = self.scope();
-        let (scope, name) = Slice::parse_name(&claim.item).unwrap_or((lender, &claim.item));
-        let grant = Grant { scope, item: name.to_owned(), lender, number, holder, claim: claim.id };
-        let terms = if claim.for_later || !extra.is_empty() { Terms::ForLater } else { Terms::ForNow };
+        let (scope, item) = Slice::parse_name(name).unwrap_or((lender, name));
+        let grant = Grant { scope, item: item.to_owned(), lender, number, holder, claim };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
-        let sites = self.cut.sites().len();
-        let item = self.item_mut(&claim.item);
-        item.free = &spare - &extra;
+        let item = self.item_mut(name);
+        invariant!(loan.out.is_subset(&item.free), "only free units are granted");
+        item.free = &item.free - &loan.out;
         count_in(item, &loan);
-        item.open_loans_max = item.open_loans_max.max(Outlook::of(item).lent.loans);
-        // Gather the slices, or recall some idle units, in good time: before any customer has to wait for that.
-        if Outlook::of(item).dealt > 0 && policy::is_reserve_low(item, sites) {
-            self.recall(&claim.item, Recall::default());
-        } else if let units @ 1.. = policy::early_recall_units(item)
-            && !claim.for_later
-        {
-            self.recall(&claim.item, Recall { units, ..Recall::default() });
-        }
-        self.balances.note_loan(&claim.item, 0, loan.out.len());
-        self.top_up(&claim.item, home);
+        self.balances.note_loan(name, 0, loan.out.len());
         self.write_loan_and_right(&loan);
-        Outcome::Granted
     }
 
     pub(super) fn write_loan_and_right(&mut self, loan: &Loan) {
         let (item, Grant { holder, claim, .. }) = (&loan.grant.name_at_lender(), &loan.grant);
         self.write(Loan::open_key(item, *holder, *claim), loan);
+        self.book.tallies.note_loan(item, loan);
         let right = Right {
             grant: loan.grant.clone(),
             device: loan.device,
@@ -141,6 +134,7 @@ impl Draft<'_> {
             seats: self.seating(item).map(|seating| seating.seats(&loan.granted)).unwrap_or_default(),
             for_later: loan.terms != Terms::ForNow,
             recalled: loan.terms == Terms::Recalled,
+            firm: loan.terms == Terms::Firm,
         };
         let (key, value) = (loan.grant.right_key(), codec::encode(&right).into());
         if right.recalled {
@@ -173,7 +167,7 @@ pub(super) fn count_out(item: &mut Item, loan: &Loan) -> Option<()> {
 
 fn totals(item: &mut Item, terms: Terms) -> impl Iterator<Item = &mut Lent> {
     let part = match terms {
-        Terms::ForNow => None,
+        Terms::ForNow | Terms::Firm => None,
         Terms::ForLater => Some(&mut item.idle),
         Terms::Recalled => Some(&mut item.recalled),
     };

@@ -1,12 +1,26 @@
-//! The root's side of dealt stock: it deals slices while an item is plentiful, and gathers them when it is not.
+//! The owner's side of dealt stock: it shares an item among the sites, and gathers their slices at its very end.
 //!
 //! [`Slice`] has the safety argument. Here units leave the item's free set only as they join a slice's `dealt`, and
 //! come back only as they join its `given_back`.
 
-use seamline_core::rights::{Call, Deal, Item, Slice, Totals};
-use seamline_core::{Scope, fail_point, invariant};
+use std::time::Duration;
 
-use super::{Draft, policy};
+use seamline_core::rights::{Call, Deal, Demand, Item, Level, Mode, Report, Slice, Totals};
+use seamline_core::{Moment, Scope, fail_point, invariant};
+
+use super::Draft;
+use super::level::{self, Child};
+use super::recalls::Recall;
+use super::sharing::Who;
+
+/// A smaller first slice would cost more decisions than it saves.
+const SLICE_UNITS_MIN: u64 = 4;
+/// A site that has owed a trim for so many intervals is left out. Both seams must decide, and may be far apart.
+const TRIM_PATIENCE_INTERVALS: u32 = 6;
+/// An item is ending when it would last no longer than units take to go from one site's tills to another's.
+const END_S: f64 = 2.0;
+/// Or when it has fewer units than this besides, which are too few to share.
+const END_UNITS: f64 = 4.0;
 
 /// Where an item's units are that its seam cannot grant now, but that may be unsold.
 #[derive(Default)]
@@ -65,9 +79,12 @@ impl Outlook {
     }
 }
 
-/// Deals every site the same from a new item, if there is enough.
+/// Deals about half of a new item evenly, if there is enough. Nobody's demand is known yet, and this costs no message.
 pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
-    if let units_each @ 1.. = policy::slice_units(item, sites.len()) {
+    let count = sites.len() as u64;
+    let units_each =
+        item.free.len().saturating_sub(count * SLICE_UNITS_MIN).checked_div(2 * count).unwrap_or(0);
+    if !item.seated && units_each >= SLICE_UNITS_MIN {
         item.deal = Deal::Even { sites, first_unit: item.next_unit - item.stock, units_each };
         item.free = &item.free - &item.deal.away();
     }
@@ -98,14 +115,92 @@ fn has_doubtful_units(item: &Item, site: Scope) -> bool {
 }
 
 impl Draft<'_> {
-    /// Deals a site more if it has asked, or has no slice to lend from, and the item is plentiful.
-    pub(super) fn top_up(&mut self, name: &str, site: Scope) {
-        let (sites, sequence) = (self.cut.sites(), self.sequence());
-        let Some(item) = self.item(name).filter(|_| sites.contains(&site)) else { return };
-        let (slice, count) = (item.deal.slice(site), policy::slice_units(item, sites.len()));
-        if count == 0 || !slice.has_reply() || has_doubtful_units(item, site) {
-            return;
+    /// Adds the sites to the children that an item is shared among. Returns how many units their tills want.
+    pub(super) fn add_sites(
+        &mut self,
+        now: Moment,
+        name: &str,
+        who: &mut Vec<Who>,
+        children: &mut Vec<Child>,
+    ) -> u64 {
+        let (sites, patience) = (self.cut.sites(), self.site_patience());
+        let Some(item) = self.item(name).filter(|item| !item.seated && item.slice.is_none()) else {
+            return 0;
+        };
+        let standing = |site| {
+            let slice = item.deal.slice(site);
+            let stock = slice.dealt.len() - slice.given_back.len();
+            let stock = if slice.is_gathered() { 0 } else { stock.saturating_sub(slice.reply.report.used) };
+            let owes_reply = slice.call.mode != Mode::Lend && !slice.has_reply();
+            (site, slice.reply.report.demand, stock, owes_reply)
+        };
+        let standings: Vec<_> = sites.into_iter().map(standing).collect();
+        let mut want = 0u64;
+        for (site, reported, stock, owes_reply) in standings {
+            let (mut demand, mut returning) = (reported, 0);
+            let known = &mut self.tally(name).sites;
+            if owes_reply {
+                let (since, units) = *known.entry(site).or_default().trimmed.get_or_insert((now, stock));
+                if now - since >= patience {
+                    continue;
+                }
+                returning = units.min(stock);
+            }
+            if let Some(known) = known.get_mut(&site) {
+                known.trimmed.take_if(|_| !owes_reply);
+                demand = demand + known.customers.demand(now);
+            }
+            want = want.saturating_add(demand.want);
+            let demand = level::of_site(demand);
+            let is_asking = !owes_reply && level::is_low(stock, demand.want);
+            who.push(Who::Site(site));
+            children.push(Child { demand, stock, is_asking, returning });
         }
+        want
+    }
+
+    pub(super) fn site_patience(&self) -> Duration {
+        self.interval() * TRIM_PATIENCE_INTERVALS
+    }
+
+    /// Gathers an item's slices if so little is left that only one seam can sell it well. Says whether that is so.
+    pub(super) fn gather_if_ending(&mut self, name: &str, stock: u64, demand: Demand) -> bool {
+        let is_lent = |item: &Item| item.deal.sites().into_iter().any(|site| item.deal.lets_lend(site));
+        let is_dealt = self.item(name).is_some_and(is_lent);
+        // It takes twice as much to deal again, so that an item does not swing between the two.
+        let end = (demand.units_per_s() * END_S + END_UNITS) * if is_dealt { 1.0 } else { 2.0 };
+        let is_ending = (stock as f64) < end;
+        if is_ending && is_dealt {
+            self.recall(name, Recall::default());
+        }
+        is_ending
+    }
+
+    /// Asks a site for what it has beyond its target at a level. The site knows its own demand best, so it works that out.
+    pub(super) fn trim_site(&mut self, name: &str, site: Scope, level: Level) {
+        let call = Call { sequence: self.sequence(), mode: Mode::Trim(level), recall_units: 0 };
+        self.item_mut(name).deal.slice_mut(site).call = call;
+        self.notify_site(name, site);
+    }
+
+    /// Asks every site that may have more than it wants for the rest.
+    pub(super) fn call_in_surplus(&mut self, name: &str) {
+        let Some(item) = self.item(name) else { return };
+        let mut sites = item.deal.sites();
+        sites.retain(|&site| {
+            let slice = item.deal.slice(site);
+            let Report { demand, used } = slice.reply.report;
+            let may_be_asked = slice.call.mode == Mode::Lend || (!slice.is_gathered() && slice.has_reply());
+            may_be_asked && slice.units().len().saturating_sub(used) > level::of_site(demand).want
+        });
+        sites.into_iter().for_each(|site| self.trim_site(name, site, Level::Plenty));
+    }
+
+    /// Deals a site so many more units, as far as there are any that it may have.
+    pub(super) fn deal(&mut self, name: &str, site: Scope, count: u64) {
+        let sequence = self.sequence();
+        let Some(item) = self.item(name).filter(|item| !has_doubtful_units(item, site)) else { return };
+        let slice = item.deal.slice(site);
         // What the site has given back it will never lend again, so that would be lost to both seams.
         let fresh = &item.free - &slice.dealt;
         let units = if fail_point!("dealt-again-to-a-site") { &item.free } else { &fresh }.lowest(count);
@@ -116,7 +211,8 @@ impl Draft<'_> {
                 item.free = &item.free - &units;
             }
             let slice = item.deal.slice_mut(site);
-            (slice.dealt, slice.call) = (&slice.dealt | &units, Call::to_lend(sequence, units.len()));
+            slice.dealt = &slice.dealt | &units;
+            slice.call = Call::to_lend(sequence);
             self.notify_site(name, site);
         }
     }
@@ -138,7 +234,7 @@ impl Draft<'_> {
                     !slice.is_gathered() || (recall_units == u64::MAX && slice.call.recall_units < u64::MAX),
                 )
             };
-            is_news.then_some((site, Call { sequence, low_units: None, recall_units }))
+            is_news.then_some((site, Call { sequence, mode: Mode::Gathered, recall_units }))
         };
         let calls: Vec<_> = item.deal.sites().into_iter().filter_map(call).collect();
         for &(site, call) in &calls {
@@ -150,7 +246,7 @@ impl Draft<'_> {
 
     /// Gathers the slices to which units were dealt on before it was known that a forced site had lent them too.
     pub(super) fn gather_doubtful(&mut self, name: &str) {
-        let call = Call { sequence: self.sequence(), low_units: None, recall_units: 0 };
+        let call = Call { sequence: self.sequence(), mode: Mode::Gathered, recall_units: 0 };
         let Some(item) = self.item(name).filter(|item| !item.deal.lent_too().is_empty()) else { return };
         let mut sites = item.deal.sites();
         sites.retain(|&site| !item.deal.slice(site).is_gathered() && has_doubtful_units(item, site));

@@ -17,26 +17,31 @@ mod claims;
 mod dealing;
 mod decrees;
 mod frozen;
+mod level;
 mod loan_counts;
-mod policy;
 mod recalls;
 mod refunds;
 mod returns;
 mod rows;
 mod scatter;
 mod seating;
+mod sharing;
+#[cfg(test)]
+mod sharing_tests;
 #[cfg(test)]
 mod slice_tests;
 mod slices;
 mod soundness;
 mod stock;
+mod tally;
 #[cfg(test)]
 mod tests;
 
-pub use availability::{Availability, Verdict, check_claim};
+pub use availability::{Availability, Verdict, check_claim, check_top_up};
 pub use book::{Book, Draft, decided_value};
 pub use claims::{Claimant, Outcome};
 pub use decrees::{Decree, Guard};
 pub use rows::{MemoryCut, Rows};
 pub use seating::{Seating, Seatings};
+pub use sharing::Shared;
 pub use soundness::Booked;

@@ -124,6 +124,12 @@ impl Draft<'_> {
         item.recalling &= Outlook::of(item).is_owed();
         self.balances.note_loan(name, units_before, loan.out.len());
 
+        let left = if is_open { loan.out.len() } else { 0 };
+        self.book.tallies.note_left(name, &loan.grant, loan.device, left);
+        if !freed.is_empty() {
+            self.book.tallies.touch(name);
+        }
+
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
         if !loan.out.is_empty() {
             self.write(if is_open { open_key } else { closed_key }, &loan);

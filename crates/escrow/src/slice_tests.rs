@@ -1,6 +1,7 @@
 //! The root's and two sites' decisions about one dealt item, over rows in memory.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use seamline_core::protocol::RequestId;
 use seamline_core::rights::*;
@@ -17,6 +18,7 @@ struct Seams {
     rows: Scopes,
     books: BTreeMap<Scope, Book>,
     claims: u64,
+    now: Moment,
 }
 
 fn scopes() -> [Scope; 3] {
@@ -26,8 +28,14 @@ fn scopes() -> [Scope; 3] {
 impl Seams {
     fn with(stock: u64) -> Self {
         let rows = scopes().map(|scope| (scope, BTreeMap::new())).into();
-        let mut seams =
-            Self { rows, books: scopes().map(|scope| (scope, Book::new(scope, 0))).into(), claims: 0 };
+        let mut seams = Self {
+            rows,
+            books: scopes()
+                .map(|scope| (scope, Book::new(scope, 0).sharing_every(Duration::from_millis(100))))
+                .into(),
+            claims: 0,
+            now: Moment::default(),
+        };
         let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(stock)))];
         let request = StockRequest { id: RequestId(1), scope: scopes()[0], changes, dry_run: false };
         seams.decide(scopes()[0], |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
@@ -39,7 +47,9 @@ impl Seams {
         let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
         let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
         cut.scan(NOTICE_PREFIX).iter().for_each(|(key, _)| draft.take_returns(key));
-        (requests(&mut draft), draft.finish())
+        let answer = requests(&mut draft);
+        draft.share(self.now);
+        (answer, draft.finish())
     }
 
     fn merge(&mut self, group: Option<Group>) {
@@ -62,8 +72,11 @@ impl Seams {
         let claimant =
             Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home };
         let (id, item, want) = (ClaimId(self.claims), name_at(scope), Want::Count(count));
-        let claim = Claim::new(id, scope, item, want);
-        self.decide(scope, |draft| draft.claim(claimant, &claim))
+        let (claim, now) = (Claim::new(id, scope, item, want), self.now);
+        self.decide(scope, |draft| {
+            draft.note_customer(now, claimant, &claim);
+            draft.claim(claimant, &claim)
+        })
     }
 
     fn free(&mut self, scope: Scope) -> Units {
@@ -95,6 +108,7 @@ fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_
     assert!(seams.rows[&north].is_empty(), "the first deal writes nothing at the sites");
     let mut sold_at_the_root = 0;
     for _ in 0..2000 {
+        seams.now = seams.now + Duration::from_millis(250);
         if seams.claim(north, north, 5) != Outcome::Granted {
             assert_eq!(seams.claim(root, north, 5), Outcome::Granted);
             sold_at_the_root += 5;
@@ -108,7 +122,10 @@ fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_
 #[test]
 fn what_an_overruled_root_dealt_is_not_free_at_the_root() {
     let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
-    seams.claim(north, north, 200);
+    for _ in 0..2 {
+        seams.now = seams.now + Duration::from_secs(1);
+        seams.claim(north, north, 100);
+    }
     seams.overrule(root);
     assert!(seams.free(north).len() > 100);
     assert_eq!(&seams.free(root) & &seams.free(north), Units::default());

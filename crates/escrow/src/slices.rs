@@ -3,13 +3,16 @@
 //! A site keeps its slice as an item of its own, under [`Slice::name`], so loans, returns and recalls work on it as
 //! on any other. But it never keeps a customer waiting: a claim that it refuses goes on to the root.
 
-use seamline_core::rights::{Claim, Item, Notice, Reply, Slice, Totals};
-use seamline_core::{Scope, codec, fail_point};
+use seamline_core::rights::{Demand, Item, Mode, Notice, Reply, Report, Slice, Totals};
+use seamline_core::{Scope, Units, codec, fail_point};
 
 use super::book::decided_value;
 use super::dealing::take_back;
 use super::recalls::Recall;
-use super::{Booked, Draft, policy};
+use super::{Booked, Draft, level};
+
+/// A site that is low reports again once it has used this fraction of its stock.
+const REPORT_DIVISOR: u64 = 8;
 
 /// Takes in a copy of the site's slice, and frees what that shows to have been dealt since.
 pub(super) fn take_dealt(item: &mut Item, copy: &Slice) {
@@ -29,6 +32,30 @@ fn knows_more_of_our_half(copy: &Slice, item: &Item, from: Scope) -> bool {
     }
 }
 
+/// Whether a report could change what the owner does. Each costs both seams a decision.
+fn is_news(slice: &Slice, report: Report, stock: u64) -> bool {
+    let last = slice.reply.report;
+    if slice.is_gathered() {
+        // The site's customers go to the owner, which so knows of them.
+        return report.demand.units_per_hour / 2 >= last.demand.units_per_hour.max(1)
+            || (last.demand == Demand::default() && report.demand != last.demand);
+    }
+    // While the owner is far from meeting the last want, it goes by the rate alone.
+    let want = if stock >= last.demand.want / 2 { report.demand.want } else { last.demand.want };
+    report.used.abs_diff(last.used) > stock / REPORT_DIVISOR
+        || Demand { want, ..report.demand }.is_news_after(last.demand)
+}
+
+/// Gives free units of a slice back. The owner has them once it hears of that.
+fn hand_over(item: &mut Item, units: &Units) {
+    let slice = item.slice.get_or_insert_default();
+    slice.given_back = &slice.given_back | units;
+    if !fail_point!("given-back-stays-free") {
+        item.free = &item.free - units;
+    }
+    item.stock = slice.units().len();
+}
+
 impl Draft<'_> {
     /// The books of a slice that has no row yet, from the root's row in the cut.
     pub(super) fn open_slice(&self, name: &str) -> Option<Item> {
@@ -41,13 +68,32 @@ impl Draft<'_> {
         Some(item)
     }
 
-    /// Asks the root for more of a slice, once, if this claim finds it short or would leave it low.
-    pub(super) fn ask_ahead(&mut self, claim: &Claim) {
-        let Some(item @ Item { slice: Some(slice), .. }) = self.item(&claim.item) else { return };
-        let left = item.free.len().saturating_sub(claim.want.count().saturating_add(claim.extra));
-        let is_low = |low_units| left <= low_units || !policy::can_fill(item, claim);
-        if slice.call.low_units.is_some_and(is_low) && !slice.has_reply() {
-            self.reply(&claim.item, Totals::default());
+    /// How many of a slice's `stock` of units its owner wants back.
+    pub(super) fn owed_to_owner(&mut self, name: &str, stock: u64, demand: Demand) -> u64 {
+        let Some(slice) = self.item(name).and_then(|item| item.slice.as_ref()) else { return 0 };
+        match slice.call.mode {
+            Mode::Gathered => stock,
+            Mode::Trim(level) if !slice.has_reply() => {
+                stock.saturating_sub(level::target(level::of_site(demand), level))
+            }
+            Mode::Trim(_) | Mode::Lend => 0,
+        }
+    }
+
+    /// Answers a trim by giving `repaid` free units back. Otherwise a site speaks only if it is low, and has news.
+    pub(super) fn report_to_owner(&mut self, name: &str, stock: u64, demand: Demand, repaid: u64) {
+        let Some(item @ Item { slice: Some(slice), .. }) = self.item(name) else { return };
+        let totals = item.totals();
+        let report = Report { demand, used: item.stock.saturating_sub(stock) };
+        let is_news = is_news(slice, report, stock);
+        if matches!(slice.call.mode, Mode::Trim(_)) && !slice.has_reply() {
+            let item = self.item_mut(name);
+            // The highest were dealt last, so what stays keeps to few runs.
+            let units = &item.free - &item.free.lowest(item.free.len().saturating_sub(repaid));
+            hand_over(item, &units);
+            self.reply(name, totals, report);
+        } else if is_news && level::is_low(stock, level::of_site(demand).want) {
+            self.reply(name, totals, report);
         }
     }
 
@@ -55,12 +101,12 @@ impl Draft<'_> {
     pub(super) fn give_back(&mut self, name: &str) {
         let item = self.item_mut(name);
         let totals = item.totals();
-        let Some(slice) = item.slice.as_mut().filter(|slice| slice.is_gathered()) else { return };
-        let free = std::mem::take(&mut item.free);
-        slice.given_back = &slice.given_back | &free;
-        item.stock = slice.units().len();
-        if !free.is_empty() || !slice.has_reply() || slice.reply.totals != totals {
-            self.reply(name, totals);
+        let Some(slice) = item.slice.as_ref().filter(|slice| slice.is_gathered()) else { return };
+        if !item.free.is_empty() || !slice.has_reply() || slice.reply.totals != totals {
+            let demand = slice.reply.report.demand;
+            hand_over(item, &item.free.clone());
+            let report = Report { demand, used: item.stock };
+            self.reply(name, totals, report);
         }
     }
 
@@ -74,11 +120,8 @@ impl Draft<'_> {
             None => {
                 let item = self.item_mut(&name);
                 take_back(item, from, &copy);
-                let (free, lets_lend) = (item.free.clone(), item.deal.lets_lend(from));
+                let free = item.free.clone();
                 self.audit_if_out_twice(&name, &free);
-                if lets_lend {
-                    self.top_up(&name, from);
-                }
                 self.gather_doubtful(&name);
             }
             Some(slice) => {
@@ -89,6 +132,7 @@ impl Draft<'_> {
                 }
             }
         }
+        self.stir(&name);
     }
 
     pub(super) fn notify(&mut self, to: Scope, name: String, slice: Slice) {
@@ -96,11 +140,11 @@ impl Draft<'_> {
         self.put(to, notice.key(), Some(codec::encode(&notice).into()));
     }
 
-    fn reply(&mut self, name: &str, totals: Totals) {
+    fn reply(&mut self, name: &str, totals: Totals, report: Report) {
         let sequence = self.sequence();
         let Some((owner, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
         let slice = self.item_mut(name).slice.get_or_insert_default();
-        slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals };
+        slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals, report };
         let slice = Slice::clone(slice);
         self.notify(owner, item.to_owned(), slice);
     }

@@ -138,6 +138,7 @@ impl Draft<'_> {
                 self.write(SeatMap::key(name), &staged.map);
             }
             self.put_item(name, staged.item);
+            self.book.tallies.touch(name);
         }
         Ok(())
     }

@@ -89,6 +89,16 @@ impl Seam {
         self.decide(|draft| draft.claim(claimant(till), claim))
     }
 
+    /// A till that has nothing asks for so many units, and sells them in an hour.
+    fn top_up(&mut self, till: u64, id: u64, want: u64) -> Shared {
+        let demand = Demand { units_per_hour: want, want };
+        let top_up = TopUp { id: ClaimId(id), scope: scope(), item: ITEM.into(), demand, stock: 0 };
+        self.decide(|draft| {
+            draft.top_up(Moment::default(), claimant(till), &top_up).unwrap();
+            draft.share(Moment::default())
+        })
+    }
+
     fn right(&mut self, till: u64) -> Right {
         self.values(&Right::prefix(claimant(till).holder)).pop().unwrap()
     }
@@ -177,8 +187,8 @@ fn seats_together_do_not_wrap_around_a_row() {
 #[test]
 fn a_named_seat_recalls_only_its_holder_and_only_once_and_frees_nothing() {
     let mut seam = Seam::with(hall());
-    for (till, seat) in [(1, "1A"), (2, "1B")] {
-        seam.claim(till, &Claim { for_later: true, ..claim(1, Want::Seats(seats(&[seat]))) });
+    for till in [1, 2] {
+        seam.top_up(till, 1, 1);
     }
     let want = claim(1, Want::Seats(seats(&["1A"])));
     assert_eq!(seam.claim(3, &want), Outcome::Waiting);
@@ -286,6 +296,11 @@ enum Step {
         closes: bool,
         is_forged: bool,
     },
+    TopUp {
+        till: u64,
+        id: u64,
+        want: u64,
+    },
     Stock(StockChange),
     EndRecall,
     CatchUp(usize),
@@ -301,9 +316,10 @@ fn any_step() -> impl Strategy<Value = Step> {
         1 => prop::collection::vec(label, 0..3).prop_map(Want::Seats),
     ];
     prop_oneof![
-        8 => (0..3u64, 0..8u64, want.clone(), count.clone(), any::<bool>()).prop_map(
-            |(till, id, want, extra, for_later)| Step::Claim(till, Claim { extra, for_later, ..claim(id, want) })
+        8 => (0..3u64, 0..8u64, want.clone(), any::<bool>()).prop_map(
+            |(till, id, want, for_later)| Step::Claim(till, Claim { for_later, ..claim(id, want) })
         ),
+        4 => (0..3u64, 0..8u64, count.clone()).prop_map(|(till, id, want)| Step::TopUp { till, id, want }),
         6 => (0..16usize, 0..8u64, count, any::<bool>(), prop::bool::weighted(0.1)).prop_map(
             |(right, first, count, closes, is_forged)| Step::Return { right, first, count, closes, is_forged }
         ),
@@ -331,6 +347,7 @@ proptest! {
                     grant.number += u64::from(is_forged);
                     seam.give_back(&grant, (first..first.saturating_add(count)).into(), closes);
                 }
+                Step::TopUp { till, id, want } => drop(seam.top_up(till, id, want)),
                 Step::Stock(change) => drop(seam.stock(vec![change])),
                 Step::EndRecall => seam.decide(|draft| draft.end_recall(ITEM)),
                 Step::CatchUp(decisions) => seam.catch_up(decisions),
@@ -413,18 +430,6 @@ fn a_refund_of_another_homes_sale_is_checked_there_unless_its_loan_is_closed() {
 }
 
 #[test]
-fn a_recall_does_not_make_the_last_units_seem_plenty() {
-    let mut seam = Seam::with(Supply::Count(20));
-    (1..=20).for_each(|till| assert_eq!(seam.claim(till, &claim(1, Want::Count(1))), Outcome::Granted));
-    for till in 1..=20 {
-        let Right { grant, units, .. } = seam.right(till);
-        seam.give_back(&grant, if till <= 10 { units } else { Units::default() }, true);
-    }
-    seam.claim(21, &Claim { extra: 100, ..claim(1, Want::Count(1)) });
-    assert_eq!(seam.right(21).units.len(), 1);
-}
-
-#[test]
 fn a_hand_back_that_only_the_lender_merged_raises_the_alarm() {
     for (is_forged, count) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
         let mut seam = Seam::with(Supply::Count(count));
@@ -443,14 +448,16 @@ fn a_hand_back_that_only_the_lender_merged_raises_the_alarm() {
 #[test]
 fn a_devices_loans_have_a_cap_and_their_recall_is_spread_over_decisions() {
     let mut seam = Seam::with(Supply::Count(1 << 20));
-    let hold = |id| Claim { for_later: true, ..claim(id, Want::Count(1)) };
+    let top_up = |seam: &mut Seam, till, id| seam.top_up(till, id, 1).answers[0].1;
     for till in 1..=2 {
-        (0..limits::OPEN_LOANS_MAX).for_each(|id| assert_eq!(seam.claim(till, &hold(id)), Outcome::Granted));
-        assert_eq!(seam.claim(till, &hold(u64::MAX)), Outcome::Refused(Refusal::HoldsTooMany));
+        (0..limits::OPEN_LOANS_MAX).for_each(|id| assert_eq!(top_up(&mut seam, till, id), Ok(())));
+        assert_eq!(top_up(&mut seam, till, u64::MAX), Err(Refusal::HoldsTooMany));
+        let hold = Claim { for_later: true, ..claim(u64::MAX, Want::Count(1)) };
+        assert_eq!(seam.claim(till, &hold), Outcome::Refused(Refusal::HoldsTooMany));
     }
     let Right { grant, units, .. } = seam.right(1);
     seam.give_back(&grant, units, true);
-    assert_eq!(seam.claim(1, &hold(u64::MAX)), Outcome::Granted);
+    assert_eq!(top_up(&mut seam, 1, u64::MAX), Ok(()));
 
     seam.catch_up(usize::MAX);
     assert_eq!(seam.claim(3, &claim(1, Want::Count(1 << 20))), Outcome::Waiting);

@@ -89,6 +89,11 @@ impl CutItems {
             && self.read(cut, mark, &claim.item).is_some_and(|item| item.deal.lets_lend(home))
     }
 
+    /// Whether there is such an item, and it has no seats.
+    pub fn is_counted(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> bool {
+        self.read(cut, mark, name).is_some_and(|item| !item.seated)
+    }
+
     /// Whether free units meet a claim.
     pub fn has_enough(&mut self, cut: &dyn Rows, mark: u64, claim: &Claim) -> bool {
         self.read(cut, mark, &claim.item);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use seamline_cluster::{Action, EnrolError, SessionId, Wait};
 use seamline_core::protocol::{RequestId, ToDevice};
-use seamline_core::rights::{Claim, Refusal, Shortage};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Shortage};
 use seamline_core::{Moment, Scope};
 use seamline_escrow::Claimant;
 
@@ -17,6 +17,7 @@ pub(super) enum Client {
     Claim(Customer),
     /// For a claim on a slice. The device's own claim goes on to the item's seam if that one is refused.
     Slice(Customer),
+    TopUp(SessionId, ClaimId),
     Stock(SessionId, RequestId),
     Enrol(SessionId),
     /// A cancellation, which is answered by a right, like a grant.
@@ -54,8 +55,12 @@ pub(super) fn reply(
                 }
                 refusals.entry(session).or_default().push((claim.id, refusal));
             }
-            // A slice may still grant it. Nobody is waiting, and the device will ask again.
-            (Client::Slice(customer), None) if customer.claim.want.count() == 0 => {}
+            (Client::TopUp(session, id), Some(Answer::Refused(refusal))) => {
+                refusals.entry(session).or_default().push((id, refusal));
+            }
+            (Client::TopUp(session, id), None) => {
+                refusals.entry(session).or_default().push((id, Refusal::Unavailable));
+            }
             (Client::Claim(customer) | Client::Slice(customer), None) => {
                 refusals.entry(customer.session).or_default().push((customer.claim.id, Refusal::Unavailable));
             }

@@ -6,14 +6,16 @@
 //! routers ask again.
 //!
 //! Each decision takes returns first, then waiting customers, and only then a bounded share of background work:
-//! pending sales, and claims for later.
+//! pending sales, holds and top-ups. Last of all it shares out the items that are due.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use seamline_cluster::{CHARTER_KEY, Charter, Epoch, Tuning};
-use seamline_core::rights::{Claim, ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return};
-use seamline_core::{Group, Moment, Row, Scope, ServerId};
+use seamline_core::rights::{
+    Claim, ClaimId, ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return, Trim,
+};
+use seamline_core::{Group, HolderId, Moment, Row, Scope, ServerId};
 use seamline_escrow::{Availability, Book, Claimant, Draft, Outcome, Rows};
 
 use super::message::{Answer, Answers, Docket, Request};
@@ -62,6 +64,9 @@ struct Requests {
     contested: BTreeSet<String>,
     is_anyone_waiting: bool,
     recalls: RecallWaits,
+    /// The top-ups that wait for their items to be shared.
+    top_ups: BTreeMap<(HolderId, ClaimId), Sender>,
+    trims: Vec<(Claimant, Trim)>,
     /// Answers from the decision being drafted.
     drafted: Vec<(Sender, Answer)>,
     /// Answers, each with the decision that it waits for.
@@ -86,6 +91,7 @@ impl Leader {
 
     /// The same leader, with its waits, and the servers that are in its region.
     pub fn tuned(mut self, tuning: &Tuning, near: BTreeSet<ServerId>) -> Self {
+        self.book = self.book.sharing_every(tuning.share_interval);
         self.requests.recalls = RecallWaits::new(tuning);
         self.requests.publisher = Publisher::new(near);
         self
@@ -108,7 +114,10 @@ impl Leader {
 
     pub fn take_request(&mut self, now: Moment, sender: Sender, request: Request) {
         let requests = &mut self.requests;
-        let is_background = matches!(&request, Request::Claim(_, claim) if !claim.is_live());
+        let is_background = match &request {
+            Request::Claim(_, claim) => !claim.is_live(),
+            other => matches!(other, Request::TopUp(..)),
+        };
         let queue = match request {
             Request::Stock(..) => &mut requests.stock,
             _ if is_background => &mut requests.background,
@@ -131,7 +140,8 @@ impl Leader {
     }
 
     /// Notes that a right has changed in the cut, perhaps by a sale that a refund waits for.
-    pub fn note_right(&mut self, key: &str) {
+    pub fn note_right(&mut self, key: &str, row: &Row) {
+        self.book.note_right(row);
         let Requests { early_refunds, returns, .. } = &mut self.requests;
         if !early_refunds.is_empty() {
             returns.extend(early_refunds.take(&Return::early_refund_key(key)));
@@ -168,7 +178,7 @@ impl Leader {
         if requests.has_work() || self.book.has_work() {
             return Some(next_turn);
         }
-        requests.recalls.due_at().map(|at| at.max(next_turn))
+        requests.recalls.due_at().into_iter().chain(self.book.share_at()).min().map(|at| at.max(next_turn))
     }
 
     /// Deals with the requests that have gathered, and returns the decision if they call for one.
@@ -191,6 +201,7 @@ impl Leader {
         }
         draft.leave_half();
         requests.decide_all(now, &mut draft);
+        requests.share(now, &mut draft);
         let decision = requests.finish(now, draft);
         let sequence = self.book.sequence();
         requests.held.extend(requests.drafted.drain(..).map(|(sender, answer)| (sequence, sender, answer)));
@@ -208,6 +219,11 @@ impl Leader {
         let mut draft = self.book.draft(cut);
         draft.edit(draft.scope(), CHARTER_KEY.to_owned(), charter.write());
         draft.finish()
+    }
+
+    /// The tills that are to hand units back.
+    pub fn take_trims(&mut self) -> Vec<(Claimant, Trim)> {
+        std::mem::take(&mut self.requests.trims)
     }
 
     /// The answers and updates that are ready, for each router.
@@ -264,7 +280,8 @@ impl Requests {
     ) {
         for _ in 0..count_max {
             let Some(asked) = (!draft.is_full()).then(|| pop(self)).flatten() else { return };
-            if asked.is_live() {
+            if let (Request::Claim(claimant, claim), true) = (&asked.request, asked.is_live()) {
+                draft.note_customer(now, *claimant, claim);
                 self.publisher.note_decided(asked.sender.0, asked.sender.1);
             }
             self.decide(now, draft, asked);
@@ -319,6 +336,16 @@ impl Requests {
                 draft.cancel_claims(*claimant, *before);
                 Answer::Granted
             }
+            Request::TopUp(claimant, top_up) => match draft.top_up(now, *claimant, top_up) {
+                Ok(()) => {
+                    // The same one may have come by way of another router.
+                    let earlier = self.top_ups.insert((claimant.holder, top_up.id), sender);
+                    return earlier
+                        .into_iter()
+                        .for_each(|it| self.send(it, Answer::Refused(Refusal::Unavailable)));
+                }
+                Err(refusal) => Answer::Refused(refusal),
+            },
             Request::Enrol(enrolment) => Answer::Enrolled(draft.enrol(enrolment)),
             Request::Decree(decree) => {
                 self.unanswered.remove(&sender);
@@ -348,6 +375,19 @@ impl Requests {
             self.recalls.adopt_recall(now, &claim.item);
         }
         outcome
+    }
+
+    /// Shares the items that are due, and answers the top-ups that this settles.
+    fn share(&mut self, now: Moment, draft: &mut Draft<'_>) {
+        let shared = draft.share(now);
+        self.trims.extend(shared.trims);
+        for (name, outcome) in shared.answers {
+            let Some(sender) = self.top_ups.remove(&name) else { continue };
+            match outcome {
+                Ok(()) => self.drafted.push((sender, Answer::Granted)),
+                Err(refusal) => self.send(sender, Answer::Refused(refusal)),
+            }
+        }
     }
 
     /// Closes a decision, and publishes what it makes of the items that routers watch.

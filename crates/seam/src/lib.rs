@@ -29,6 +29,7 @@ mod status;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod top_ups;
 mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -38,9 +39,9 @@ use seamline_cluster::{Action, ClusterMap, EnrolError, SessionId, Settings, Tuni
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
     Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Return, StockError,
-    StockRequest,
+    StockRequest, Trim,
 };
-use seamline_core::{Group, HolderId, Identity, Moment, Scope, ServerId, codec};
+use seamline_core::{DeviceId, Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 use seamline_escrow::{Claimant, Decree};
 use seamline_log::Slowdown;
 use seamline_store::Applied;
@@ -75,6 +76,8 @@ pub struct Seams {
     tick_at: Moment,
     /// Stretches the timeouts of elections.
     pub slowdown: Slowdown,
+    /// For tills that may be connected here. The server takes them in every turn.
+    trims: BTreeMap<DeviceId, Vec<Trim>>,
     post: Post,
 }
 
@@ -115,6 +118,7 @@ impl Seams {
             seed,
             tick_at: now,
             slowdown: Slowdown::default(),
+            trims: BTreeMap::new(),
             post: Post::default(),
         };
         seams.follow(settings.id, cluster_map);
@@ -245,6 +249,9 @@ impl Seams {
                     }
                 }
             }
+            Body::Trims(trims) => {
+                trims.into_iter().for_each(|(device, trim)| self.trims.entry(device).or_default().push(trim));
+            }
             Body::Answers(answers) => {
                 if let Some(router) = self.routers.open(message.scope, context.topology) {
                     router.receive(context.now, from, answers);
@@ -269,7 +276,7 @@ impl Seams {
             if keyed.0.starts_with(RIGHT_PREFIX)
                 && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
             {
-                leader.note_right(&keyed.0);
+                leader.note_right(&keyed.0, &keyed.1);
             }
         }
         let is_for_seam = |key: &str| key.starts_with(RETURN_PREFIX) || key.starts_with(NOTICE_PREFIX);

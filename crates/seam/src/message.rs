@@ -4,7 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use seamline_cluster::Epoch;
-use seamline_core::rights::{Claim, ClaimId, Enrolment, Refusal, SeatMap, StockError, StockRequest};
+use seamline_core::rights::{
+    Claim, ClaimId, Enrolment, Refusal, SeatMap, StockError, StockRequest, TopUp, Trim,
+};
 use seamline_core::{DeviceId, Scope};
 use seamline_escrow::{Availability, Claimant, Decree};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,8 @@ pub(super) enum Body {
     Requests(Vec<(Docket, Request)>),
     /// From a leader to a router. A new leader sends every router one with no answers, to say where it is.
     Answers(Answers),
+    /// From a leader to the hosts of some tills' homes. Whichever has a till's connection passes its trims on.
+    Trims(Vec<(DeviceId, Trim)>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +59,7 @@ pub(super) enum Request {
     Cancel(Claimant, ClaimId),
     /// For an item's availability, now and as it changes. With the size of the seat map that the router has.
     Watch(String, u64),
+    TopUp(Claimant, TopUp),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +106,7 @@ impl Request {
     pub fn patience(&self) -> Duration {
         match self {
             Self::Claim(_, claim) => claim.time_left.min(Claim::TIME_MAX),
-            Self::Cancel(..) => Claim::TIME_MAX,
+            Self::Cancel(..) | Self::TopUp(..) => Claim::TIME_MAX,
             Self::Stock(..) | Self::Enrol(_) | Self::Decree(_) | Self::Watch(..) => PATIENCE,
         }
     }
@@ -122,6 +127,7 @@ impl fmt::Display for SeamMessage {
                 let updates: Vec<_> = updates.iter().map(Update::to_string).collect();
                 write!(f, "availability {} ({scope})", updates.join(", "))
             }
+            Body::Trims(trims) => write!(f, "trim {} tills ({scope})", trims.len()),
             Body::Answers(Answers { answers, .. }) if answers.is_empty() => write!(f, "leading ({scope})"),
             Body::Answers(Answers { answers, .. }) => {
                 let answers: Vec<_> = answers.iter().map(|(_, answer)| answer.to_string()).collect();
@@ -139,6 +145,9 @@ impl fmt::Display for Request {
             }
             Self::Cancel(claimant, _) => write!(f, "the cancellation of {}", claimant.holder),
             Self::Watch(item, _) => write!(f, "a watch on {}", item.replace('\t', ":")),
+            Self::TopUp(claimant, top_up) => {
+                write!(f, "the top-up of {} for {}", claimant.holder, top_up.item.replace('\t', ":"))
+            }
             Self::Stock(..) => f.write_str("a change to stock"),
             Self::Enrol(_) => f.write_str("an enrolment"),
             Self::Decree(_) => f.write_str("a decree"),

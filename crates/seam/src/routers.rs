@@ -134,6 +134,20 @@ impl Routers {
         Ok(Line { claim, route, is_under_way })
     }
 
+    /// Whether an item is of a kind that is dealt out to sites, as far as this server's cut shows.
+    pub fn may_be_dealt<Message>(
+        &mut self,
+        scope: Scope,
+        item: &str,
+        context: &AnyContext<Message>,
+    ) -> Result<bool> {
+        if scope != context.topology.root {
+            return Ok(false);
+        }
+        let items = self.cut_items.entry(scope).or_default();
+        Ok(with_cut(context, scope, |cut, mark| items.is_counted(cut, mark, item))? == Some(true))
+    }
+
     /// Whether a claim is first tried on its device's home.
     fn goes_to_slice<Message>(
         &mut self,

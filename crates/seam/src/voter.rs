@@ -322,6 +322,7 @@ impl Voter {
         for (router, answers) in leader.take_answers(context.now) {
             post.send(router, scope, Body::Answers(answers));
         }
+        post.send_trims(scope, leader.take_trims(), context.topology);
         Ok(leader.due_at().filter(|_| has_room))
     }
 

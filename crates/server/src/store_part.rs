@@ -207,6 +207,9 @@ impl StorePart {
         self.output.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none() && !self.log.is_aside();
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &mut context!(self, now))?;
+        for (device, trims) in self.seams.take_trims() {
+            self.sessions.send_trims(device, trims, &mut context!(self, now));
+        }
 
         self.output.probe.enter(Phase::Send);
         if self.has_parcel() {

@@ -225,7 +225,7 @@ export class Device<Rows = AnyRows> implements AsyncDisposable {
     return answer.items.map((item) => item.held);
   }
 
-  /** Gets particular units to sell later. Like any unsold units, they go back if their seam recalls them. */
+  /** Gets units to sell later. They are never recalled, so the role must allow holds. */
   hold(need: Need, options?: Wait): Promise<{ outcome: "held" } | Refused> {
     return this.native.ask({ op: "hold", ...need, ...options });
   }

@@ -211,6 +211,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     tuning.checkpoint_interval = dice.millis(100..=15_000);
     // Derived and not drawn, so that every seed goes on naming the same run.
     tuning.scrub_pause = tuning.checkpoint_interval;
+    tuning.share_interval = tuning.cut_interval + 10 * tuning.seal_interval;
     if tuning.tombstones % 4 == 1 {
         tuning.device_time_ms_per_s = 4;
     }

@@ -55,11 +55,9 @@ async fn what_one_site_has_not_sold_can_be_withdrawn_or_sold_at_another() {
     let order = "south/fri/main/s";
     ben.until(json!({ "op": "sell", "sale": order, "lines": [caps] }), confirmed()).await;
     ben.ask(json!({ "op": "hand_back" })).await;
-    ben.until(
-        json!({ "op": "hold", "scope": "tour", "item": "cap", "count": 5 }),
-        json!({ "outcome": "held" }),
-    )
-    .await;
+    let forecast =
+        json!({ "op": "prepare", "items": [{ "scope": "tour", "item": "cap", "per_hour": 1 }], "hours": 1 });
+    ben.until(forecast, json!({ "items": [{ "held": 5 }] })).await;
     let report =
         json!({ "item": "cap", "free": STOCK - 15, "held": 5, "sold": 10, "holders": [{ "name": "ben" }] });
     ada.until(json!({ "op": "stock", "scope": "tour", "touched": true }), json!({ "items": [report] })).await;

@@ -349,7 +349,7 @@ async fn a_restore_lets_no_revoked_device_back_in() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_before_the_restore() {
-    let mut cluster = Cluster::start_with(3, "[role.clerk]\nsell = [\"@home:\"]\n").await;
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\nsell = [\"@home:\"]\nhold_max = 10\n").await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let create = |item| json!({ "op": "create_items", "items": [{ "item": item, "count": 5 }] });
     office.until(create("old"), json!({})).await;

@@ -7,7 +7,7 @@ use seamline_core::limits::CONNECTIONS_MAX;
 use seamline_core::protocol::{Goodbye, Read, ReadError, RequestId, ShapeId, ToDevice, ToServer};
 use seamline_core::rights::{Claim, ClaimId, Refusal, Return, Right, StockRequest, Want};
 use seamline_core::{Edit, Op, Scope, Shape, codec};
-use seamline_device::{Device, Error, Forbidden, Need, StockError, Supply};
+use seamline_device::{Device, Error, Expect, Forbidden, Forecast, Need, StockError, Supply};
 
 use crate::harness::*;
 
@@ -18,6 +18,7 @@ const CLERK: &str = r#"
     write = ["@home:desk/", "@home:shelf/", "@home:sold"]
     sell = ["@home:"]
     units_max = 10
+    hold_max = 10
 "#;
 
 async fn set_roles(cluster: &Cluster, roles: &str) {
@@ -203,8 +204,35 @@ async fn a_device_holds_no_more_than_its_role_allows() {
 }
 
 #[tokio::test]
+async fn holding_firmly_needs_leave_and_has_a_cap_and_stocking_up_stays_under_the_limit() {
+    let roles = r#"
+        [role.keeper]
+        sell = ["@home:"]
+        hold_max = 3
+
+        [role.seller]
+        sell = ["@home:"]
+        units_max = 10
+    "#;
+    let cluster = Cluster::start_with(3, roles).await;
+    stock_up(&cluster.operator("office", north()).await, north()).await;
+    let hold = async |device: &Device, count| {
+        device.hold(Need::count(north(), "shirt", count), WAIT).await.unwrap().unwrap_err().reason
+    };
+    let keeper = cluster.device_as("keeper", north(), "keeper").await;
+    hold_shirts(&keeper, north(), 3).await;
+    assert_eq!(hold(&keeper, 4).await, Refusal::HoldsTooMany);
+
+    let seller = cluster.device_as("seller", north(), "seller").await;
+    assert_eq!(hold(&seller, 1).await, Refusal::NotAllowed);
+    let forecast = Forecast { scope: north(), item: "shirt".into(), expect: Expect::Units(1000) };
+    assert_eq!(seller.prepare(&[forecast]).await.unwrap(), [9]);
+}
+
+#[tokio::test]
 async fn connections_and_claims_are_limited_for_each_device() {
-    let cluster = Cluster::start_with(3, "[role.slow]\nsell = [\"*:\"]\nclaims_per_s = 5\n").await;
+    let cluster =
+        Cluster::start_with(3, "[role.slow]\nsell = [\"*:\"]\nhold_max = 100\nclaims_per_s = 5\n").await;
     let raw = RawDevice::join_as(&cluster, north(), "slow").await;
     let mut sessions = Vec::new();
     for _ in 0..=CONNECTIONS_MAX {

@@ -18,7 +18,7 @@ async fn right_to_all(
 ) -> Right {
     in_time("an item", office.create_item(scope, "pass", Supply::Count(count))).await.unwrap();
     let want = Want::Count(count);
-    let claim = Claim { for_later: true, ..Claim::new(ClaimId(1), scope, "pass", want) };
+    let claim = Claim::new(ClaimId(1), scope, "pass", want);
     let (mut session, mut right) = (raw.welcomed(cluster, 1).await, None);
     eventually("a right", async || {
         session.sender.send(&ToServer::Claims(vec![claim.clone()])).await.unwrap();

@@ -19,11 +19,9 @@ pub struct Claim {
     pub scope: Scope,
     /// The item.
     pub item: String,
-    /// What must be granted, all or nothing. `Count(0)` for a claim that only stocks up.
+    /// What must be granted, all or nothing.
     pub want: Want,
-    /// How many more units the device would like, for later. The seam grants fewer as stock runs low.
-    pub extra: u64,
-    /// Whether `want` itself is for later, and no customer is waiting for it.
+    /// Whether it is a *hold*: no customer is waiting, and the units are to be kept, and never recalled.
     pub for_later: bool,
     /// Whether it is for a sale that was left pending. Its customer has gone, so it goes behind those who are waiting.
     pub is_pending: bool,
@@ -44,7 +42,6 @@ impl Claim {
             scope,
             item: item.into(),
             want,
-            extra: 0,
             for_later: false,
             is_pending: false,
             basket: id,

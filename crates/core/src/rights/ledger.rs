@@ -33,8 +33,6 @@ pub struct Item {
     pub seated: bool,
     /// How many of its loans are open.
     pub open_loans: u64,
-    /// The most that have been open at once, which is about how many devices sell it.
-    pub open_loans_max: u64,
     /// What is out on the open loans. The seam sees no sales, so some of it may be sold.
     pub open: Lent,
     /// The part of that which is out on [`Terms::ForLater`].
@@ -84,10 +82,12 @@ pub struct Loan {
 pub enum Terms {
     /// They were for a waiting customer, so it hands them back unasked.
     ForNow,
-    /// It may keep them.
+    /// It may keep them until it is asked for them.
     ForLater,
     /// It has been asked to hand them back.
     Recalled,
+    /// It may keep them, and is never asked for them.
+    Firm,
 }
 
 /// A used enrolment token.
@@ -138,6 +138,11 @@ impl Loan {
     /// The prefix of the open loans of an item to all of one device's lives.
     pub fn open_prefix_of_device(item: &str, device: DeviceId) -> String {
         format!("{OPEN_PREFIX}{item} {}", &Right::prefix_of_device(device)[RIGHT_PREFIX.len()..])
+    }
+
+    /// The prefix of the open loans of an item to one holder.
+    pub fn open_prefix_of_holder(item: &str, holder: HolderId) -> String {
+        format!("{OPEN_PREFIX}{item} {holder}/")
     }
 
     /// The key of the open loan that answers a claim.

@@ -28,6 +28,7 @@ mod ledger;
 mod right;
 mod slice;
 mod stock;
+mod top_up;
 
 pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
 pub use ledger::{
@@ -37,5 +38,6 @@ pub use right::{
     CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return,
     Right, Spend,
 };
-pub use slice::{Call, Deal, NOTICE_PREFIX, Notice, Reply, Slice, Totals};
+pub use slice::{Call, Deal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockRequest, Supply};
+pub use top_up::{Demand, Level, TopUp, Trim};

@@ -49,6 +49,8 @@ pub struct Right {
     pub for_later: bool,
     /// Whether the seam wants the unsold units back.
     pub recalled: bool,
+    /// Whether it answers a hold, so that it is never recalled or trimmed.
+    pub firm: bool,
 }
 
 /// Units that were sold. An app keeps this with the sale: it is what a refund gives back.

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Demand, Level};
 use crate::{Scope, Units};
 
 /// What the key of every [`Notice`] starts with.
@@ -59,11 +60,32 @@ pub struct Slice {
 pub struct Call {
     /// The root's decision that made it.
     pub sequence: u64,
-    /// The site may lend the slice, and asks for more when fewer units than this are free. With none, the slice
-    /// is *gathered*: the site gives back what is free, and from then on whatever becomes free.
-    pub low_units: Option<u64>,
+    /// What the site is to do.
+    pub mode: Mode,
     /// How many units of a gathered slice to recall from devices.
     pub recall_units: u64,
+}
+
+/// Whether a site may lend its slice, and how much of it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// It gives back what is free, and from then on whatever becomes free.
+    #[default]
+    Gathered,
+    /// It may lend all of it.
+    Lend,
+    /// The same, once it has given back what it can of all that it has beyond its target at this level.
+    Trim(Level),
+}
+
+/// What the owner needs to know of a site to share an item out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Of its tills and its customers together.
+    pub demand: Demand,
+    /// How many units of the slice it cannot share: those that are sold, held firmly, or on tills that do not answer.
+    /// Unlike a count of the rest, this stays true while a deal is on its way.
+    pub used: u64,
 }
 
 /// What a site says of its slice. The totals are kept up only while the slice is gathered.
@@ -71,10 +93,12 @@ pub struct Call {
 pub struct Reply {
     /// The site's decision that made it.
     pub sequence: u64,
-    /// The [`Call`] that it follows. To a call that lets it lend, a site replies only to ask for more.
+    /// The [`Call`] that it follows. To one that only lets it lend, a site replies when it runs low.
     pub call_sequence: u64,
     /// What is out on the site's open loans.
     pub totals: Totals,
+    /// How it stands.
+    pub report: Report,
 }
 
 /// Sums over some of an item's open loans, as in [`super::Item`].
@@ -131,7 +155,7 @@ impl Deal {
             Self::Even { sites, first_unit, units_each } => {
                 sites.iter().position(|&other| other == site).map(|place| {
                     let first = first_unit + place as u64 * units_each;
-                    let call = Call::to_lend(1, *units_each);
+                    let call = Call::to_lend(1);
                     Cow::Owned(Slice { dealt: (first..first + units_each).into(), call, ..Slice::default() })
                 })
             }
@@ -190,7 +214,7 @@ impl Slice {
 
     /// Whether the site is to give back all that is free.
     pub fn is_gathered(&self) -> bool {
-        self.call.low_units.is_none()
+        self.call.mode == Mode::Gathered
     }
 
     /// Whether the site's latest word follows the root's.
@@ -210,9 +234,9 @@ impl Slice {
 }
 
 impl Call {
-    /// The call that goes with newly dealt units. The site asks again when half are left, so that more come in time.
-    pub fn to_lend(sequence: u64, dealt_units: u64) -> Self {
-        Self { sequence, low_units: Some(dealt_units / 2), recall_units: 0 }
+    /// The call that lets a site lend its slice.
+    pub fn to_lend(sequence: u64) -> Self {
+        Self { sequence, mode: Mode::Lend, recall_units: 0 }
     }
 }
 

@@ -245,8 +245,10 @@ impl<S: Storage> Replica<S> {
         if self.uplink.is_welcome() {
             self.uplink.announce_shapes(now, io, &self.view);
             self.uplink.upload(now, io, &self.outbox)?;
-            let claims = self.wallet.take_claims(now, io, &self.uplink);
+            let claims = self.wallet.take_claims(now);
             self.uplink.send_claims(now, io, &claims);
+            let top_ups = self.wallet.take_top_ups(now, io, &self.uplink);
+            self.uplink.send_top_ups(now, io, top_ups);
             self.uplink.send_requests(now, io);
         } else if self.uplink.upload_while_barred(now, io, &self.outbox)? {
             self.wallet.connection_lost();
@@ -274,7 +276,8 @@ impl<S: Storage> Replica<S> {
                 self.uplink.note_stage_stored();
             }
             ToDevice::Cut(cut) => self.take_cut(now, &cut)?,
-            ToDevice::Refused(refusals) => self.wallet.take_refusals(now, refusals),
+            ToDevice::Refused(refusals) => self.wallet.take_refusals(refusals),
+            ToDevice::Trims(trims) => self.wallet.take_trims(trims),
             ToDevice::Skipped(claims) => self.wallet.take_skipped(&claims),
             ToDevice::OfferAgain(shortages) => self.wallet.take_offers(&shortages),
             ToDevice::Read(id, page) => {

@@ -167,8 +167,11 @@ impl Device {
         Ok(forecasts.iter().map(held).collect())
     }
 
-    /// Gets particular units to sell later, such as named seats. Like any unsold units, they go back if their
-    /// seam recalls them while the device is online.
+    /// Gets units to sell later, such as named seats, and holds them *firmly*: no seam asks for them back, so no other
+    /// till can sell them until they are handed back. Units that are held firmly already count towards the need.
+    ///
+    /// The device's role must allow holds, and says how many. A hold is refused if it would leave too little of the
+    /// item for other tills' forecasts.
     pub async fn hold(&self, need: Need, wait: Duration) -> Result<Result<(), Refused>, Error> {
         self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await
     }

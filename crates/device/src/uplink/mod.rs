@@ -13,7 +13,7 @@ use std::mem;
 
 use seamline_core::limits::{CLAIMS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Bar, Goodbye, Hello, RequestId, ToServer, Upload};
-use seamline_core::rights::Claim;
+use seamline_core::rights::{Claim, TopUp};
 use seamline_core::{Dot, Identity, Moment, ServerId, Topology, codec, invariant};
 
 pub use dialer::ConnectionId;
@@ -347,6 +347,12 @@ impl Uplink {
         let largest_bytes = claims.iter().map(codec::encoded_len).max().unwrap_or(1);
         for frame in claims.chunks(CLAIMS_MAX.min(MESSAGE_BYTES_MAX / largest_bytes)) {
             self.send(now, io, ToServer::Claims(frame.to_vec()));
+        }
+    }
+
+    pub fn send_top_ups(&mut self, now: Moment, io: &mut Io<impl Storage>, top_ups: Vec<TopUp>) {
+        if !top_ups.is_empty() {
+            self.send(now, io, ToServer::TopUps(top_ups));
         }
     }
 

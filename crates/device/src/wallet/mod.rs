@@ -9,7 +9,7 @@
 //!
 //! | module | what is in it |
 //! | --- | --- |
-//! | `rights` | holdings, baskets, claims, shortages and demand, all in memory |
+//! | `rights` | holdings, baskets, claims, shortages, demand and top-ups, all in memory |
 //! | `pending` | sales that could get no answer, and were saved to be settled later |
 //! | `shift` | ending a shift with no right left on its way |
 
@@ -22,14 +22,14 @@ use std::time::Duration;
 
 use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX};
 use seamline_core::protocol::{Cut, ToServer};
-use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, Want};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, TopUp, Trim, Want};
 use seamline_core::{Dot, Edit, HolderId, Identity, LifeId, Moment, Op, Row, Scope, Shape, Topology, codec};
 
 use pending::Pendings;
 pub use pending::{Pending, PendingRow, PendingState};
 pub(crate) use pending::{Settlement, list_pendings};
 pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
-use rights::{ItemId, Level, Purpose, Shortages, Till};
+use rights::{ItemId, Marks, Purpose, Shortages, Till};
 use shift::Cancellation;
 
 use crate::io::Io;
@@ -45,6 +45,8 @@ pub(crate) type EditLists = Vec<Vec<Edit>>;
 pub(crate) struct Wallet {
     holder: Holder,
     till: Till,
+    /// How many spare units to keep, of the items that seams have asked to trim. Only those that it holds are here.
+    trims: BTreeMap<ItemId, u64>,
     pendings: Pendings,
     cancellation: Option<Cancellation>,
 }
@@ -79,11 +81,12 @@ impl Wallet {
         let mut wallet = Self {
             holder: Holder::new(identity, epoch.id),
             till: Till::new(epoch.first_claim()),
+            trims: BTreeMap::new(),
             pendings: Pendings::load(storage)?,
             cancellation: None,
         };
         wallet.till.holdings.shift_began = storage::load(storage, &Table::ShiftEnd.key())?.unwrap_or(0);
-        storage::for_each(storage, Table::Plan, 0..1, |_, (item, level)| wallet.plan(item, level))?;
+        storage::for_each(storage, Table::Plan, 0..1, |_, (item, marks)| wallet.plan(item, marks))?;
         Ok(wallet)
     }
 
@@ -126,19 +129,31 @@ impl Wallet {
     }
 
     /// The claims to send now, to a server that has welcomed the device.
-    pub fn take_claims(&mut self, now: Moment, io: &mut Io<impl Storage>, uplink: &Uplink) -> Vec<Claim> {
-        if uplink.is_up_to_date() {
-            self.till.restock(now);
-        }
-        if self.till.take_stock_news() {
-            io.signal(Signal::Restocked);
-        }
+    pub fn take_claims(&mut self, now: Moment) -> Vec<Claim> {
         self.till.take_claims(now)
     }
 
-    pub fn take_refusals(&mut self, now: Moment, refusals: Vec<(ClaimId, Refusal)>) {
+    /// The same for top-ups. They wait until the device knows all the rights that it has.
+    pub fn take_top_ups(&mut self, now: Moment, io: &mut Io<impl Storage>, uplink: &Uplink) -> Vec<TopUp> {
+        let top_ups = if uplink.is_up_to_date() { self.till.take_top_ups(now) } else { Vec::new() };
+        if self.till.top_ups.take_news() {
+            io.signal(Signal::Restocked);
+        }
+        top_ups
+    }
+
+    pub fn take_refusals(&mut self, refusals: Vec<(ClaimId, Refusal)>) {
         for (claim, reason) in refusals {
-            self.till.claim_refused(now, claim, reason);
+            self.till.claim_refused(claim, reason);
+        }
+    }
+
+    pub fn take_trims(&mut self, trims: Vec<Trim>) {
+        for Trim { scope, item, keep } in trims {
+            let item = (scope, item);
+            if self.till.holdings.spare(&item) > keep {
+                self.trims.insert(item, keep);
+            }
         }
     }
 
@@ -224,7 +239,14 @@ impl Wallet {
         wait: Duration,
     ) -> Result<BasketId, Error> {
         for need in needs.iter().filter(|need| matches!(need.want, Want::Count(_))) {
-            self.till.demand.asked(now, &need.item_id(), need.want.count());
+            let item = need.item_id();
+            // What was held for is no sign of further demand.
+            if self.till.holdings.firm(&item) == 0 {
+                self.till.demand.asked(now, &item, need.want.count());
+            }
+            if self.till.demand.marks(now, &item).low > 0 {
+                self.till.top_ups.review(item);
+            }
         }
         self.till.open_basket(now, needs, Purpose::Customer, deadline(now, uplink, wait))
     }
@@ -258,7 +280,7 @@ impl Wallet {
     }
 
     pub fn is_restocking(&self, scope: Scope, item: &str) -> bool {
-        self.till.is_restocking(&(scope, item.to_owned()))
+        self.till.top_ups.is_under_way(&(scope, item.to_owned()))
     }
 
     pub fn prepare(
@@ -268,37 +290,41 @@ impl Wallet {
         forecasts: &[Forecast],
     ) -> Result<(), Error> {
         let mut batch = WriteBatch::default();
-        let mut levels = Vec::new();
+        let mut plans = Vec::new();
         for forecast in forecasts {
             let item = (forecast.scope, forecast.item.clone());
-            let level = forecast.level(topology)?;
-            if level == Level::default() {
+            let marks = forecast.marks(topology)?;
+            if marks == Marks::default() {
                 batch.delete(plan_key(&item));
             } else {
-                batch.put(plan_key(&item), &(&item, level));
+                batch.put(plan_key(&item), &(&item, marks));
             }
-            levels.push((item, level));
+            plans.push((item, marks));
         }
         io.save(&batch)?;
-        for (item, level) in levels {
-            self.plan(item, level);
+        for (item, marks) in plans {
+            self.plan(item, marks);
         }
         Ok(())
     }
 
     /// Whether [`Self::owed`] may have something.
     pub fn may_owe(&self, uplink: &Uplink) -> bool {
-        !self.till.to_review.is_empty() && self.may_hand_back(uplink)
+        (!self.till.to_review.is_empty() || !self.trims.is_empty()) && self.may_hand_back(uplink)
     }
 
-    /// The groups that hand back recalled rights, and those granted for a basket that no longer needs them.
+    /// The groups that hand back what is recalled or trimmed, or was granted for a basket that no longer needs it.
     /// Call [`Self::note_owed_returned`] once all are committed.
     pub fn owed(&self) -> EditLists {
-        self.hand_back_groups(self.till.to_review.iter().filter(|key| self.till.holdings.owes(key)))
+        let (holdings, home) = (&self.till.holdings, self.holder.home());
+        let keys = self.till.to_review.iter().filter(|key| holdings.owes(key));
+        let trimmed = self.trims.iter().flat_map(|(item, &keep)| holdings.trim_edits(home, item, keep));
+        into_groups(keys.filter_map(|key| holdings.hand_back_edits(home, key)).chain(trimmed))
     }
 
     pub fn note_owed_returned(&mut self) {
         self.till.to_review.clear();
+        std::mem::take(&mut self.trims).into_keys().for_each(|item| self.till.top_ups.note_trim(item));
     }
 
     /// Drops one item's forecast, and returns the groups that hand back its unsold units.
@@ -383,9 +409,9 @@ impl Wallet {
         !self.pendings.has_idle() || uplink.is_up_to_date()
     }
 
-    fn plan(&mut self, item: ItemId, level: Level) {
-        self.till.demand.plan(item.clone(), level);
-        self.till.to_restock.insert(item);
+    fn plan(&mut self, item: ItemId, marks: Marks) {
+        self.till.demand.plan(item.clone(), marks);
+        self.till.top_ups.review(item);
     }
 
     fn give_up(
@@ -406,23 +432,24 @@ impl Wallet {
         let holdings = &self.till.holdings;
         let is_held =
             |key: &&String| holdings.grant(key).is_some_and(|grant| is_chosen(grant.scope, &grant.item));
-        Ok(self.hand_back_groups(holdings.keys().filter(is_held)))
+        let keys = holdings.keys().filter(is_held);
+        Ok(into_groups(keys.filter_map(|key| holdings.hand_back_edits(self.holder.home(), key))))
     }
+}
 
-    /// The return of these rights' unreserved units, in as few groups as will hold them.
-    fn hand_back_groups<'a>(&self, keys: impl Iterator<Item = &'a String>) -> EditLists {
-        let mut groups = EditLists::new();
-        let mut bytes = 0;
-        for pair in keys.filter_map(|key| self.till.holdings.hand_back_edits(self.holder.home(), key)) {
-            if bytes > GROUP_BYTES_MAX / 4 || groups.last().is_none_or(|it| it.len() > GROUP_EDITS_MAX / 2) {
-                groups.push(Vec::new());
-                bytes = 0;
-            }
-            bytes += codec::encoded_len(&pair);
-            groups.last_mut().expect("one was just made if there was none").extend(pair);
+/// Hand-backs, in as few groups as will hold them.
+fn into_groups(hand_backs: impl Iterator<Item = [Edit; 2]>) -> EditLists {
+    let mut groups = EditLists::new();
+    let mut bytes = 0;
+    for pair in hand_backs {
+        if bytes > GROUP_BYTES_MAX / 4 || groups.last().is_none_or(|it| it.len() > GROUP_EDITS_MAX / 2) {
+            groups.push(Vec::new());
+            bytes = 0;
         }
-        groups
+        bytes += codec::encoded_len(&pair);
+        groups.last_mut().expect("one was just made if there was none").extend(pair);
     }
+    groups
 }
 
 /// Until when a basket may wait for its claims, or why it may not wait at all.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::protocol::{Bookmark, Cut, Hello, KeyedRow, Progress, ShapeId, Stage, ToDevice, ToServer};
-use seamline_core::rights::{Claim, Right};
+use seamline_core::rights::{Claim, Right, TopUp};
 use seamline_core::{Edit, Incarnation, LaneId, Moment, Op, Position, ServerInfo, Topology, codec};
 use seamline_device::*;
 
@@ -326,6 +326,28 @@ impl Bench {
         claim
     }
 
+    /// Takes the top-ups that have been sent.
+    pub fn top_ups(&mut self) -> Vec<TopUp> {
+        self.poll();
+        let messages = self.sent.extract_if(.., |message| matches!(message, ToServer::TopUps(_)));
+        messages
+            .flat_map(|message| if let ToServer::TopUps(all) = message { all } else { Vec::new() })
+            .collect()
+    }
+
+    pub fn top_up(&mut self) -> TopUp {
+        let [top_up] = self.top_ups().try_into().expect("exactly one top-up");
+        top_up
+    }
+
+    /// Grants a top-up.
+    pub fn fill(&mut self, TopUp { id, scope, item, .. }: &TopUp, units: Range<u64>) -> Right {
+        let claim = Claim { for_later: true, ..Claim::new(*id, *scope, item, Want::Count(0)) };
+        let right = Right { firm: false, ..self.right(&claim, units) };
+        self.deliver(&right);
+        right
+    }
+
     /// The right that a seam would make for a claim.
     pub fn right(&mut self, claim: &Claim, units: Range<u64>) -> Right {
         self.grants += 1;
@@ -340,7 +362,8 @@ impl Bench {
                 claim: claim.id,
             },
             device: DeviceId(7),
-            for_later: claim.for_later || units.len() > claim.want.count(),
+            for_later: claim.for_later,
+            firm: claim.for_later,
             units,
             seats: Vec::new(),
             recalled: false,
@@ -359,11 +382,13 @@ impl Bench {
 
     /// Gets units of one of the home's items to keep.
     pub fn stock_up(&mut self, item: &str, units: Range<u64>) -> Right {
-        let need = Need::count(home(), item, units.end - units.start);
-        let basket = self.replica.hold(self.now, need, WAIT).unwrap();
-        let claim = self.claim();
-        let right = self.grant(&claim, units);
-        self.replica.release(basket);
+        let forecast = |count| [Forecast { scope: home(), item: item.into(), expect: Expect::Units(count) }];
+        self.replica.prepare(&forecast(units.end - units.start)).unwrap();
+        let top_up = self.top_up();
+        let right = self.fill(&top_up, units);
+        self.replica.prepare(&forecast(0)).unwrap();
+        let withdrawal = self.top_up();
+        self.receive(ToDevice::Refused(vec![(withdrawal.id, Refusal::NoneNow)]));
         self.poll();
         right
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_core::rights::Return;
-use seamline_core::rights::{Claim, Shortage};
+use seamline_core::rights::{Claim, Demand, Shortage, Trim};
 use seamline_core::{Edit, Op, codec};
 use seamline_device::*;
 
@@ -100,7 +100,7 @@ fn every_request_of_a_rush_goes_to_the_server_and_none_to_the_disk() {
     for _ in 0..100 {
         let basket = bench.reserve(&[Need::count(root(), "final", 1)]);
         let claim = bench.claim();
-        assert_eq!(claim.extra, 0);
+        assert_eq!(bench.top_ups(), []);
         bench.receive(ToDevice::Refused(vec![(claim.id, Refusal::SoldOut)]));
         bench.replica.release(basket);
     }
@@ -146,66 +146,96 @@ fn seats_are_picked_by_name_or_side_by_side_and_never_prefetched() {
     let basket = bench.reserve(&[Need::count(home(), "arena", 1), Need::seats(home(), "arena", ["1C"])]);
     assert_eq!(bench.confirm(basket), Ok(vec![5, 2]));
     bench.reserve(&[Need::count(home(), "arena", 1)]);
-    assert_eq!(bench.claim().extra, 0);
+    assert_eq!(bench.top_ups(), []);
 }
 
 #[test]
 fn one_sale_hoards_nothing_and_steady_sales_never_wait() {
     let mut bench = Bench::online();
     let needs = [Need::count(home(), "cap", 1)];
-    let (mut next_unit, mut extras, mut waits) = (0, Vec::new(), 0);
-    for _ in 0..200 {
+    let (mut next_unit, mut top_ups, mut waits) = (0, Vec::new(), 0);
+    for sale in 0..200 {
         let basket = bench.reserve(&needs);
         waits += usize::from(bench.replica.decision(basket).is_none());
         for claim in bench.claims() {
-            let first = next_unit;
-            next_unit += claim.want.count() + claim.extra;
-            bench.grant(&claim, first..next_unit);
-            extras.push(claim.extra);
+            next_unit += 1;
+            bench.grant(&claim, next_unit - 1..next_unit);
+        }
+        for top_up in bench.top_ups() {
+            next_unit += top_up.units_max();
+            bench.fill(&top_up, next_unit - top_up.units_max()..next_unit);
+            top_ups.push(sale);
         }
         bench.confirm(basket).unwrap();
         bench.receipt();
     }
-    assert_eq!((extras[0], waits), (0, 2));
-    assert!(extras.len() < 15, "{extras:?}");
+    assert_eq!((top_ups[0], waits), (1, 2));
+    assert!(top_ups.len() < 15, "{top_ups:?}");
 }
 
 #[test]
 fn a_forecast_has_headroom_survives_a_restart_and_ends_with_the_shift() {
     let mut bench = Bench::online();
     bench.replica.prepare(&forecast("cap", Expect::Rate { units_per_hour: 25.0, hours: 4.0 })).unwrap();
-    let claim = bench.claim();
-    assert!((130..170).contains(&claim.extra) && claim.for_later);
-    bench.grant(&claim, 0..claim.extra);
+    let first = bench.top_up();
+    assert!((130..170).contains(&first.demand.want) && first.demand.units_per_hour == 25);
+    bench.fill(&first, 0..first.demand.want);
+    bench.poll();
     assert!(!bench.replica.is_restocking(home(), "cap"));
     bench.go_offline();
     bench.sell("cap", 100).unwrap();
 
     bench.cut_power();
     bench.connect();
-    let top_up = bench.claim();
-    assert_eq!(top_up.extra, 100);
+    let top_up = bench.top_up();
+    assert_eq!(top_up.units_max(), 100);
     bench.receipt();
     bench.replica.end_shift(bench.now).unwrap();
-    bench.grant(&top_up, 500..600);
+    bench.fill(&top_up, 500..600);
     assert_eq!(returns(&bench.receipt()).len(), 2);
     assert_eq!((bench.replica.holdings(), bench.claims()), (Vec::new(), Vec::new()));
+    assert_eq!(bench.top_up().demand, Demand::default());
 }
 
 #[test]
-fn a_refused_prefetch_rests_but_a_customer_still_asks() {
+fn a_till_that_is_left_short_asks_again_after_a_quarter_is_sold_and_otherwise_ever_more_seldom() {
     let mut bench = Bench::online();
-    bench.replica.prepare(&forecast("cap", Expect::Units(5))).unwrap();
-    let claim = bench.claim();
-    bench.receive(ToDevice::Refused(vec![(claim.id, Refusal::SoldOut)]));
-    bench.idle_ms(14_000);
-    assert_eq!(bench.claims(), []);
+    bench.replica.prepare(&forecast("cap", Expect::Units(100))).unwrap();
+    let top_up = bench.top_up();
+    bench.fill(&top_up, 0..20);
+    bench.poll();
+    bench.sell("cap", 4).unwrap();
+    assert_eq!(bench.top_ups(), []);
+    bench.sell("cap", 1).unwrap();
+    bench.receipt();
 
+    let mut asked_at = Vec::new();
+    for second in 0..120 {
+        for top_up in bench.top_ups() {
+            assert_eq!(top_up.stock, 15);
+            bench.receive(ToDevice::Refused(vec![(top_up.id, Refusal::NoneNow)]));
+            asked_at.push(second);
+        }
+        bench.idle_ms(1000);
+    }
+    assert!(asked_at[0] == 0 && (5..9).contains(&asked_at.len()), "{asked_at:?}");
+}
+
+#[test]
+fn a_trim_takes_only_the_excess_and_nothing_that_is_reserved_or_held_firmly() {
+    let mut bench = Bench::online();
+    bench.stock_up("cap", 0..6);
     let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
-    assert_eq!(bench.claim().want, Want::Count(1));
-    bench.replica.release(basket);
-    bench.idle_ms(1000);
-    assert_eq!(bench.claim().extra, 5);
+    let hold = bench.replica.hold(bench.now, Need::count(home(), "cap", 4), WAIT).unwrap();
+    let claim = bench.claim();
+    assert_eq!(claim.want, Want::Count(4), "units that could be recalled do not count towards a hold");
+    bench.grant(&claim, 10..14);
+    bench.replica.release(hold);
+
+    bench.receive(ToDevice::Trims(vec![Trim { scope: home(), item: "cap".into(), keep: 2 }]));
+    assert_eq!(returns(&bench.receipt()), [(vec![3, 4, 5], false)]);
+    assert_eq!(bench.confirm(basket), Ok(vec![0]));
+    assert_eq!(bench.sell("cap", 1), Ok(vec![10]));
 }
 
 #[test]

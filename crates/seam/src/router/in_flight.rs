@@ -1,4 +1,4 @@
-//! The claims that a router has forwarded, and to which it has had no answer.
+//! The claims and top-ups that a router has forwarded, and to which it has had no answer.
 //!
 //! The units that customers have claimed are as good as gone, so the router allows for them. But a device can make
 //! claims that fail, or wait, at no cost to itself. So beyond one party's worth, its claims count only against its own.
@@ -50,9 +50,12 @@ impl InFlight {
         units(None).max(units(Some(device)))
     }
 
-    pub fn add(&mut self, docket: Docket, claimant: Claimant, claim: &Claim) {
-        self.dockets.entry(claimant.holder).or_default().insert(claim.id, docket);
+    pub fn add(&mut self, docket: Docket, claimant: Claimant, id: ClaimId) {
+        self.dockets.entry(claimant.holder).or_default().insert(id, docket);
         *self.counts.entry(claimant.device).or_default() += 1;
+    }
+
+    pub fn add_units(&mut self, docket: Docket, claimant: Claimant, claim: &Claim) {
         if claim.is_live() {
             let tallies = self.tallies.entry(claim.item.clone()).or_default();
             let own = tallies.entry(Some(claimant.device)).or_default();
@@ -63,15 +66,18 @@ impl InFlight {
         }
     }
 
-    pub fn remove(&mut self, docket: Docket, claimant: Claimant, claim: &Claim) {
+    pub fn remove(&mut self, claimant: Claimant, id: ClaimId) {
         let dockets = self.dockets.entry(claimant.holder).or_default();
-        dockets.remove(&claim.id);
+        dockets.remove(&id);
         if dockets.is_empty() {
             self.dockets.remove(&claimant.holder);
         }
         if let Some(count @ 2..) = self.counts.remove(&claimant.device) {
             self.counts.insert(claimant.device, count - 1);
         }
+    }
+
+    pub fn remove_units(&mut self, docket: Docket, claimant: Claimant, claim: &Claim) {
         let Some(tallies) = self.tallies.get_mut(&claim.item) else { return };
         for whose in [None, Some(claimant.device)] {
             let Some(tally) = tallies.get_mut(&whose) else { continue };

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use seamline_cluster::{SessionId, Tuning};
 use seamline_core::limits::CLAIMS_MAX;
-use seamline_core::rights::{Claim, ClaimId};
+use seamline_core::rights::{Claim, ClaimId, TopUp};
 use seamline_core::{DeviceId, HolderId, Moment, ServerId};
 use seamline_escrow::{Claimant, Verdict};
 pub(super) use waitlist::Offer;
@@ -85,18 +85,16 @@ impl<Client> Router<Client> {
 
     /// Sends the seam a claim that has passed [`seamline_escrow::check_claim`].
     pub fn forward(&mut self, now: Moment, client: Client, claimant: Claimant, claim: Claim) {
-        let earlier = self.in_flight.docket(claimant.holder, claim.id);
-        if let Some(known) = earlier.and_then(|docket| self.requests.client_mut(docket)) {
-            // A retry, perhaps on a new connection.
-            *known = Some(client);
-            return;
+        if let Some(docket) =
+            self.pursue(now, client, claimant, claim.id, Request::Claim(claimant, claim.clone()))
+        {
+            self.in_flight.add_units(docket, claimant, &claim);
         }
-        let request = Request::Claim(claimant, claim.clone());
-        if !self.requests.has_room_for(&request) || self.in_flight.of_device(claimant.device) >= CLAIMS_MAX {
-            return self.replies.push((client, None));
-        }
-        let docket = self.requests.insert(now, Some(client), request);
-        self.in_flight.add(docket, claimant, &claim);
+    }
+
+    /// Sends the seam a top-up, whatever the cache shows: the leader needs to hear of the demand.
+    pub fn top_up(&mut self, now: Moment, client: Client, claimant: Claimant, top_up: TopUp) {
+        self.pursue(now, client, claimant, top_up.id, Request::TopUp(claimant, top_up));
     }
 
     /// Notes that a claim was refused for lack of units. If a customer was waiting, its till is told when to offer it again.
@@ -196,6 +194,30 @@ impl<Client> Router<Client> {
         self.waitlist.take_offers()
     }
 
+    /// Takes a claim or a top-up, unless it is a repeat or there is no room for it.
+    fn pursue(
+        &mut self,
+        now: Moment,
+        client: Client,
+        claimant: Claimant,
+        id: ClaimId,
+        request: Request,
+    ) -> Option<Docket> {
+        let earlier = self.in_flight.docket(claimant.holder, id);
+        if let Some(known) = earlier.and_then(|docket| self.requests.client_mut(docket)) {
+            // A retry, perhaps on a new connection.
+            *known = Some(client);
+            return None;
+        }
+        if !self.requests.has_room_for(&request) || self.in_flight.of_device(claimant.device) >= CLAIMS_MAX {
+            self.replies.push((client, None));
+            return None;
+        }
+        let docket = self.requests.insert(now, Some(client), request);
+        self.in_flight.add(docket, claimant, id);
+        Some(docket)
+    }
+
     fn apply(&mut self, now: Moment, update: Update) {
         let (item, is_last) = (update.item.clone(), update.is_last);
         let free_before = self.cache.get(&item).map_or(0, Entry::free);
@@ -253,7 +275,11 @@ impl<Client> Router<Client> {
     fn release(&mut self, docket: Docket) -> Option<(Option<Client>, Request)> {
         let (client, request) = self.requests.remove(docket)?;
         match &request {
-            Request::Claim(claimant, claim) => self.in_flight.remove(docket, *claimant, claim),
+            Request::Claim(claimant, claim) => {
+                self.in_flight.remove(*claimant, claim.id);
+                self.in_flight.remove_units(docket, *claimant, claim);
+            }
+            Request::TopUp(claimant, top_up) => self.in_flight.remove(*claimant, top_up.id),
             Request::Watch(item, _) => drop(self.watching.remove(item)),
             _ => {}
         }

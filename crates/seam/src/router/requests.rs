@@ -12,7 +12,7 @@ use crate::message::{Docket, Request};
 /// Before a request is first sent again. Each further wait is longer by all the waiting so far, because a leader
 /// that is merely behind must not get every claim a dozen times. A new leader is sent everything at once.
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
-/// The longest such wait. Stock requests start with it: they are large, and nobody is waiting at a till for them.
+/// The longest such wait. Stock requests, which are large, start with it. So do top-ups, which a leader may keep for a while.
 const RESEND_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// Bounds the requests that one router holds. Only customers' claims and enrolments may take more than half of it.
 const BYTES_MAX: usize = 32 << 20;
@@ -119,7 +119,7 @@ impl<Client> Requests<Client> {
 
     pub fn resend_overdue(&mut self, now: Moment) {
         let has_resent = self.resend(now, |pending| match &pending.request {
-            Request::Stock(..) => RESEND_INTERVAL_MAX,
+            Request::Stock(..) | Request::TopUp(..) => RESEND_INTERVAL_MAX,
             _ => (RESEND_INTERVAL + (pending.sent_at - pending.taken_at)).min(RESEND_INTERVAL_MAX),
         });
         self.is_leader_in_doubt |= has_resent && now - self.leader_heard_at >= RESEND_INTERVAL;

@@ -182,7 +182,7 @@ fn no_claims_of_one_device_get_another_refused_or_keep_it_waiting_at_its_router(
     let hopeless = Want::Seats(vec!["no such seat".into(); 10]);
     for want in [waits_for_a_recall, every_seat, hopeless] {
         let mut fleet = Fleet::with_seats(100);
-        fleet.hold(seat(0));
+        fleet.top_up();
         // A refusal has the router watch the item.
         fleet.ask(Want::Count(101));
         // All are one device's, and come to the router of the next customer.

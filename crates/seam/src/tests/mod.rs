@@ -131,8 +131,14 @@ impl Fleet {
         self.submit(claim_of(self.customers.len(), want));
     }
 
-    fn hold(&mut self, want: Want) {
-        self.submit(Claim { for_later: true, ..claim_of(self.customers.len(), want) });
+    /// A till stocks up on one unit, which is the first if at least three are free.
+    fn top_up(&mut self) {
+        let (number, now) = (self.customers.len(), self.now());
+        let claim = claim_of(number, Want::Count(1));
+        let demand = Demand { units_per_hour: 1, want: 1 };
+        let top_up = TopUp { id: claim.id, scope: scope(), item: ITEM.into(), demand, stock: 0 };
+        self.routers[number % ROUTERS].top_up(now, number, claimant(number), top_up);
+        self.customers.push(Customer { asked_ms: self.ms, claim, answer: None });
     }
 
     fn settle_pending(&mut self, want: Want) {

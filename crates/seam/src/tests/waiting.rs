@@ -2,10 +2,10 @@
 
 use super::*;
 
-/// Customer 0's till holds seat 1 for later.
+/// Customer 0's till holds seat 0 for later.
 fn with_held_seat() -> Fleet {
-    let mut fleet = Fleet::with_seats(2);
-    fleet.hold(seat(1));
+    let mut fleet = Fleet::with_seats(3);
+    fleet.top_up();
     fleet.run(500);
     fleet
 }
@@ -13,7 +13,7 @@ fn with_held_seat() -> Fleet {
 #[test]
 fn a_customer_gets_a_recalled_seat_if_its_holder_answers_promptly() {
     let mut fleet = with_held_seat();
-    fleet.claim(seat(1));
+    fleet.claim(seat(0));
     fleet.run(ONE_WAY_MS + SETTLE_MS + 20);
     fleet.close(0, true);
     fleet.run(500);
@@ -24,17 +24,17 @@ fn a_customer_gets_a_recalled_seat_if_its_holder_answers_promptly() {
 fn a_silent_holder_keeps_its_seat_and_only_those_who_ask_as_it_is_recalled_wait_at_all() {
     let mut fleet = with_held_seat();
     let recall_wait_ms = Tuning::default().recall_wait.as_millis() as u64;
-    assert_eq!(fleet.ask(seat(1)), (recall_wait_ms + 2 * ONE_WAY_MS, refused(Refusal::NoneNow)));
+    assert_eq!(fleet.ask(seat(0)), (recall_wait_ms + 2 * ONE_WAY_MS, refused(Refusal::NoneNow)));
     for _ in 1..ROUTERS {
-        assert_eq!(fleet.ask(seat(1)), (2 * ONE_WAY_MS, refused(Refusal::NoneNow)));
+        assert_eq!(fleet.ask(seat(0)), (2 * ONE_WAY_MS, refused(Refusal::NoneNow)));
     }
-    assert_eq!(fleet.ask(seat(1)), (0, refused(Refusal::NoneNow)));
+    assert_eq!(fleet.ask(seat(0)), (0, refused(Refusal::NoneNow)));
 }
 
 #[test]
 fn a_seat_that_a_slow_holder_hands_back_is_offered_to_the_till_that_was_refused() {
     let mut fleet = with_held_seat();
-    assert_eq!(fleet.ask(seat(1)).1, refused(Refusal::NoneNow));
+    assert_eq!(fleet.ask(seat(0)).1, refused(Refusal::NoneNow));
     assert!(fleet.woken.is_empty());
     fleet.close(0, true);
     fleet.run(200);
@@ -44,7 +44,7 @@ fn a_seat_that_a_slow_holder_hands_back_is_offered_to_the_till_that_was_refused(
 #[test]
 fn a_pending_sale_waits_for_a_slow_holder() {
     let mut fleet = with_held_seat();
-    fleet.settle_pending(seat(1));
+    fleet.settle_pending(seat(0));
     fleet.run(1000);
     fleet.close(0, true);
     fleet.run(500);
@@ -73,7 +73,7 @@ fn a_claim_that_is_past_its_deadline_is_not_granted() {
 #[test]
 fn a_claim_whose_deadline_passes_while_it_waits_for_a_recall_is_not_granted() {
     let mut fleet = with_held_seat();
-    fleet.submit(Claim { time_left: Duration::from_millis(50), ..claim_of(1, seat(1)) });
+    fleet.submit(Claim { time_left: Duration::from_millis(50), ..claim_of(1, seat(0)) });
     fleet.run(150);
     fleet.close(0, true);
     fleet.run(500);

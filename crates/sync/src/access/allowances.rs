@@ -1,7 +1,7 @@
 //! How many connections, claims and rights each device has at this server.
 //!
 //! All of it is counted by device, and outlasts a connection, so calling again or under a new life gains nothing.
-//! Holdings are counted only for roles that limit them, and only when such a device claims: a sale pays nothing.
+//! Holdings are counted only once a device asks for something that its role limits: a sale pays nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -10,8 +10,8 @@ use std::time::Duration;
 use seamline_cluster::SessionId;
 use seamline_core::limits::{CLAIMS_MAX, CONNECTIONS_MAX};
 use seamline_core::protocol::ToDevice;
-use seamline_core::rights::{Claim, ClaimId, RIGHT_PREFIX, Refusal, Right};
-use seamline_core::{DeviceId, HolderId, Identity, Moment, Row};
+use seamline_core::rights::{Claim, ClaimId, RIGHT_PREFIX, Refusal, Right, TopUp};
+use seamline_core::{DeviceId, HolderId, Identity, Moment, Permissions, Row, Scope};
 use seamline_store::Applied;
 use seamline_store::disk::Result;
 
@@ -46,9 +46,73 @@ struct Allowance {
 /// A device's unsold units as of the latest cut, and those that it is about to get.
 #[derive(Default)]
 struct Holdings {
-    /// By the right's key: the claim that it answers, and how many units are left.
-    rights: BTreeMap<String, ((HolderId, ClaimId), u64)>,
-    asked: BTreeMap<(HolderId, ClaimId), (Claim, Moment)>,
+    /// By the right's key.
+    rights: BTreeMap<String, Held>,
+    asked: BTreeMap<(HolderId, ClaimId), (Asked, Moment)>,
+}
+
+struct Held {
+    answers: (HolderId, ClaimId),
+    left: u64,
+    is_firm: bool,
+}
+
+/// Something that a device asks a seam for. A top-up's number is from the same series as the claims'.
+#[derive(Clone)]
+pub(crate) enum Asked {
+    Claim(Claim),
+    TopUp(TopUp),
+}
+
+/// A claim or a top-up.
+pub(crate) trait Ask: Sized {
+    fn into_asked(self) -> Asked;
+    fn from_asked(asked: Asked) -> Option<Self>;
+}
+
+impl Ask for Claim {
+    fn into_asked(self) -> Asked {
+        Asked::Claim(self)
+    }
+
+    fn from_asked(asked: Asked) -> Option<Self> {
+        if let Asked::Claim(claim) = asked { Some(claim) } else { None }
+    }
+}
+
+impl Ask for TopUp {
+    fn into_asked(self) -> Asked {
+        Asked::TopUp(self)
+    }
+
+    fn from_asked(asked: Asked) -> Option<Self> {
+        if let Asked::TopUp(top_up) = asked { Some(top_up) } else { None }
+    }
+}
+
+impl Asked {
+    fn names(&self) -> (ClaimId, Scope, &str) {
+        let (Self::Claim(Claim { id, scope, item, .. }) | Self::TopUp(TopUp { id, scope, item, .. })) = self;
+        (*id, *scope, item)
+    }
+
+    fn basket(&self) -> ClaimId {
+        match self {
+            Self::Claim(claim) => claim.basket,
+            Self::TopUp(top_up) => top_up.id,
+        }
+    }
+
+    fn units_max(&self) -> u64 {
+        match self {
+            Self::Claim(claim) => claim.want.count(),
+            Self::TopUp(top_up) => top_up.units_max(),
+        }
+    }
+
+    fn is_firm(&self) -> bool {
+        matches!(self, Self::Claim(claim) if claim.for_later)
+    }
 }
 
 impl Allowances {
@@ -64,42 +128,54 @@ impl Allowances {
         self.devices.entry(device).or_default().sessions.retain(|&other| other != session);
     }
 
-    /// Returns the claims that may go on to a seam, perhaps for less. The device is told of the others.
-    pub fn screen(
+    /// The connection that a device is most likely to be listening on.
+    pub fn newest_session(&self, device: DeviceId) -> Option<SessionId> {
+        self.devices.get(&device)?.sessions.last().copied()
+    }
+
+    /// Returns the claims or top-ups that may go on to a seam, perhaps for less. The device is told of the others.
+    pub fn screen<T: Ask>(
         &mut self,
         (session, identity, holder): (SessionId, &Identity, HolderId),
-        mut claims: Vec<Claim>,
+        asks: Vec<T>,
         context: &mut Context,
-    ) -> Result<Vec<Claim>> {
+    ) -> Result<Vec<T>> {
         let (now, permit) = (context.now, context.topology.permit(identity));
-        let mut holdings = match permit.permissions.units_max {
-            Some(units_max) => Some((Holdings::of(identity, &mut self.holdings, context)?, units_max)),
-            None => None,
-        };
+        let permissions = permit.permissions;
+        let asks: Vec<Asked> = asks.into_iter().map(T::into_asked).collect();
+        let is_limited = |asked: &Asked| permissions.units_max.is_some() || asked.is_firm();
+        let mut holdings = None;
+        if asks.iter().any(is_limited) {
+            holdings = Some(Holdings::of(identity, &mut self.holdings, context)?);
+        }
         let allowance = self.devices.entry(identity.device).or_default();
-        let cost = BURST.checked_div(permit.permissions.claim_rate()).unwrap_or(Duration::MAX);
-        let mut refused = Vec::new();
-        let mut refused_baskets = BTreeSet::new();
-        claims.retain_mut(|claim| {
+        let cost = BURST.checked_div(permissions.claim_rate()).unwrap_or(Duration::MAX);
+        let (mut passed, mut refused, mut refused_baskets) =
+            (Vec::<Asked>::new(), Vec::new(), BTreeSet::new());
+        for asked in asks {
+            let ((id, scope, item), basket) = (asked.names(), asked.basket());
+            let is_allowed = permit.may_sell(scope, item) && (permissions.hold_max > 0 || !asked.is_firm());
             let verdict = match &mut holdings {
-                _ if !permit.may_sell(claim.scope, &claim.item) => Err(Refusal::NotAllowed),
+                _ if !is_allowed => Err(Refusal::NotAllowed),
                 _ if !allowance.pay(cost, now) => Err(Refusal::Unavailable),
-                Some((holdings, units_max)) => holdings.ask(holder, claim, *units_max, now),
-                None => Ok(true),
+                Some(holdings) if is_limited(&asked) => holdings.ask(holder, asked, permissions, now),
+                _ => Ok(Some(asked)),
             };
-            if let Err(refusal) = verdict {
-                refused.push((claim.id, refusal));
-                refused_baskets.insert(claim.basket);
+            match verdict {
+                Ok(asked) => passed.extend(asked),
+                Err(refusal) => {
+                    refused.push((id, refusal));
+                    refused_baskets.insert(basket);
+                }
             }
-            verdict == Ok(true)
-        });
+        }
         if !refused.is_empty() {
             // A basket is judged whole. The device withdraws its other claims when it hears the refusal.
-            claims.retain(|claim| !refused_baskets.contains(&claim.basket));
+            passed.retain(|asked| !refused_baskets.contains(&asked.basket()));
             context.output.counters.screened_claims += refused.len() as u64;
             context.tell_device(session, ToDevice::Refused(refused));
         }
-        Ok(claims)
+        Ok(passed.into_iter().filter_map(T::from_asked).collect())
     }
 
     /// Whether a cancellation may go on to a seam now. If not, the device will send it again.
@@ -194,42 +270,62 @@ impl Holdings {
 
     fn note(&mut self, key: &str, row: &Row) {
         self.rights.remove(key);
-        if let Some((Right { grant, .. }, left)) = Right::from_row(row) {
+        if let Some((Right { grant, firm, .. }, left)) = Right::from_row(row) {
             self.asked.remove(&(grant.holder, grant.claim));
             if !left.is_empty() {
-                self.rights.insert(key.to_owned(), ((grant.holder, grant.claim), left.len()));
+                let held = Held { answers: (grant.holder, grant.claim), left: left.len(), is_firm: firm };
+                self.rights.insert(key.to_owned(), held);
             }
         }
     }
 
-    /// Trims a claim to fit the limit, and counts it. Says whether a seam needs to see it.
+    /// Counts a claim or a top-up against the role's limits. Returns what a seam needs to see of it, if anything.
     fn ask(
         &mut self,
         holder: HolderId,
-        claim: &mut Claim,
-        units_max: u64,
+        mut asked: Asked,
+        permissions: &Permissions,
         now: Moment,
-    ) -> std::result::Result<bool, Refusal> {
-        let name = (holder, claim.id);
+    ) -> std::result::Result<Option<Asked>, Refusal> {
+        let name = (holder, asked.names().0);
         if let Some((counted, asked_at)) = self.asked.get_mut(&name) {
             // A retry asks for what was counted, whatever it says now.
-            *claim = Claim { time_left: claim.time_left, ..counted.clone() };
+            if let (Asked::Claim(counted), Asked::Claim(retry)) = (&mut *counted, &asked) {
+                counted.time_left = retry.time_left;
+            }
             *asked_at = now;
-            return Ok(true);
-        } else if self.rights.values().any(|(answered, _)| *answered == name) {
-            return Ok(false);
+            return Ok(Some(counted.clone()));
+        } else if self.rights.values().any(|held| held.answers == name) {
+            return Ok(None);
         } else if self.asked.len() >= CLAIMS_MAX {
             return Err(Refusal::Unavailable);
         }
-        let asked = self.asked.values().map(|(claim, _)| claim.want.count() + claim.extra);
-        let held = self.rights.values().map(|(_, left)| *left).chain(asked).fold(0, u64::saturating_add);
-        let room =
-            units_max.saturating_sub(held).checked_sub(claim.want.count()).ok_or(Refusal::HoldsTooMany)?;
-        claim.extra = claim.extra.min(room.saturating_sub(units_max / RESERVE_DIVISOR));
-        if claim.want.count() + claim.extra == 0 {
+        let units_max = permissions.units_max.unwrap_or(u64::MAX);
+        let held = self.count(|_| true);
+        let mut room = units_max.saturating_sub(held);
+        if asked.is_firm() {
+            room = room.min(permissions.hold_max.saturating_sub(self.count(|is_firm| is_firm)));
+        }
+        if let Asked::TopUp(top_up) = &mut asked {
+            let more = top_up.units_max().min(room.saturating_sub(units_max / RESERVE_DIVISOR));
+            if more == 0 && top_up.units_max() > 0 {
+                return Err(Refusal::HoldsTooMany);
+            }
+            top_up.stock = top_up.stock.min(held);
+            top_up.demand.want = top_up.demand.want.min(top_up.stock + more);
+        }
+        if asked.units_max() > room {
             return Err(Refusal::HoldsTooMany);
         }
-        self.asked.insert(name, (claim.clone(), now));
-        Ok(true)
+        self.asked.insert(name, (asked.clone(), now));
+        Ok(Some(asked))
+    }
+
+    /// The units that are held or asked for, firmly or not as `is_counted` chooses.
+    fn count(&self, is_counted: impl Fn(bool) -> bool) -> u64 {
+        let held = self.rights.values().map(|held| (held.is_firm, held.left));
+        let asked = self.asked.values().map(|(asked, _)| (asked.is_firm(), asked.units_max()));
+        let counted = held.chain(asked).filter(|&(is_firm, _)| is_counted(is_firm));
+        counted.map(|(_, units)| units).fold(0, u64::saturating_add)
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Add;
 use std::time::Duration;
 
 use seamline_core::protocol::ToServer;
-use seamline_core::rights::{Claim, Want};
+use seamline_core::rights::{Claim, TopUp, Want};
 use seamline_core::{Edit, Op, codec};
 use seamline_store::Surcharge;
 
@@ -15,7 +15,7 @@ use seamline_store::Surcharge;
 const BYTE_NS: usize = 8;
 /// To look up a key, and perhaps write it: an edit, a dot, a run's mark, a claim or a key to read.
 const LOOKUP_NS: usize = 4_000;
-/// To begin a scan, for a prefix to read.
+/// To begin a scan, for a prefix to read, or for the loans of an item that a top-up names.
 const SCAN_NS: usize = 20_000;
 /// To start or stop following a shape.
 const SHAPE_NS: usize = 100_000;
@@ -51,6 +51,7 @@ impl Cost {
                     + Self::of_bytes(codec::encoded_len(read))
             }
             ToServer::Claims(claims) => claims.iter().map(Self::of_claim).fold(Self::default(), Add::add),
+            ToServer::TopUps(top_ups) => top_ups.iter().map(Self::of_top_up).fold(Self::default(), Add::add),
             ToServer::Stock(request) => {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
@@ -81,6 +82,10 @@ impl Cost {
             Want::Together(_) => TOGETHER_NS,
         };
         Self::of_time(nanoseconds) + Self::of_bytes(codec::encoded_len(claim))
+    }
+
+    pub fn of_top_up(top_up: &TopUp) -> Self {
+        Self::of_time(SCAN_NS) + Self::of_bytes(codec::encoded_len(top_up))
     }
 
     pub fn of_surcharge(surcharge: &Surcharge) -> Self {

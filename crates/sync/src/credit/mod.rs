@@ -228,7 +228,7 @@ fn is_small(message: &ToServer, cost: Cost) -> bool {
     }
 }
 
-/// Leaves one turn's groups or claims in a message, and returns the rest.
+/// Leaves one turn's groups, claims or top-ups in a message, and returns the rest.
 fn split_turn(message: &mut ToServer) -> Option<ToServer> {
     match message {
         ToServer::Upload(Upload { run, first, groups }) => {
@@ -239,6 +239,10 @@ fn split_turn(message: &mut ToServer) -> Option<ToServer> {
         ToServer::Claims(claims) => {
             let rest = claims.split_off(turn_length(claims.iter().map(Cost::of_claim)));
             (!rest.is_empty()).then_some(ToServer::Claims(rest))
+        }
+        ToServer::TopUps(top_ups) => {
+            let rest = top_ups.split_off(turn_length(top_ups.iter().map(Cost::of_top_up)));
+            (!rest.is_empty()).then_some(ToServer::TopUps(rest))
         }
         _ => None,
     }

@@ -194,6 +194,7 @@ fn lists_bytes(message: &ToServer) -> usize {
         ToServer::Claims(claims) => {
             size_of_val(&claims[..]) + claims.iter().map(|claim| labels_bytes(&claim.want)).sum::<usize>()
         }
+        ToServer::TopUps(top_ups) => size_of_val(&top_ups[..]),
         ToServer::Stock(request) => {
             size_of_val(&request.changes[..]) + request.changes.iter().map(change_bytes).sum::<usize>()
         }

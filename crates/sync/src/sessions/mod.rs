@@ -18,8 +18,9 @@ pub use contacts::{Contact, Presence};
 use seamline_cluster::{Action, SessionId, TICK_INTERVAL, Tuning};
 use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
+use seamline_core::rights::Trim;
 use seamline_core::{
-    Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
+    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
 };
 use seamline_escrow::Claimant;
 use seamline_log::{ParcelNumber, Shedding};
@@ -250,6 +251,11 @@ impl Sessions {
                 let claims = self.allowances.screen((id, &session.identity, holder), claims, context)?;
                 seams.on_claims(id, Claimant { device, holder, home }, claims, context)?;
             }
+            (&Phase::Open(holder), ToServer::TopUps(top_ups)) => {
+                let Identity { device, home, .. } = session.identity;
+                let top_ups = self.allowances.screen((id, &session.identity, holder), top_ups, context)?;
+                seams.on_top_ups(id, Claimant { device, holder, home }, top_ups, context)?;
+            }
             (&Phase::Open(holder), ToServer::Cancel(scope, before)) => {
                 let Identity { device, home, .. } = session.identity;
                 if self.allowances.admit_cancellation(device, context.now) {
@@ -372,6 +378,16 @@ impl Sessions {
             );
         }
         Ok(if has_more { Some(context.now) } else { cuts_at })
+    }
+
+    /// Passes a seam's trims on to a device, if it is connected here.
+    pub fn send_trims(&mut self, device: DeviceId, trims: Vec<Trim>, context: &mut Context) {
+        let is_open =
+            |id: &SessionId| self.sessions.get(id).is_some_and(|it| matches!(it.phase, Phase::Open(_)));
+        if let Some(id) = self.allowances.newest_session(device).filter(is_open) {
+            context.output.counters.trims += trims.len() as u64;
+            context.tell_device(id, ToDevice::Trims(trims));
+        }
     }
 
     /// Notes what is going out, since any message does for a heartbeat, and a device pays for what it fetches.

@@ -231,7 +231,7 @@ class Device:
         return wait_for(self._raw.prepare(list(forecasts)))
 
     def hold(self, need: Need, *, wait: float | None = None) -> Refused | None:
-        """Gets particular units to sell later, or says why not."""
+        """Gets units to sell later, or says why not. They are never recalled, so the role must allow holds."""
         return wait_for(self._raw.hold(need, duration(wait)))
 
     def holdings(self) -> list[Holding]:

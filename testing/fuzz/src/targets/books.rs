@@ -8,10 +8,10 @@ use std::sync::LazyLock;
 use seamline_core::codec::{decode, encode};
 use seamline_core::protocol::{Read, RequestId};
 use seamline_core::rights::{
-    Claim, ClaimId, NOTICE_PREFIX, RETURN_PREFIX, Return, Right, Slice, StockChange, StockRequest, Supply,
+    Claim, ClaimId, Demand, TopUp, NOTICE_PREFIX, RETURN_PREFIX, Return, Right, Slice, StockChange, StockRequest, Supply,
     Want,
 };
-use seamline_core::{HolderId, LifeId, Row, Scope, WriterId};
+use seamline_core::{HolderId, LifeId, Moment, Row, Scope, WriterId};
 use seamline_escrow::{Book, Claimant, Draft, MemoryCut, Rows};
 use seamline_server::{Finding, Inquiry};
 
@@ -67,18 +67,21 @@ fn ask(draft: &mut Draft<'_>, scope: Scope, sequence: u64) {
     let claimant = Claimant { device, holder: HolderId::of_life(device, LifeId(1)), home: home() };
     let slice = Slice::name(root(), "pass");
     let wants = [
-        ("pass", Want::Count(2), 9),
-        (&slice, Want::Count(1), 9),
-        ("hall", Want::Together(2), 0),
-        ("hall", Want::Seats(vec!["A3".into()]), 0),
-        ("pass", Want::Count(900), 0),
+        ("pass", Want::Count(2)),
+        (&slice, Want::Count(1)),
+        ("hall", Want::Together(2)),
+        ("hall", Want::Seats(vec!["A3".into()])),
+        ("pass", Want::Count(900)),
     ];
-    for ((item, want, extra), id) in wants.into_iter().zip(sequence * 8..) {
-        draft.claim(
-            claimant,
-            &Claim { extra, ..Claim::new(ClaimId(id), scope, item, want) },
-        );
+    for ((item, want), id) in wants.into_iter().zip(sequence * 8..) {
+        draft.claim(claimant, &Claim::new(ClaimId(id), scope, item, want));
     }
+    for (item, id) in ["pass", &slice].into_iter().zip(sequence * 8 + 6..) {
+        let demand = Demand { units_per_hour: 9, want: 9 };
+        let top_up = TopUp { id: ClaimId(id), scope, item: item.into(), demand, stock: 0 };
+        draft.top_up(Moment::default(), claimant, &top_up).ok();
+    }
+    draft.share(Moment::default());
     let changes = [StockChange::Withdraw(Want::Count(1)), StockChange::Add(Supply::Count(1))];
     let changes = changes.map(|change| ("pass".to_owned(), change)).into();
     let request = StockRequest { id: RequestId(sequence), scope, changes, dry_run: false };

@@ -148,6 +148,8 @@ pub(super) const GUARDS: &[Guard] = &[
     // == Dealing to sites ==
     // What the root deals to a site stops being free at the root.
     Guard::seeds("dealt-stays-free", General, &[NoOversell]),
+    // What a site gives back stops being free at the site.
+    Guard::seeds("given-back-stays-free", General, &[NoOversell]),
     // The root frees only what a site has given back since its last notice.
     Guard::seeds("given-back-frees-twice", General, &[NoOversell]),
     // A site frees only what it was dealt since the root's last notice.

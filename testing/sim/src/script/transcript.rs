@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use seamline_core::protocol::{Cut, KeyedRow, ToDevice, ToServer};
-use seamline_core::rights::{Claim, Right, Want};
+use seamline_core::rights::{Claim, Right, TopUp, Want};
 use seamline_core::{DeviceId, Dot, Edit, Op, Units, WriterId, key};
 
 use super::network::{Fate, Node};
@@ -170,6 +170,7 @@ pub(super) fn describe_to_server(message: &ToServer, device: DeviceId) -> Vec<St
             return (upload.first..).zip(&upload.groups).map(describe).collect();
         }
         ToServer::Claims(claims) => format!("claim {}", join(claims.iter().map(describe_claim), ", ")),
+        ToServer::TopUps(top_ups) => format!("top-up {}", join(top_ups.iter().map(describe_top_up), ", ")),
         ToServer::Read(_, read) => format!("read {}@{}", read.keys.join(" "), read.scope),
         other => kind_of(other),
     };
@@ -190,6 +191,9 @@ pub(super) fn describe_to_device(message: &ToDevice) -> String {
             let names =
                 shortages.iter().map(|short| short.seat.clone().unwrap_or_else(|| short.item.clone()));
             format!("offer-again {}", join(names, ", "))
+        }
+        ToDevice::Trims(trims) => {
+            format!("trim {}", join(trims.iter().map(|trim| format!("{} to {}", trim.item, trim.keep)), ", "))
         }
         ToDevice::Goodbye(reason) => format!("goodbye {reason}"),
         other => kind_of(other),
@@ -221,7 +225,11 @@ fn describe_cut(cut: &Cut) -> String {
 fn describe_row(row: &KeyedRow) -> String {
     let (key, row) = &**row;
     if let Some((right, left)) = Right::from_row(row) {
-        let state = if right.recalled { "RECALLED right" } else { "right" };
+        let state = match (right.recalled, right.firm) {
+            (true, _) => "RECALLED right",
+            (_, true) => "firm right",
+            _ => "right",
+        };
         let units = if right.seats.is_empty() {
             describe_units(&right.units)
         } else {
@@ -256,11 +264,11 @@ fn describe_claim(claim: &Claim) -> String {
         Want::Seats(labels) => format!("{} {}", claim.item, labels.join(" ")),
         want => format!("{} {}", want.count(), claim.item),
     };
-    match (claim.for_later, claim.extra) {
-        (true, 0) => format!("{want} for later"),
-        (_, 0) => want,
-        (_, extra) => format!("{want} and {extra} spare"),
-    }
+    if claim.for_later { format!("{want} to hold") } else { want }
+}
+
+fn describe_top_up(TopUp { item, demand, stock, .. }: &TopUp) -> String {
+    format!("{item} (has {stock} of {}, sells {} an hour)", demand.want, demand.units_per_hour)
 }
 
 fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {

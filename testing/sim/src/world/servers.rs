@@ -196,6 +196,7 @@ impl World {
         self.coverage.add("server: copied a scope", status.counters.scopes_copied);
         self.coverage.add("access: quarantined", status.counters.quarantined_groups);
         self.coverage.add("access: taken under an earlier edition", status.counters.outdated_groups);
+        self.coverage.add("stock: tills trimmed", status.counters.trims);
         self.coverage.add("access: claims screened out", status.counters.screened_claims);
         self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use seamline_core::limits::CLAIMS_MAX;
 use seamline_core::rights::{Claim, ClaimId};
-use seamline_core::{Moment, Scope};
+use seamline_core::{Moment, Scope, invariant};
 
 use super::BasketId;
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
-/// Nobody is waiting for a prefetch, so a seam that is down is asked less and less often.
-const PREFETCH_DOUBLINGS_MAX: u32 = 3;
 
 #[derive(Debug)]
 pub(super) struct Claims {
@@ -28,11 +26,10 @@ pub(super) struct Claims {
 pub(super) struct Open {
     pub claim: Claim,
     /// The basket that waits for it, and which of that basket's needs.
-    pub owner: Option<(BasketId, usize)>,
+    pub owner: (BasketId, usize),
     /// When that basket stops waiting.
-    deadline: Option<Moment>,
+    deadline: Moment,
     resend_at: Moment,
-    resends: u32,
     is_skipped: bool,
 }
 
@@ -42,29 +39,26 @@ impl Claims {
         Self { open, unsent, sent, next: first, scopes }
     }
 
-    pub fn len(&self) -> usize {
-        self.open.len()
-    }
-
     pub fn next_id(&self) -> ClaimId {
         self.next
     }
 
-    pub fn is_prefetch(&self, id: ClaimId) -> bool {
-        self.open.get(&id).is_some_and(|open| open.owner.is_none())
+    /// Uses up [`Self::next_id`], for a claim or a top-up of one of a scope's items.
+    pub fn take_id(&mut self, scope: Scope) -> ClaimId {
+        self.scopes.insert(scope);
+        self.next.0 += 1;
+        ClaimId(self.next.0 - 1)
     }
 
     /// Takes a claim that has [`Self::next_id`].
-    pub fn add(&mut self, claim: Claim, owner: Option<(BasketId, usize)>, deadline: Option<Moment>) {
-        assert_eq!(claim.id, self.next, "claim ids are used once each, in order");
-        self.next.0 += 1;
-        self.scopes.insert(claim.scope);
+    pub fn add(&mut self, claim: Claim, owner: (BasketId, usize), deadline: Moment) {
+        let id = self.take_id(claim.scope);
+        invariant!(claim.id == id, "claim ids are used once each, in order");
         if self.unsent.len() > 2 * self.open.len() + CLAIMS_MAX {
             self.unsent.retain(|id| self.open.contains_key(id));
         }
         self.unsent.push_back(claim.id);
-        let open =
-            Open { claim, owner, deadline, resend_at: Moment::default(), resends: 0, is_skipped: false };
+        let open = Open { claim, owner, deadline, resend_at: Moment::default(), is_skipped: false };
         self.open.insert(open.claim.id, open);
     }
 
@@ -101,12 +95,10 @@ impl Claims {
         let mut due = Vec::new();
         while let Some(id) = self.next_due(now) {
             let Some(open) = self.open.get_mut(&id) else { continue };
-            let doublings = if open.owner.is_some() { 0 } else { open.resends.min(PREFETCH_DOUBLINGS_MAX) };
-            open.resend_at = now + RESEND_INTERVAL * (1 << doublings);
-            open.resends += 1;
+            open.resend_at = now + RESEND_INTERVAL;
             self.sent.insert((open.resend_at, id));
             open.is_skipped = false;
-            let time_left = open.deadline.map_or(Claim::TIME_MAX, |deadline| deadline - now);
+            let time_left = open.deadline - now;
             due.push(Claim { time_left, ..open.claim.clone() });
         }
         due

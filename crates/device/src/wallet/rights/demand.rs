@@ -1,13 +1,14 @@
-//! How much of each item to hold for later. This is all of the device's policy, and none of it bears on safety.
+//! How fast a till sells each item, and how much of it it would hold for later. None of this bears on safety.
 //!
 //! Holding more saves a round trip at the till and keeps it selling offline. Holding less strands fewer units
-//! when a device vanishes, and leaves fewer to recall when stock runs low. An item has a [`Level`] from
-//! what the app forecast and one from what customers lately asked for, and the higher counts. Stock is
-//! refilled to the high mark when it falls below the low one, so most sales cost the seam nothing.
+//! when a device vanishes. An item has [`Marks`] from what the app forecast and from what customers lately asked
+//! for, and the higher count. With plenty, stock is refilled to the high mark when it falls below the low one,
+//! so most sales cost the seam nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seamline_core::rights::Demand;
 use seamline_core::{Moment, Scope, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +22,8 @@ const MEMORY: Duration = Duration::from_secs(300);
 const REQUESTS_MIN: f64 = 1.5;
 /// Standard deviations of Poisson noise that a forecast's low mark covers.
 const HEADROOM_DEVIATIONS: f64 = 3.0;
-/// How long an item that ran short is left alone. It doubles each time in a row.
-const REST_MIN: Duration = Duration::from_secs(15);
-const REST_DOUBLINGS_MAX: u32 = 5;
+/// A rate is never taken over less than this, since the first few customers may come together by chance.
+const EXPOSURE_MIN: Duration = Duration::from_secs(10);
 /// How many items without a forecast are remembered.
 const OBSERVED_ITEMS_MAX: usize = 2048;
 const UNITS_MAX: u64 = 1 << 32;
@@ -49,22 +49,21 @@ pub enum Expect {
         /// How long the device may be offline.
         hours: f64,
     },
-    /// Just so many units.
+    /// Just so many units. If the item is scarce, they count as an hour's sales.
     Units(u64),
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Level {
-    low: u64,
+pub(crate) struct Marks {
+    pub low: u64,
     high: u64,
+    units_per_hour: u64,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Demand {
-    planned: BTreeMap<ItemId, Level>,
+pub(crate) struct Forecasts {
+    planned: BTreeMap<ItemId, Marks>,
     observed: BTreeMap<ItemId, Observed>,
-    /// When each resting item may be asked for again.
-    rests: BTreeSet<(Moment, ItemId)>,
 }
 
 #[derive(Debug, Default)]
@@ -73,44 +72,48 @@ struct Observed {
     requests: f64,
     units: f64,
     at: Moment,
+    since: Moment,
     /// Seats are held only when the app asks, and only a grant shows that an item has none.
     is_counted: bool,
-    shortages: u32,
-    rest_until: Moment,
 }
 
 impl Forecast {
-    pub(crate) fn level(&self, topology: &Topology) -> Result<Level, Error> {
+    pub(crate) fn marks(&self, topology: &Topology) -> Result<Marks, Error> {
         check_item(self.scope, &self.item, topology)?;
-        self.expect.level()
-    }
-}
-
-impl Expect {
-    pub(crate) fn level(self) -> Result<Level, Error> {
-        let low = match self {
-            Self::Units(units) => {
-                return Ok(Level { low: units.min(UNITS_MAX), high: units.min(UNITS_MAX) });
+        match self.expect {
+            Expect::Units(units) => {
+                let units = units.min(UNITS_MAX);
+                Ok(Marks { low: units, high: units, units_per_hour: units })
             }
-            Self::Rate { units_per_hour, hours } if units_per_hour >= 0.0 && hours >= 0.0 => {
+            Expect::Rate { units_per_hour, hours } if units_per_hour >= 0.0 && hours >= 0.0 => {
                 let mean = units_per_hour * hours;
-                ((mean + HEADROOM_DEVIATIONS * mean.sqrt()).ceil() as u64).min(UNITS_MAX)
+                let low = ((mean + HEADROOM_DEVIATIONS * mean.sqrt()).ceil() as u64).min(UNITS_MAX);
+                let units_per_hour = if low == 0 { 0 } else { (units_per_hour.ceil() as u64).min(UNITS_MAX) };
+                Ok(Marks { low, high: low + low.div_ceil(4), units_per_hour })
             }
-            Self::Rate { .. } => {
-                return Err(Error::InvalidArgument("a forecast's rate and hours cannot be negative".into()));
+            Expect::Rate { .. } => {
+                Err(Error::InvalidArgument("a forecast's rate and hours cannot be negative".into()))
             }
-        };
-        Ok(Level { low, high: low + low.div_ceil(4) })
+        }
     }
 }
 
-impl Demand {
-    pub fn plan(&mut self, item: ItemId, level: Level) {
-        self.end_rest(&item);
-        if level == Level::default() {
+impl Marks {
+    /// What a till that has so many units firmly tells its seam.
+    pub fn demand(self, firm: u64) -> Demand {
+        match self.high.saturating_sub(firm) {
+            0 => Demand::default(),
+            want => Demand { units_per_hour: self.units_per_hour, want },
+        }
+    }
+}
+
+impl Forecasts {
+    pub fn plan(&mut self, item: ItemId, marks: Marks) {
+        if marks == Marks::default() {
             self.planned.remove(&item);
         } else {
-            self.planned.insert(item, level);
+            self.planned.insert(item, marks);
         }
     }
 
@@ -122,7 +125,6 @@ impl Demand {
     pub fn forget(&mut self, is_chosen: impl Fn(&ItemId) -> bool) {
         self.planned.retain(|item, _| !is_chosen(item));
         self.observed.retain(|item, _| !is_chosen(item));
-        self.rests.retain(|(_, item)| !is_chosen(item));
     }
 
     /// A customer has asked for some units.
@@ -134,61 +136,23 @@ impl Demand {
         observed.at = now;
     }
 
+    /// There is none left to stock up on, however many have asked.
+    pub fn sold_out(&mut self, item: &ItemId) {
+        self.observed.remove(item);
+    }
+
     /// A right has arrived.
     pub fn granted(&mut self, now: Moment, item: &ItemId, is_counted: bool) {
         self.observe(now, item).is_counted = is_counted;
     }
 
-    /// The seam granted all that was asked for later.
-    pub fn was_plentiful(&mut self, now: Moment, item: &ItemId) {
-        self.observe(now, item).shortages = 0;
-    }
-
-    /// The seam refused, granted less than was asked, or wants units back: asking again soon would only load it.
-    pub fn was_short(&mut self, now: Moment, item: &ItemId) {
-        let observed = self.observe(now, item);
-        if observed.rest_until <= now {
-            let earlier = observed.rest_until;
-            let until = now + REST_MIN * (1 << observed.shortages.min(REST_DOUBLINGS_MAX));
-            (observed.rest_until, observed.shortages) = (until, observed.shortages.saturating_add(1));
-            self.rests.remove(&(earlier, item.clone()));
-            self.rests.insert((until, item.clone()));
-        }
-    }
-
-    /// Whether an item should get no claim of its own for now. A customer's claim may still ask for extra.
-    pub fn is_resting(&self, now: Moment, item: &ItemId) -> bool {
-        self.observed.get(item).is_some_and(|observed| now < observed.rest_until)
-    }
-
-    /// How many more units to ask for, given how many are spare.
-    pub fn shortfall(&self, now: Moment, item: &ItemId, spare: u64) -> u64 {
-        let observed = self.observed.get(item);
-
-        let levels = [self.planned.get(item).copied(), observed.map(|observed| observed.level(now))];
-        let unmet = levels.into_iter().flatten().filter(|level| spare < level.low);
-        unmet.map(|level| level.high - spare).max().unwrap_or(0)
-    }
-
-    /// An item with a forecast whose rest is over.
-    pub fn pop_rested(&mut self, now: Moment) -> Option<ItemId> {
-        while self.rested_at().is_some_and(|at| at <= now) {
-            let (_, item) = self.rests.pop_first()?;
-            if self.planned.contains_key(&item) {
-                return Some(item);
-            }
-        }
-        None
-    }
-
-    pub fn rested_at(&self) -> Option<Moment> {
-        self.rests.first().map(|(at, _)| *at)
-    }
-
-    fn end_rest(&mut self, item: &ItemId) {
-        if let Some(observed) = self.observed.get_mut(item) {
-            self.rests.remove(&(observed.rest_until, item.clone()));
-            observed.rest_until = Moment::default();
+    pub fn marks(&self, now: Moment, item: &ItemId) -> Marks {
+        let planned = self.planned.get(item).copied().unwrap_or_default();
+        let observed = self.observed.get(item).map(|observed| observed.marks(now)).unwrap_or_default();
+        Marks {
+            low: planned.low.max(observed.low),
+            high: planned.high.max(observed.high),
+            units_per_hour: planned.units_per_hour.max(observed.units_per_hour),
         }
     }
 
@@ -197,10 +161,8 @@ impl Demand {
             let mut times: Vec<_> = self.observed.values().map(|observed| observed.at).collect();
             let (_, &mut median, _) = times.select_nth_unstable(self.observed.len() / 2);
             self.observed.retain(|_, observed| observed.at > median);
-            self.rests
-                .retain(|(_, item)| self.observed.contains_key(item) || self.planned.contains_key(item));
         }
-        self.observed.entry(item.clone()).or_insert(Observed { at: now, ..Observed::default() })
+        self.observed.entry(item.clone()).or_insert(Observed { at: now, since: now, ..Observed::default() })
     }
 }
 
@@ -209,12 +171,17 @@ impl Observed {
         (-(now - self.at).div_duration_f64(MEMORY)).exp()
     }
 
-    fn level(&self, now: Moment) -> Level {
+    fn marks(&self, now: Moment) -> Marks {
         let fade = self.fade(now);
         if !self.is_counted || self.requests * fade < REQUESTS_MIN {
-            return Level::default();
+            return Marks::default();
         }
         let recent = ((self.units * fade).round() as u64).min(UNITS_MAX);
-        Level { low: recent, high: 2 * recent }
+        // The sums began with a customer, who is therefore no evidence of a rate.
+        let units = self.units * fade * (1.0 - 1.0 / (self.requests * fade));
+        let exposure =
+            MEMORY.mul_f64(1.0 - (-(now - self.since).div_duration_f64(MEMORY)).exp()) + EXPOSURE_MIN;
+        let units_per_hour = ((units * 3600.0 / exposure.as_secs_f64()).ceil() as u64).min(UNITS_MAX);
+        Marks { low: recent, high: 2 * recent, units_per_hour }
     }
 }

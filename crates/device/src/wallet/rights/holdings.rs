@@ -66,14 +66,14 @@ impl Holdings {
         self.by_key.get(key)
     }
 
-    pub fn is_recalled(&self, grant: &Grant) -> bool {
-        self.get(grant).is_some_and(|held| held.right.recalled)
+    /// How many units of an item are unreserved, and here until they are sold or asked for.
+    pub fn spare(&self, item: &ItemId) -> u64 {
+        self.kept(item).filter(|held| !held.right.firm).map(|held| held.free().len()).sum()
     }
 
-    /// How many units of an item are unreserved and here to stay.
-    pub fn spare(&self, item: &ItemId) -> u64 {
-        let rights = self.items.get(item).into_iter().flat_map(BTreeMap::values);
-        rights.filter(|held| held.may_keep(self.shift_began)).map(|held| held.free().len()).sum()
+    /// How many are unreserved and held firmly.
+    pub fn firm(&self, item: &ItemId) -> u64 {
+        self.kept(item).filter(|held| held.right.firm).map(|held| held.free().len()).sum()
     }
 
     pub fn list(&self) -> Vec<Holding> {
@@ -87,7 +87,7 @@ impl Holdings {
     }
 
     /// Reserves what it can of a want, adding it to `taken`, and returns what is still wanted.
-    /// With `to_keep`, it passes over rights that will have to go back.
+    /// With `to_keep`, it passes over rights that may have to go back.
     pub fn reserve(
         &mut self,
         item: &ItemId,
@@ -97,9 +97,10 @@ impl Holdings {
     ) -> Option<Want> {
         let shift_began = self.shift_began;
         let rights = self.items.get_mut(item).into_iter().flat_map(BTreeMap::values_mut);
-        let mut rights: Vec<_> = rights.filter(|held| !to_keep || held.may_keep(shift_began)).collect();
-        // Selling what would otherwise go back saves a return.
-        rights.sort_by_key(|held| held.may_keep(shift_began));
+        let mut rights: Vec<_> =
+            rights.filter(|held| !to_keep || (held.right.firm && held.may_keep(shift_began))).collect();
+        // Selling what would otherwise go back saves a return. After that, firm units go first: nobody else can have them.
+        rights.sort_by_key(|held| (held.may_keep(shift_began), !held.right.firm));
         rights.into_iter().try_fold(want, |want, held| {
             let (units, rest) = held.pick(want);
             if !units.is_empty() {
@@ -155,8 +156,20 @@ impl Holdings {
     /// The edits that give up a right's unreserved units, if it has any.
     pub fn hand_back_edits(&self, home: Scope, key: &str) -> Option<[Edit; 2]> {
         let held = self.get(self.grant(key)?).filter(|held| held.left != held.reserved)?;
-        let returned = Return::new(held.right.grant.clone(), held.free(), held.reserved.is_empty());
-        Some([returned.edit(), Edit { scope: home, key: key.to_owned(), op: Op::HandBack(returned.units) }])
+        Some(held.hand_back_edits(home, held.free()))
+    }
+
+    /// The edits that give up all but `keep` of an item's [spare](Self::spare) units, newest first.
+    pub fn trim_edits(&self, home: Scope, item: &ItemId, keep: u64) -> Vec<[Edit; 2]> {
+        let mut to_keep = keep;
+        let mut edits = Vec::new();
+        for held in self.kept(item).filter(|held| !held.right.firm) {
+            let kept = held.free().lowest(to_keep);
+            to_keep -= kept.len();
+            let excess = &held.free() - &kept;
+            edits.extend((!excess.is_empty()).then(|| held.hand_back_edits(home, excess)));
+        }
+        edits
     }
 
     /// Notes an edit of this device's that has been written.
@@ -170,6 +183,12 @@ impl Holdings {
         if held.left.is_empty() {
             self.remove(&edit.key);
         }
+    }
+
+    /// An item's rights that need not go back.
+    fn kept(&self, item: &ItemId) -> impl Iterator<Item = &Held> {
+        let rights = self.items.get(item).into_iter().flat_map(BTreeMap::values);
+        rights.filter(|held| held.may_keep(self.shift_began))
     }
 
     fn get(&self, grant: &Grant) -> Option<&Held> {
@@ -194,6 +213,13 @@ impl Holdings {
 impl Held {
     fn free(&self) -> Units {
         &self.left - &self.reserved
+    }
+
+    fn hand_back_edits(&self, home: Scope, units: Units) -> [Edit; 2] {
+        let closes = units == self.left;
+        let returned = Return::new(self.right.grant.clone(), units, closes);
+        let key = self.right.grant.right_key();
+        [returned.edit(), Edit { scope: home, key, op: Op::HandBack(returned.units) }]
     }
 
     fn may_keep(&self, shift_began: u64) -> bool {

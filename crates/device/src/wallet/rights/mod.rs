@@ -7,9 +7,10 @@ mod holdings;
 mod need;
 mod shortages;
 mod till;
+mod top_ups;
 
-pub(crate) use demand::{Demand, Level};
 pub use demand::{Expect, Forecast};
+pub(crate) use demand::{Forecasts, Marks};
 pub use holdings::Holding;
 pub use need::{Need, Refused, Spends};
 pub(crate) use shortages::Shortages;

@@ -7,19 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use seamline_core::limits::CLAIMS_MAX;
-use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, Spend, Want};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, Spend, TopUp, Want};
 use seamline_core::{Moment, Scope, Units};
 
 use super::claims::{Claims, Open};
 use super::holdings::{Holdings, item_of};
 use super::shortages::Shortages;
-use super::{Demand, ItemId, Need, Refused, Spends};
+use super::top_ups::TopUps;
+use super::{Forecasts, ItemId, Need, Refused, Spends};
 use crate::Error;
 
 const BASKETS_MAX: usize = 16_384;
-/// Prefetching leaves most of the room for claims to customers.
-const PREFETCH_CLAIMS_MAX: usize = CLAIMS_MAX / 4;
 
 /// Names the needs of one limited transaction while it waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,15 +37,12 @@ pub(crate) enum Purpose {
 #[derive(Debug)]
 pub(crate) struct Till {
     pub holdings: Holdings,
-    pub demand: Demand,
+    pub demand: Forecasts,
     pub shortages: Shortages,
     /// Rights that may have units to hand back, by key.
     pub to_review: BTreeSet<String>,
-    /// Items that may have run low.
-    pub to_restock: BTreeSet<ItemId>,
+    pub top_ups: TopUps,
     claims: Claims,
-    /// For each item, the one claim under way that asks for extra units.
-    restocking: BTreeMap<ItemId, ClaimId>,
     baskets: BTreeMap<BasketId, Basket>,
     baskets_made: u64,
     /// The undecided baskets, by deadline.
@@ -55,7 +50,6 @@ pub(crate) struct Till {
     /// The needs that are not met yet, oldest first for each item.
     short: BTreeMap<ItemId, BTreeSet<(BasketId, usize)>>,
     decided: Vec<BasketId>,
-    has_stock_news: bool,
 }
 
 #[derive(Debug)]
@@ -80,18 +74,16 @@ impl Till {
     pub fn new(first_claim: ClaimId) -> Self {
         Self {
             holdings: Holdings::default(),
-            demand: Demand::default(),
+            demand: Forecasts::default(),
             shortages: Shortages::default(),
             to_review: BTreeSet::new(),
-            to_restock: BTreeSet::new(),
+            top_ups: TopUps::default(),
             claims: Claims::new(first_claim),
-            restocking: BTreeMap::new(),
             baskets: BTreeMap::new(),
             baskets_made: 0,
             waiting: BTreeSet::new(),
             short: BTreeMap::new(),
             decided: Vec::new(),
-            has_stock_news: false,
         }
     }
 
@@ -118,7 +110,7 @@ impl Till {
             (Some(&need), Err(reason)) => self.refuse(id, Refused { need, reason }),
             (Some(_), Ok(deadline)) => {
                 self.waiting.insert((deadline, id));
-                short.into_iter().for_each(|index| self.claim_line(now, id, index));
+                short.into_iter().for_each(|index| self.claim_line(id, index));
             }
         }
         Ok(id)
@@ -152,41 +144,40 @@ impl Till {
         let mut answered = Vec::new();
         for (key, right) in rights {
             if let Some(right) = self.holdings.set(&key, right) {
-                let (item, claim, granted) = (item_of(&right.grant), right.grant.claim, right.units.len());
+                let (item, claim) = (item_of(&right.grant), right.grant.claim);
                 self.demand.granted(now, &item, right.seats.is_empty());
                 if right.for_later && !right.recalled {
                     self.shortages.note_held(&item, right.seats.iter().map(|(label, _)| label.clone()));
                 }
-                if let Some(open) = self.end_claim(claim) {
-                    self.note_grant(now, &item, &open.claim, granted);
-                    answered.extend(open.owner);
+                self.top_ups.note_answer(claim);
+                if let Some(Open { owner: (id, index), .. }) = self.claims.end(claim) {
+                    answered.push((id, index));
                     // At once, or another claim's grant in this cut could meet its need in place of this one.
-                    open.owner.into_iter().for_each(|(id, index)| self.fill(id, index));
+                    self.fill(id, index);
                 }
                 items.insert(item);
-            }
-            if let Some(grant) = self.holdings.grant(&key).filter(|grant| self.holdings.is_recalled(grant)) {
-                self.demand.was_short(now, &item_of(grant));
             }
             self.to_review.insert(key);
         }
         for item in items {
             let short = self.short.get(&item).cloned().unwrap_or_default();
             short.into_iter().for_each(|(id, index)| self.fill(id, index));
-            self.to_restock.insert(item);
+            self.top_ups.review(item);
         }
-        answered.into_iter().for_each(|(id, index)| self.claim_line(now, id, index));
+        answered.into_iter().for_each(|(id, index)| self.claim_line(id, index));
     }
 
-    pub fn claim_refused(&mut self, now: Moment, claim: ClaimId, reason: Refusal) {
-        let Some(Open { claim, owner, .. }) = self.end_claim(claim) else { return };
-        if let Some((id, need)) = owner {
+    pub fn claim_refused(&mut self, claim: ClaimId, reason: Refusal) {
+        self.top_ups.note_answer(claim);
+        if let Some(Open { claim, owner: (id, need), .. }) = self.claims.end(claim) {
+            if reason == Refusal::SoldOut {
+                self.demand.sold_out(&(claim.scope, claim.item.clone()));
+            }
             if claim.is_live() && reason.is_shortage() {
                 self.shortages.note(&claim, id);
             }
             self.refuse(id, Refused { need, reason });
         }
-        self.demand.was_short(now, &(claim.scope, claim.item));
     }
 
     /// The server has left a claim aside, until another line of its basket is met.
@@ -209,31 +200,15 @@ impl Till {
         }
     }
 
-    /// Claims more of the items that have run low.
-    pub fn restock(&mut self, now: Moment) {
-        while let Some(item) = self.demand.pop_rested(now) {
-            self.to_restock.insert(item);
-        }
-        while self.claims.len() < PREFETCH_CLAIMS_MAX
-            && let Some(item) = self.to_restock.pop_first()
-        {
-            self.has_stock_news = true;
-            if !self.demand.is_resting(now, &item) && self.extra(now, &item) > 0 {
-                self.claim(now, item, Want::Count(0), None);
-            }
-        }
-    }
-
-    pub fn is_restocking(&self, item: &ItemId) -> bool {
-        self.to_restock.contains(item) || self.restocking.contains_key(item)
+    /// The top-ups to send now.
+    pub fn take_top_ups(&mut self, now: Moment) -> Vec<TopUp> {
+        self.top_ups.take_due(now, &self.demand, &self.holdings, |scope| self.claims.take_id(scope))
     }
 
     /// Stops stocking up on some items.
     pub fn forget_demand(&mut self, is_chosen: impl Fn(&ItemId) -> bool) {
         self.demand.forget(&is_chosen);
-        let claims = self.restocking.iter().filter(|(item, _)| is_chosen(item)).map(|(_, claim)| *claim);
-        let prefetches: Vec<_> = claims.filter(|claim| self.claims.is_prefetch(*claim)).collect();
-        prefetches.into_iter().for_each(|claim| drop(self.end_claim(claim)));
+        self.top_ups.forget(is_chosen);
     }
 
     pub fn next_claim(&self) -> ClaimId {
@@ -252,6 +227,7 @@ impl Till {
     pub fn connection_lost(&mut self) {
         self.claims.connection_lost();
         self.shortages.end_all();
+        self.top_ups.connection_lost();
     }
 
     /// The baskets decided since the last call.
@@ -259,14 +235,9 @@ impl Till {
         mem::take(&mut self.decided)
     }
 
-    /// Whether [`Self::is_restocking`] may have changed since the last call.
-    pub fn take_stock_news(&mut self) -> bool {
-        mem::take(&mut self.has_stock_news)
-    }
-
     pub fn wake_at(&self, can_restock: bool) -> Option<Moment> {
         let deadline = self.waiting.first().map(|(deadline, _)| *deadline);
-        [deadline, self.claims.resend_at(), self.demand.rested_at().filter(|_| can_restock)]
+        [deadline, self.claims.resend_at(), self.top_ups.wake_at().filter(|_| can_restock)]
             .into_iter()
             .flatten()
             .min()
@@ -311,7 +282,7 @@ impl Till {
     }
 
     /// Claims what a need still lacks, if anything.
-    fn claim_line(&mut self, now: Moment, id: BasketId, index: usize) {
+    fn claim_line(&mut self, id: BasketId, index: usize) {
         let Some(basket) = self.baskets.get_mut(&id).filter(|basket| basket.refused.is_none()) else {
             return;
         };
@@ -320,48 +291,13 @@ impl Till {
         line.claim = Some(self.claims.next_id());
         let item = line.item.clone();
         self.short.entry(item.clone()).or_default().insert((id, index));
-        self.claim(now, item, want, Some((id, index)));
-    }
-
-    fn claim(&mut self, now: Moment, item: ItemId, want: Want, owner: Option<(BasketId, usize)>) {
-        let id = self.claims.next_id();
-        let extra = if matches!(want, Want::Count(_)) { self.extra(now, &item) } else { 0 };
-        if extra > 0 {
-            self.restocking.insert(item.clone(), id);
-        }
-        let mut claim = Claim { extra, for_later: true, ..Claim::new(id, item.0, item.1, want) };
-        let basket = owner.map(|(basket, _)| &self.baskets[&basket]);
-        if let Some(basket) = basket {
-            claim.for_later = basket.purpose == Purpose::Hold;
-            claim.is_pending = basket.purpose == Purpose::Pending;
-            claim.basket = basket.first_claim;
-        }
-        self.claims.add(claim, owner, basket.map(|basket| basket.deadline));
-    }
-
-    fn extra(&self, now: Moment, item: &ItemId) -> u64 {
-        if self.restocking.contains_key(item) {
-            0
-        } else {
-            self.demand.shortfall(now, item, self.holdings.spare(item))
-        }
-    }
-
-    fn note_grant(&mut self, now: Moment, item: &ItemId, claim: &Claim, granted: u64) {
-        if granted < claim.want.count().saturating_add(claim.extra) {
-            self.demand.was_short(now, item);
-        } else if claim.extra > 0 {
-            self.demand.was_plentiful(now, item);
-        }
-    }
-
-    fn end_claim(&mut self, id: ClaimId) -> Option<Open> {
-        let open = self.claims.end(id)?;
-        if open.claim.extra > 0 {
-            self.restocking.remove(&(open.claim.scope, open.claim.item.clone()));
-            self.has_stock_news = true;
-        }
-        Some(open)
+        let claim = Claim {
+            for_later: basket.purpose == Purpose::Hold,
+            is_pending: basket.purpose == Purpose::Pending,
+            basket: basket.first_claim,
+            ..Claim::new(self.claims.next_id(), item.0, item.1, want)
+        };
+        self.claims.add(claim, (id, index), basket.deadline);
     }
 
     fn refuse(&mut self, id: BasketId, refused: Refused) {
@@ -383,7 +319,7 @@ impl Till {
             }
             self.stop_waiting(&line.item, (id, index), line.claim);
             if !line.taken.is_empty() {
-                self.to_restock.insert(line.item);
+                self.top_ups.review(line.item);
             }
         }
     }
@@ -392,7 +328,7 @@ impl Till {
         if self.short.get_mut(item).is_some_and(|lines| lines.remove(&line) && lines.is_empty()) {
             self.short.remove(item);
         }
-        claim.into_iter().for_each(|claim| drop(self.end_claim(claim)));
+        claim.into_iter().for_each(|claim| drop(self.claims.end(claim)));
     }
 }
 

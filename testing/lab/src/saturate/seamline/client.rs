@@ -123,9 +123,11 @@ impl Client {
     }
 
     fn send(&mut self, connection: ConnectionId, message: &ToServer) {
-        if let ToServer::Claims(claims) = message {
-            self.claims += claims.len() as u64;
-        }
+        self.claims += match message {
+            ToServer::Claims(claims) => claims.len() as u64,
+            ToServer::TopUps(top_ups) => top_ups.len() as u64,
+            _ => 0,
+        };
         if let Some((_, (sender, _))) = self.link.as_mut().filter(|(open, _)| *open == connection) {
             sender.queue(message);
         }

@@ -157,7 +157,7 @@ class Device private constructor(internal val raw: RawDevice) {
     /** Gets ready to sell offline, and returns how many units of each item it then holds. */
     suspend fun prepare(forecasts: List<Forecast>): List<Long> = offload { raw.prepare(forecasts) }
 
-    /** Gets particular units to sell later, or says why not. */
+    /** Gets units to sell later, or says why not. They are never recalled, so the role must allow holds. */
     suspend fun hold(need: Need, wait: Duration? = null): Refused? = offload { raw.hold(need, wait?.toJavaDuration()) }
 
     /** What it can sell right now with no network. */
