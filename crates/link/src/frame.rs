@@ -75,12 +75,24 @@ impl<T: Serialize> Sender<T> {
 
     /// Encodes a message for the next flush, so that many can share one write. Returns its size on the wire.
     pub fn queue(&mut self, message: &T) -> usize {
+        self.queue_with(|buffer| codec::encode_onto(buffer, message))
+    }
+
+    /// The same, for a message that has been encoded already.
+    pub fn queue_encoded(&mut self, message: &[u8]) -> usize {
+        self.queue_with(|mut buffer| {
+            buffer.extend_from_slice(message);
+            buffer
+        })
+    }
+
+    fn queue_with(&mut self, append: impl FnOnce(Vec<u8>) -> Vec<u8>) -> usize {
         if self.written > self.buffer.len() / 2 {
             self.buffer.drain(..mem::take(&mut self.written));
         }
         let start = self.buffer.len();
         self.buffer.extend([0; HEADER_BYTES]);
-        self.buffer = codec::encode_onto(mem::take(&mut self.buffer), message);
+        self.buffer = append(mem::take(&mut self.buffer));
         let (header, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
         // A length that does not fit is over every receiver's limit, which is the right answer to it.
         header.copy_from_slice(&u32::try_from(body.len()).unwrap_or(u32::MAX).to_be_bytes());

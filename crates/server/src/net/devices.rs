@@ -11,13 +11,14 @@ use seamline_cluster::SessionId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Goodbye, ToDevice, ToServer};
 use seamline_link::{
-    Admission, Application, DeviceCertificate, EnrolRefusal, Link, LinkError, Receiver, Sender,
-    ServerIdentity, unix_seconds,
+    Application, DeviceCertificate, EnrolRefusal, Link, LinkError, Receiver, Sender, ServerIdentity,
+    unix_seconds,
 };
 use seamline_sync::Presented;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
+use super::feeds::{Connection, Feed};
 use super::lobby::Place;
 use super::outlet;
 use crate::Event;
@@ -30,14 +31,8 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a seam to elect a leader. After it, the newcomer is told to try another host.
 const ENROL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Where a session's answers go. Dropping it ends the session.
-pub(crate) enum Reply {
-    Device(mpsc::Sender<ToDevice>, Renewal),
-    Newcomer(oneshot::Sender<Admission>),
-}
-
 /// What it takes to sign one device's certificate afresh.
-pub(crate) struct Renewal {
+pub(super) struct Renewal {
     pub issuer: Arc<ServerIdentity>,
     pub certificate: Box<DeviceCertificate>,
 }
@@ -53,19 +48,21 @@ fn today() -> SystemTime {
     SystemTime::now()
 }
 
-pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, inbox: &Inbox) {
+pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, feed: &Feed) {
     let DeviceCertificate { identity, issuance, .. } = &*renewal.certificate;
     let (device, presented) =
         (identity.device, Presented { issuance: *issuance, unix_s: unix_seconds(today()) });
     let event = Event::Connected(session, identity.clone(), presented);
     let (mut sender, mut receiver) = link.split(UPLOAD_FRAME_BYTES_MAX);
-    let (reply, channel) = outlet::channel();
-    inbox.post_from_caller(Input::Opened(session, Reply::Device(reply, renewal), event), 0).await;
+    let (channel, messages) = outlet::channel();
+    feed.connections.lock().insert(session, Connection { channel, renewal });
+    feed.inbox.post_from_caller(Input::Event(event), 0).await;
     let outcome = tokio::select! {
-        outcome = write(channel, &mut sender) => outcome,
-        Err(error) = read(session, &mut receiver, inbox) => Err(error),
+        outcome = write(messages, &mut sender) => outcome,
+        Err(error) = read(session, &mut receiver, &feed.inbox) => Err(error),
     };
-    inbox.post_from_caller(Input::Ended(session), 0).await;
+    feed.connections.lock().remove(&session);
+    feed.inbox.post_from_caller(Input::Ended(session), 0).await;
 
     match outcome {
         Ok(()) => {}
@@ -90,16 +87,13 @@ async fn read(
 }
 
 /// Returns once the state machine has closed the session.
-async fn write(
-    mut channel: mpsc::Receiver<ToDevice>,
-    sender: &mut Sender<ToDevice>,
-) -> Result<(), LinkError> {
+async fn write(mut channel: mpsc::Receiver<Vec<u8>>, sender: &mut Sender<ToDevice>) -> Result<(), LinkError> {
     while let Some(messages) = outlet::next_messages(&mut channel, sender).await? {
         for message in messages {
             if sender.queued_bytes() > QUEUED_BYTES_MAX {
                 return Err(LinkError::TimedOut);
             }
-            sender.queue(&message);
+            sender.queue_encoded(&message);
         }
     }
     Ok(())
@@ -120,7 +114,7 @@ pub(super) async fn enrol(
     };
     let (reply, admission) = oneshot::channel();
     let event = Event::Enrol(session, application.enrolment().clone());
-    inbox.post_from_caller(Input::Opened(session, Reply::Newcomer(reply), event), 0).await;
+    inbox.post_from_caller(Input::Newcomer(session, reply, event), 0).await;
     let admission = place.while_held(timeout(ENROL_TIMEOUT, admission)).await;
     inbox.post_from_caller(Input::Ended(session), 0).await;
     let admission = match admission {

@@ -1,8 +1,10 @@
-//! Connections. All TLS, encoding and decoding happens here, off the state machine's thread.
+//! Connections. All TLS, encoding and decoding happens here, off the store's thread.
 //!
 //! Devices, peers, operators and newcomers all call one port, and are told apart by their certificates.
 
 mod devices;
+mod encoder;
+mod feeds;
 pub mod http;
 mod lobby;
 mod operators;
@@ -13,7 +15,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub(crate) use devices::Reply;
+pub(crate) use feeds::{Delivery, FeedThreads, Feeds};
 use nix::sys::resource::{Resource, getrlimit};
 pub(crate) use peers::SharedPeerLinks;
 use seamline_cluster::SessionId;
@@ -52,13 +54,13 @@ pub fn within_file_limit(connections: usize) -> usize {
 /// Takes incoming connections, and hands each to the code for its kind of caller.
 ///
 /// It runs on threads of its own until a caller is known, so that a flood cannot slow established connections.
+/// Operators and newcomers stay there.
 pub(crate) struct Reception {
     identity: Arc<ServerIdentity>,
     acceptor: Acceptor,
     lobby: Lobby,
-    /// The threads for established connections.
-    network: Handle,
-    /// The log's, which has the peers'.
+    feeds: Feeds,
+    /// The log's thread, which has the peers' sockets.
     log: Handle,
     inbox: Inbox,
 }
@@ -68,7 +70,7 @@ impl Reception {
         identity: ServerIdentity,
         acceptor: Acceptor,
         topology: &Topology,
-        network: Handle,
+        feeds: Feeds,
         log: Handle,
         inbox: Inbox,
     ) -> Self {
@@ -76,7 +78,7 @@ impl Reception {
         // A peer that is known by a name, or that joins later, has places kept from its first call onwards.
         let peers = topology.servers.values().filter_map(|peer| peer.address.parse::<SocketAddr>().ok());
         peers.for_each(|address| lobby.keep_places_for(address.ip()));
-        Self { identity: identity.into(), acceptor, lobby, network, log, inbox }
+        Self { identity: identity.into(), acceptor, lobby, feeds, log, inbox }
     }
 
     pub async fn run(self, listener: TcpListener) {
@@ -96,8 +98,12 @@ impl Reception {
     ) {
         let handshake = async {
             let (caller, link) = self.acceptor.accept(stream).await?;
-            let runtime = if matches!(caller, Caller::Server(_)) { &self.log } else { &self.network };
-            Ok::<_, LinkError>((caller, link.move_to(runtime)?, runtime.clone()))
+            let runtime = match caller {
+                Caller::Server(_) => self.log.clone(),
+                Caller::Device(_) => self.feeds.of(session).runtime.clone(),
+                Caller::Stranger | Caller::Operator | Caller::Observer => Handle::current(),
+            };
+            Ok::<_, LinkError>((caller, link.move_to(&runtime)?, runtime))
         };
         match place.while_held(handshake).await {
             Some(Ok((caller, link, runtime))) => {
@@ -117,7 +123,7 @@ impl Reception {
             Caller::Device(certificate) => {
                 drop(place);
                 let renewal = devices::Renewal { issuer: self.identity.clone(), certificate };
-                devices::serve(session, renewal, link, &self.inbox).await;
+                devices::serve(session, renewal, link, self.feeds.of(session)).await;
             }
             Caller::Operator => {
                 drop(place);

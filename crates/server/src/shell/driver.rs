@@ -8,19 +8,20 @@ use foldhash::HashMap;
 use seamline_cluster::{EnrolError, Phase, SessionId};
 use seamline_control::BackupStep;
 use seamline_core::Moment;
-use seamline_core::protocol::ToDevice;
-use seamline_link::EnrolRefusal;
+use seamline_core::protocol::Goodbye;
+use seamline_link::{Admission, EnrolRefusal};
 use seamline_log::Condition;
 use seamline_store::disk::{Result, Volume};
+use tokio::sync::oneshot;
 
 use super::Meters;
 use super::inbox::{Input, Inputs};
 use super::log_thread::{LogInbox, LogInput};
-use super::recovery::{self, Recovery};
+use super::recovery::Recovery;
 use super::turns::Turns;
 use crate::admin::Report;
 use crate::calls::{OperatorAnswer, OperatorCall};
-use crate::net::{Reply, SharedPeerLinks};
+use crate::net::{Delivery, Feeds, SharedPeerLinks};
 use crate::store_part::{StorePart, StoreTurn};
 use crate::{Action, Event};
 
@@ -51,15 +52,15 @@ pub(super) struct Driver<'a> {
     pub peers: &'a SharedPeerLinks,
     pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
     pub turns: Turns,
-    pub replies: HashMap<SessionId, Reply>,
+    pub feeds: &'a Feeds,
+    pub newcomers: HashMap<SessionId, oneshot::Sender<Admission>>,
 }
 
 impl Driver<'_> {
     /// Runs until it is told to stop, or the disk fails.
     pub fn run(mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
         *self.server.probe() = Box::new(self.meters.probe());
-        self.take_turns(inputs, on_serving)
-            .inspect_err(|_| self.replies.values().for_each(recovery::send_away))
+        self.take_turns(inputs, on_serving).inspect_err(|_| self.feeds.send_all_away(&Goodbye::Disk))
     }
 
     fn take_turns(&mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
@@ -95,18 +96,18 @@ impl Driver<'_> {
     fn take_in(&mut self, input: Input, now: Moment) -> Result<()> {
         self.server.probe().enter(match input {
             Input::Event(Event::Peer(..) | Event::Synced(_)) | Input::Log(_) => Phase::Peers,
-            Input::Event(_) | Input::Opened(..) | Input::Ended(_) => Phase::Devices,
+            Input::Event(_) | Input::Newcomer(..) | Input::Ended(_) => Phase::Devices,
             Input::Report(_) | Input::Operator(..) | Input::Stop(_) => Phase::Operators,
         });
         match input {
             Input::Event(event) => self.server.handle(event, now)?,
             Input::Log(mail) => self.server.on_mail(mail),
-            Input::Opened(session, reply, event) => {
-                self.replies.insert(session, reply);
+            Input::Newcomer(session, reply, event) => {
+                self.newcomers.insert(session, reply);
                 self.server.handle(event, now)?;
             }
             Input::Ended(session) => {
-                self.replies.remove(&session);
+                self.newcomers.remove(&session);
                 self.server.handle(Event::Disconnected(session), now)?;
             }
             Input::Report(reply) => drop(reply.send(self.report())),
@@ -137,35 +138,20 @@ impl Driver<'_> {
 
     fn carry_out(&mut self, actions: Vec<Action>) {
         let mut to_peers = BTreeMap::<_, Vec<_>>::new();
+        let mut to_devices = Vec::with_capacity(actions.len());
         for action in actions {
             match action {
-                Action::Device(session, message) => self.tell_device(session, message),
-                Action::Close(session) => drop(self.replies.remove(&session)),
+                Action::Device(session, message) => to_devices.push((session, Delivery::Send(message))),
+                Action::Close(session) => to_devices.push((session, Delivery::Close)),
                 Action::Enrolled(session, verdict) => self.tell_newcomer(session, verdict),
-                Action::Renew(session) => self.renew(session),
+                Action::Renew(session) => to_devices.push((session, Delivery::Renew)),
                 Action::Peer(peer, message) => to_peers.entry(peer).or_default().push(message),
                 // If its thread has ended, the failure that ended it is already in the inbox.
                 Action::Sync(volume) => drop(self.syncs[&volume].send(())),
             }
         }
         self.peers.send(to_peers);
-    }
-
-    /// A device never misses one message and gets the next: if its channel is full, its session ends.
-    fn tell_device(&mut self, session: SessionId, message: ToDevice) {
-        if let Some(Reply::Device(channel, _)) = self.replies.get(&session)
-            && channel.try_send(message).is_err()
-        {
-            self.replies.remove(&session);
-        }
-    }
-
-    fn renew(&mut self, session: SessionId) {
-        if let Some(Reply::Device(_, renewal)) = self.replies.get(&session)
-            && let Some(certificate) = renewal.sign()
-        {
-            self.tell_device(session, certificate);
-        }
+        self.feeds.deliver(to_devices);
     }
 
     fn tell_newcomer(&mut self, session: SessionId, verdict: std::result::Result<(), EnrolError>) {
@@ -174,7 +160,7 @@ impl Driver<'_> {
             Err(EnrolError::TokenUsed) => Err(EnrolRefusal::Used),
             Err(EnrolError::UnknownHome) => Err(EnrolRefusal::UnknownHome),
         };
-        if let Some(Reply::Newcomer(reply)) = self.replies.remove(&session) {
+        if let Some(reply) = self.newcomers.remove(&session) {
             reply.send(admission).ok();
         }
     }

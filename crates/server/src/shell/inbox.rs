@@ -1,13 +1,9 @@
 //! The way in to the store's thread, and through [`LogInbox`] to the log's.
 //!
-//! There are two queues. Syncs and peers' messages finish work that is under way, so they go first and are
-//! taken in full. Devices bring new work, so each turn takes only a helping of theirs. Each kind of caller has a
-//! budget of bytes; when it is spent their connections stop reading, and TCP passes the wait back to them.
-//!
-//! Waking the thread costs more than most messages do. So on a busy server, what devices say
-//! gathers for a moment. One that was idle is woken at once.
+//! Each kind of caller has a budget of bytes. When it is spent their connections stop reading, and TCP passes the wait
+//! back to them.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
@@ -17,6 +13,7 @@ use prometheus::Histogram;
 use seamline_cluster::SessionId;
 use seamline_core::ServerId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_link::Admission;
 use seamline_log::FromLog;
 use seamline_store::disk::{DiskError, Volume};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -27,22 +24,20 @@ use super::log_thread::{LogInbox, LogInput};
 use crate::admin::Report;
 use crate::calls::{OperatorAnswer, OperatorCall};
 use crate::event::Routed;
-use crate::net::Reply;
 use crate::{Event, PeerMessage};
 
 /// What a message costs besides its bytes, so that tiny ones are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
 const DEVICE_BUDGET_BYTES: usize = UPLOAD_FRAME_BYTES_MAX;
 const PEER_BUDGET_BYTES: usize = FRAME_BYTES_MAX;
-const DEVICE_BYTES_PER_TURN: usize = 128 << 10;
-/// Less than an upload would usually have waited for its batch anyway.
-const GATHERING_MAX: Duration = Duration::from_millis(2);
+/// So many inputs are worth a wake, even if their feed has more to read.
+const GATHERED_MAX: usize = 64;
 
 pub(crate) enum Input {
     Event(Event),
     Log(Vec<FromLog>),
-    /// A session's first event, and where its answers go.
-    Opened(SessionId, Reply, Event),
+    /// A newcomer's one event, and where its answer goes.
+    Newcomer(SessionId, oneshot::Sender<Admission>, Event),
     Ended(SessionId),
     Report(oneshot::Sender<Report>),
     Operator(SessionId, OperatorCall, oneshot::Sender<OperatorAnswer>),
@@ -56,49 +51,55 @@ type Queued = (Input, Option<OwnedSemaphorePermit>, Clock);
 #[derive(Clone)]
 pub(crate) struct Inbox {
     pub(super) log: LogInbox,
-    urgent: mpsc::Sender<Queued>,
-    devices: mpsc::Sender<Queued>,
+    queue: mpsc::Sender<Queued>,
     peer_budget: Budget,
     device_budget: Budget,
     reader: Thread,
-    is_gathering: Arc<AtomicBool>,
+    /// If it is [gathering](Self::gathering), how many callers' inputs the reader has not been woken for.
+    gathered: Option<Arc<AtomicUsize>>,
 }
 
 /// The receiving side, which belongs to the thread that made it.
 pub(super) struct Inputs {
-    urgent: mpsc::Receiver<Queued>,
-    devices: mpsc::Receiver<Queued>,
-    /// Whether the reader will soon look for inputs without being woken.
-    is_gathering: Arc<AtomicBool>,
-    urgent_waits: Histogram,
+    queue: mpsc::Receiver<Queued>,
     device_waits: Histogram,
+    other_waits: Histogram,
 }
 
 pub(super) fn open(meters: &Meters) -> (Inbox, Inputs) {
-    let (urgent, devices) = (mpsc::channel(), mpsc::channel());
+    let (sender, receiver) = mpsc::channel();
     let inbox = Inbox {
         log: LogInbox::default(),
-        urgent: urgent.0,
-        devices: devices.0,
+        queue: sender,
         peer_budget: Budget::new(PEER_BUDGET_BYTES),
         device_budget: Budget::new(DEVICE_BUDGET_BYTES),
         reader: thread::current(),
-        is_gathering: Arc::default(),
+        gathered: None,
     };
-    let inputs = Inputs {
-        urgent: urgent.1,
-        devices: devices.1,
-        is_gathering: inbox.is_gathering.clone(),
-        urgent_waits: meters.inbox("peers"),
-        device_waits: meters.inbox("devices"),
-    };
-    (inbox, inputs)
+    (
+        inbox,
+        Inputs { queue: receiver, device_waits: meters.inbox("devices"), other_waits: meters.inbox("peers") },
+    )
 }
 
 impl Inbox {
+    /// A way in for one thread's callers, which wakes the reader only at [`Self::announce`].
+    pub fn gathering(&self) -> Self {
+        Self { gathered: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Wakes the reader if anything has gathered, and says whether it had.
+    pub fn announce(&self) -> bool {
+        let has_any = self.gathered.as_ref().is_some_and(|gathered| gathered.swap(0, SeqCst) > 0);
+        if has_any {
+            self.reader.unpark();
+        }
+        has_any
+    }
+
     /// For the shell's own inputs, of which only a few can be outstanding.
     pub fn post(&self, input: Input) {
-        self.urgent.send((input, None, Clock::start())).ok();
+        self.queue.send((input, None, Clock::start())).ok();
         self.reader.unpark();
     }
 
@@ -106,6 +107,17 @@ impl Inbox {
         let waiting = Clock::start();
         let share = self.peer_budget.take(bytes).await;
         self.route(Event::Peer(peer, message), Some(share), waiting);
+    }
+
+    /// Callers wait their turn in order, so one that floods gets no more turns than any other.
+    pub async fn post_from_caller(&self, input: Input, bytes: usize) {
+        let waiting = Clock::start();
+        let share = self.device_budget.take(bytes).await;
+        self.queue.send((input, Some(share), waiting)).ok();
+        let count = self.gathered.as_ref().map(|gathered| gathered.fetch_add(1, SeqCst) + 1);
+        if count.is_none_or(|count| count.is_multiple_of(GATHERED_MAX)) {
+            self.reader.unpark();
+        }
     }
 
     pub(super) fn post_synced(&self, volume: Volume) {
@@ -116,23 +128,9 @@ impl Inbox {
         match event.route() {
             Routed::Log(event) => self.log.post(LogInput::Event(event, share)),
             Routed::Store(event) => {
-                self.urgent.send((Input::Event(event), share, waiting)).ok();
+                self.queue.send((Input::Event(event), share, waiting)).ok();
                 self.reader.unpark();
             }
-        }
-    }
-
-    /// Callers wait their turn in order, so one that floods gets no more turns than any other.
-    pub async fn post_from_caller(&self, input: Input, bytes: usize) {
-        let waiting = Clock::start();
-        let share = self.device_budget.take(bytes).await;
-        self.devices.send((input, Some(share), waiting)).ok();
-        self.wake_soon();
-    }
-
-    fn wake_soon(&self) {
-        if !self.is_gathering.swap(true, SeqCst) {
-            self.reader.unpark();
         }
     }
 }
@@ -144,28 +142,17 @@ impl Inputs {
         if !inputs.is_empty() || patience.is_zero() {
             return inputs;
         }
-        let is_gathering = self.is_gathering.load(SeqCst);
-        thread::park_timeout(if is_gathering { patience.min(GATHERING_MAX) } else { patience });
-        let inputs = self.take_queued();
-        if !inputs.is_empty() {
-            return inputs;
-        }
-        // It looks once more after clearing the flag, so that an input which woke nobody is never left behind.
-        self.is_gathering.swap(false, SeqCst);
+        thread::park_timeout(patience);
         self.take_queued()
     }
 
     fn take_queued(&self) -> Vec<Input> {
-        // Shares are given back only at the end, so the budget bounds this turn too.
-        let mut taken: Vec<_> = self.urgent.try_iter().collect();
-        taken.iter().for_each(|(.., waiting)| self.urgent_waits.observe(waiting.now().0.as_secs_f64()));
-        let mut bytes = 0;
-        while bytes < DEVICE_BYTES_PER_TURN
-            && let Ok(queued) = self.devices.try_recv()
-        {
-            bytes += queued.1.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-            self.device_waits.observe(queued.2.now().0.as_secs_f64());
-            taken.push(queued);
+        // Shares are given back only at the end, so the budgets bound this turn too.
+        let taken: Vec<_> = self.queue.try_iter().collect();
+        for (input, _, waiting) in &taken {
+            let is_devices = matches!(input, Input::Event(Event::Device(..) | Event::Connected(..)));
+            let waits = if is_devices { &self.device_waits } else { &self.other_waits };
+            waits.observe(waiting.now().0.as_secs_f64());
         }
         taken.into_iter().map(|(input, ..)| input).collect()
     }
@@ -194,18 +181,14 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_flood_from_devices_is_held_back_and_overtaken() {
+    async fn a_flood_from_devices_is_held_back_and_holds_up_no_sync() {
         let (inbox, inputs) = open(&Meters::default());
-        let flood = || {
-            inbox.post_from_caller(Input::Ended(SessionId(1)), DEVICE_BYTES_PER_TURN - MESSAGE_OVERHEAD_BYTES)
-        };
-        for _ in 0..DEVICE_BUDGET_BYTES / DEVICE_BYTES_PER_TURN {
-            flood().await;
-        }
+        let flood = || inbox.post_from_caller(Input::Ended(SessionId(1)), DEVICE_BUDGET_BYTES);
+        flood().await;
         assert!(tokio::time::timeout(Duration::from_millis(10), flood()).await.is_err());
 
         inbox.post_synced(Volume::Seams);
-        assert!(matches!(inputs.take(Duration::ZERO)[..], [Input::Event(Event::Synced(_)), Input::Ended(_)]));
+        assert!(matches!(inputs.take(Duration::ZERO)[..], [Input::Ended(_), Input::Event(Event::Synced(_))]));
         flood().await;
     }
 }

@@ -1,11 +1,11 @@
 //! A real server: its state machines, each on a thread, with a disk, a network and a clock around them.
 //!
 //! ```text
-//!                      parcels, summaries
-//! devices ◀──▶ store ───────────────────▶ log ◀──▶ peers
-//!              │   ▲ ◀─────────────────── │ ▲
-//!              ▼   │     safe batches     ▼ │
-//!          a thread for each volume, which syncs it
+//!                  uploads, claims         parcels, summaries
+//! devices ◀──▶ feeds ──────────▶ store ───────────────────▶ log ◀──▶ peers
+//!                    ◀────────── │   ▲ ◀─────────────────── │ ▲
+//!                 cuts, receipts ▼   │     safe batches     ▼ │
+//!                            a thread for each volume, which syncs it
 //! ```
 //!
 //! Nothing here knows the protocol, and no part waits for a sync or a socket. When the disk fails,
@@ -46,10 +46,8 @@ use self::inbox::Inputs;
 use self::log_thread::LogDriver;
 use self::recovery::{Recovery, Run};
 use crate::admin;
-use crate::net::{self, Reception, SharedPeerLinks};
+use crate::net::{self, FeedThreads, Feeds, Reception, SharedPeerLinks};
 
-/// Enough for the TLS of a few thousand busy devices, and few enough that servers can share a machine.
-const NETWORK_THREADS: usize = 2;
 /// They are idle until a neighbour fails, and then all its devices call at once.
 const HANDSHAKE_THREADS: usize = 4;
 
@@ -136,30 +134,38 @@ pub fn run(
 
     let meters = Meters::default();
     let (inbox, inputs) = inbox::open(&meters);
-    let (handshakes, network) =
-        (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("network", NETWORK_THREADS)?);
-    let log_thread = start_runtime("log", 1)?;
+    let (handshakes, log_thread) =
+        (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("log", 1)?);
+    let feed_threads = FeedThreads::start(&inbox)?;
+    let threads = Threads {
+        log: log_thread.handle().clone(),
+        peers: SharedPeerLinks::new(dialer, log_thread.handle().clone()),
+        feeds: feed_threads.feeds.clone(),
+    };
     let reception = Reception::new(
         identity,
         acceptor,
         &topology,
-        network.handle().clone(),
-        log_thread.handle().clone(),
+        threads.feeds.clone(),
+        threads.log.clone(),
         inbox.clone(),
     );
     start_reception(socket, reception, &handshakes)?;
-    let _within_network = network.enter();
     let _admin = admin_socket
         .zip(admin)
         .map(|(socket, admin)| start_admin(socket, id, admin, &inbox, &meters))
         .transpose()?;
-    network.spawn(post_when_stopped(stop, inbox.clone()));
+    handshakes.spawn(post_when_stopped(stop, inbox.clone()));
     tracing::info!(%id, address = %addresses.listen, "started");
 
-    let peers = SharedPeerLinks::new(dialer, log_thread.handle().clone());
-    keep_running(first, recovery, clock, (log_thread.handle(), &peers), (&inbox, &inputs), &meters, || {
-        on_serving(addresses)
-    })
+    keep_running(first, recovery, clock, &threads, (&inbox, &inputs), &meters, || on_serving(addresses))
+}
+
+/// The threads and links that outlast a run.
+struct Threads {
+    log: Handle,
+    peers: SharedPeerLinks,
+    feeds: Feeds,
 }
 
 /// Drives one run after another, each until its disk fails.
@@ -167,7 +173,7 @@ fn keep_running(
     mut run: Result<Run, DiskError>,
     mut recovery: Recovery,
     clock: Clock,
-    (log_thread, peers): (&Handle, &SharedPeerLinks),
+    Threads { log: log_thread, peers, feeds }: &Threads,
     (inbox, inputs): (&Inbox, &Inputs),
     meters: &Meters,
     on_serving: impl FnOnce(),
@@ -182,7 +188,7 @@ fn keep_running(
                 let sync = syncs.remove(&Volume::Lanes).expect("every volume has a thread");
                 let log = LogDriver { log, clock, inbox: inbox.clone(), peers: peers.clone(), sync };
                 let log = log.start(log_thread);
-                let (recovery, replies) = (&mut recovery, Default::default());
+                let (recovery, newcomers) = (&mut recovery, Default::default());
                 let driver = Driver {
                     server,
                     log: &inbox.log,
@@ -192,7 +198,8 @@ fn keep_running(
                     recovery,
                     peers,
                     syncs,
-                    replies,
+                    feeds,
+                    newcomers,
                 };
                 let outcome = driver.run(inputs, &mut on_serving);
                 drop(log);
@@ -201,7 +208,7 @@ fn keep_running(
             Err(failure) => Err(failure),
         };
         let Err(failure) = outcome else { return Ok(()) };
-        if recovery.wait_out(failure, inputs)?.is_break() {
+        if recovery.wait_out(failure, inputs, feeds)?.is_break() {
             return Ok(());
         }
         run = recovery.start();

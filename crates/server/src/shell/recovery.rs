@@ -24,9 +24,9 @@ use super::driver::Clock;
 use super::inbox::{Input, Inputs};
 use crate::admin::Report;
 use crate::calls::{DiskReport, OperatorAnswer, OperatorCall};
-use crate::net::Reply;
+use crate::net::{Delivery, Feeds};
 use crate::store_part::StorePart;
-use crate::{Status, Traffic};
+use crate::{Event, Status, Traffic};
 
 /// The pause before a start doubles while runs keep failing, since each opens a lane that all servers must track.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -95,7 +95,12 @@ impl Recovery {
     ///
     /// The failed run's threads must have ended. What they left in the inbox is then dropped here, so that the
     /// next run cannot take an old sync for its own.
-    pub fn wait_out(&mut self, failure: DiskError, inputs: &Inputs) -> Result<ControlFlow<()>> {
+    pub fn wait_out(
+        &mut self,
+        failure: DiskError,
+        inputs: &Inputs,
+        feeds: &Feeds,
+    ) -> Result<ControlFlow<()>> {
         if let DiskError::UnknownVersion(..) = failure {
             return Err(failure);
         }
@@ -113,7 +118,7 @@ impl Recovery {
         self.pause = PAUSE_MAX.min(2 * self.pause);
         loop {
             for input in inputs.take(try_at - self.clock.now()) {
-                if self.stand_in(input).is_break() {
+                if self.stand_in(input, feeds).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             }
@@ -137,9 +142,12 @@ impl Recovery {
     }
 
     /// Whatever is not answered here is dropped, which its sender takes for a server that is down.
-    fn stand_in(&self, input: Input) -> ControlFlow<()> {
+    fn stand_in(&self, input: Input, feeds: &Feeds) -> ControlFlow<()> {
         match input {
-            Input::Opened(_, reply, _) => send_away(&reply),
+            Input::Event(Event::Connected(session, ..)) => {
+                let goodbye = Delivery::Send(ToDevice::Goodbye(Goodbye::Disk));
+                feeds.deliver(vec![(session, goodbye), (session, Delivery::Close)]);
+            }
             Input::Report(reply) => {
                 let (status, disk) = (Status::without_a_disk(self.settings.id), self.report.clone());
                 reply
@@ -160,12 +168,5 @@ impl Recovery {
             _ => {}
         }
         ControlFlow::Continue(())
-    }
-}
-
-/// Tells a device why its session ends. A newcomer needs no telling: it tries another host.
-pub(super) fn send_away(reply: &Reply) {
-    if let Reply::Device(channel, _) = reply {
-        channel.try_send(ToDevice::Goodbye(Goodbye::Disk)).ok();
     }
 }

@@ -1,0 +1,172 @@
+//! The threads that own devices' sockets. Each has its share of the sessions, and does their TLS and encoding.
+//!
+//! Waking a thread costs more than most messages do, so each direction is handed over in bulk. The store gives a feed
+//! all that one turn has for it at once. And a feed that has just heard from its devices does not wait on their sockets:
+//! it wakes the store, rests for a moment, and then reads all that has come. An idle one is woken by the first byte.
+//!
+//! A device must get every message or lose its connection. So a session whose channel is full is ended.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use seamline_cluster::SessionId;
+use seamline_core::protocol::{Goodbye, ToDevice};
+use tokio::runtime::{self, Handle};
+use tokio::sync::mpsc;
+
+use super::devices::Renewal;
+use super::encoder::Encoder;
+use crate::shell::Inbox;
+
+/// Less than an upload would usually have waited for its batch anyway. The store's next handover ends it.
+const REST: Duration = Duration::from_millis(2);
+/// The log, the store and RocksDB want about three cores for each that the feeds can keep busy.
+const CORES_PER_FEED: usize = 4;
+/// One store cannot keep more than this busy.
+const FEEDS_MAX: usize = 4;
+/// A feed waits for no socket, so only one that gets no processor falls this far behind. The store then waits for it.
+const HANDOVERS_MAX: usize = 4096;
+
+/// What the store wants done about one session.
+pub(crate) enum Delivery {
+    Send(ToDevice),
+    /// Sign the device's certificate afresh, and send it that.
+    Renew,
+    /// End the connection, once what was sent before has gone out.
+    Close,
+}
+
+enum Handover {
+    Deliveries(Vec<(SessionId, Delivery)>),
+    SendAllAway(Goodbye),
+    Stop,
+}
+
+/// Dropping it ends every device's connection.
+pub(crate) struct FeedThreads {
+    pub feeds: Feeds,
+    threads: Vec<JoinHandle<()>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Feeds(Arc<[Feed]>);
+
+pub(super) struct Feed {
+    pub runtime: Handle,
+    /// What is posted here wakes the store only when the feed has read all its sockets.
+    pub inbox: Inbox,
+    pub connections: Connections,
+    handovers: mpsc::Sender<Handover>,
+    thread: Thread,
+}
+
+/// Where each session's encoded messages go. Taking one out ends its session.
+#[derive(Clone, Default)]
+pub(super) struct Connections(Arc<Mutex<HashMap<SessionId, Connection>>>);
+
+pub(super) struct Connection {
+    pub channel: mpsc::Sender<Vec<u8>>,
+    pub renewal: Renewal,
+}
+
+impl FeedThreads {
+    pub fn start(inbox: &Inbox) -> io::Result<Self> {
+        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let started =
+            (0..(cores / CORES_PER_FEED).clamp(1, FEEDS_MAX)).map(|_| Feed::start(inbox.gathering()));
+        let (feeds, threads): (Vec<_>, _) = started.collect::<io::Result<_>>()?;
+        Ok(Self { feeds: Feeds(feeds.into()), threads })
+    }
+}
+
+impl Drop for FeedThreads {
+    fn drop(&mut self) {
+        self.feeds.0.iter().for_each(|feed| feed.hand_over(Handover::Stop));
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+impl Feeds {
+    /// Wakes each feed once at most. One session's deliveries are made in order.
+    pub fn deliver(&self, deliveries: Vec<(SessionId, Delivery)>) {
+        let mut shares: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        deliveries.into_iter().for_each(|delivery| shares[self.index_of(delivery.0)].push(delivery));
+        for (feed, share) in self.0.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            feed.hand_over(Handover::Deliveries(share));
+        }
+    }
+
+    pub fn send_all_away(&self, reason: &Goodbye) {
+        self.0.iter().for_each(|feed| feed.hand_over(Handover::SendAllAway(reason.clone())));
+    }
+
+    pub(super) fn of(&self, session: SessionId) -> &Feed {
+        &self.0[self.index_of(session)]
+    }
+
+    fn index_of(&self, session: SessionId) -> usize {
+        (session.0 % self.0.len() as u64) as usize
+    }
+}
+
+impl Feed {
+    fn start(inbox: Inbox) -> io::Result<(Self, JoinHandle<()>)> {
+        let gathered = inbox.clone();
+        let rest_if_busy = move || {
+            if gathered.announce() {
+                thread::park_timeout(REST);
+            }
+        };
+        let runtime =
+            runtime::Builder::new_current_thread().enable_all().on_thread_park(rest_if_busy).build()?;
+        let (handovers, received) = mpsc::channel(HANDOVERS_MAX);
+        let (handle, connections) = (runtime.handle().clone(), Connections::default());
+        let serving = connections.clone().serve(received);
+        let thread = thread::Builder::new().name("feed".into()).spawn(move || runtime.block_on(serving))?;
+        Ok((Self { runtime: handle, inbox, connections, handovers, thread: thread.thread().clone() }, thread))
+    }
+
+    fn hand_over(&self, handover: Handover) {
+        self.handovers.blocking_send(handover).ok();
+        self.thread.unpark();
+    }
+}
+
+impl Connections {
+    pub fn lock(&self) -> MutexGuard<'_, HashMap<SessionId, Connection>> {
+        self.0.lock().expect("nothing panics while it holds the connections")
+    }
+
+    async fn serve(self, mut handovers: mpsc::Receiver<Handover>) {
+        loop {
+            match handovers.recv().await {
+                Some(Handover::Deliveries(deliveries)) => self.deliver(deliveries),
+                Some(Handover::SendAllAway(reason)) => {
+                    let goodbye = Encoder::default().encode(ToDevice::Goodbye(reason));
+                    self.lock().drain().for_each(|(_, it)| drop(it.channel.try_send(goodbye.clone())));
+                }
+                Some(Handover::Stop) | None => return,
+            }
+        }
+    }
+
+    fn deliver(&self, deliveries: Vec<(SessionId, Delivery)>) {
+        let (mut connections, mut encoder) = (self.lock(), Encoder::default());
+        for (session, delivery) in deliveries {
+            let Some(Connection { channel, renewal }) = connections.get(&session) else { continue };
+            let mut send = |message| channel.try_send(encoder.encode(message)).is_ok();
+            let is_open = match delivery {
+                Delivery::Send(message) => send(message),
+                Delivery::Renew => renewal.sign().is_none_or(send),
+                Delivery::Close => false,
+            };
+            if !is_open {
+                connections.remove(&session);
+            }
+        }
+    }
+}
