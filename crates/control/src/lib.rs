@@ -9,6 +9,7 @@
 )]
 
 mod backup;
+mod bulk;
 mod placement;
 mod retention;
 
@@ -16,8 +17,9 @@ mod retention;
 pub use backup::Writer;
 pub use backup::{
     Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Course, GroupsPage, Label, Piece,
-    genesis,
+    RowsPage, genesis,
 };
+pub use bulk::{BulkJob, BulkResult};
 pub use placement::{
     Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news, next_step,
 };

@@ -29,13 +29,15 @@ pub enum Event {
     Synced(Volume),
 }
 
-/// One of a server's state machines. They share nothing, and each may lag the other by any time.
+/// One of a server's state machines. They share nothing, and each may lag the others by any time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     /// Seals, logs, acknowledges and gossips.
     Log,
     /// Merges, decides, and makes devices' cuts.
     Store,
+    /// Reads snapshots, for copies, backups and the scrub.
+    Bulk,
 }
 
 pub(crate) enum Routed {

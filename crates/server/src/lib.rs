@@ -12,7 +12,7 @@
 //! Beside that path, [`seamline_seam`] hands out the rights that limited sales need, and [`seamline_control`] prunes,
 //! rebuilds, changes and backs up the cluster.
 //!
-//! The log is a [`Part`] of its own, and all that reads the latest cut is another. [`Server`] runs both on one thread.
+//! The log is a [`Part`], all that reads the latest cut is another, and long reads are a third. [`Server`] runs them on one thread.
 //! `shell` makes a real process of them, with a thread for each, and `net` and `admin` doing the I/O.
 
 mod calls;

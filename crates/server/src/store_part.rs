@@ -9,8 +9,8 @@ use seamline_cluster::{
     ClusterMap, Context, Counters, Output, Phase, SessionId, Settings, TICK_INTERVAL, Tuning,
 };
 use seamline_control::{
-    BackupRequest, BackupStep, Backups, CopyMessage, Order, Overview, PlacementMessage, Placing, Retention,
-    Verdict, genesis, has_news, next_step,
+    BackupRequest, BackupStep, Backups, BulkJob, BulkResult, CopyMessage, Order, Overview, PlacementMessage,
+    Placing, Retention, Verdict, genesis, has_news, next_step,
 };
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology, fail_point};
@@ -49,6 +49,7 @@ pub(crate) struct StorePart {
 /// What one poll of the store has to be done. The mail must reach the log's queue before the actions are carried out.
 pub(crate) struct StoreTurn {
     pub mail: Vec<ToLog>,
+    pub jobs: Vec<BulkJob>,
     pub actions: Vec<Action>,
     /// When to poll again, if no event comes first.
     pub wake_at: Moment,
@@ -134,6 +135,10 @@ impl StorePart {
 
     pub fn on_mail(&mut self, mail: Vec<FromLog>) {
         mail.into_iter().for_each(|mail| self.log.on_mail(mail));
+    }
+
+    pub fn on_bulk(&mut self, result: BulkResult, now: Moment) {
+        self.retention.on_bulk(result, &mut context!(self, now));
     }
 
     /// Takes in one event that was [routed](Event::route) here.
@@ -228,7 +233,7 @@ impl StorePart {
             self.log.has_unread() || self.has_parcel() || (stepped && self.retention.is_arriving());
         let wishes = [has_more.then_some(now), retention_at, bulk_at, cuts_at, Some(seams_at)];
         let wake_at = wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now);
-        Ok(StoreTurn { mail: self.log.take_mail(), actions, wake_at })
+        Ok(StoreTurn { mail: self.log.take_mail(), jobs: self.retention.take_jobs(), actions, wake_at })
     }
 
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
@@ -240,7 +245,7 @@ impl StorePart {
     }
 
     /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
-    pub fn back_up(&mut self, session: SessionId, request: BackupRequest, now: Moment) -> Result<BackupStep> {
+    pub fn back_up(&mut self, session: SessionId, request: BackupRequest, now: Moment) -> BackupStep {
         self.backups.answer((session, request), self.tuning.page_bytes, &mut context!(self, now))
     }
 
@@ -308,7 +313,7 @@ impl StorePart {
         if progress.has_dropped || progress.has_gained {
             self.log.send_summary(self.summary());
         }
-        let copy_at = self.retention.poll(&self.log, &mut context!(self, now))?;
+        let copy_at = self.retention.poll(&self.log, &mut context!(self, now));
         Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 

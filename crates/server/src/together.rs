@@ -6,7 +6,9 @@
 use std::mem::take;
 
 use seamline_cluster::{Actions, Counters, SessionId, Settings};
-use seamline_control::{BackupAnswer, BackupRequest, BackupStep, Order, Overview, Verdict};
+use seamline_control::{
+    BackupAnswer, BackupRequest, BackupStep, BulkJob, BulkResult, Order, Overview, Verdict,
+};
 use seamline_core::{Moment, Scope, ServerId, Topology};
 use seamline_log::{FromLog, LogEvent, LogPart, ToLog};
 use seamline_store::disk::{Disk, DiskError, Result};
@@ -25,6 +27,8 @@ pub struct Server {
     store: StorePart,
     for_log: Vec<ToLog>,
     for_store: Vec<FromLog>,
+    jobs: Vec<BulkJob>,
+    results: Vec<BulkResult>,
     log_wakes_at: Moment,
     store_wakes_at: Moment,
 }
@@ -33,8 +37,8 @@ impl Server {
     /// Recovers whatever the disk holds, and opens a new lane.
     pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
         let (store, log) = StorePart::start(settings, disk, now)?;
-        let (for_log, for_store) = Default::default();
-        Ok(Self { log, store, for_log, for_store, log_wakes_at: now, store_wakes_at: now })
+        let (for_log, for_store, jobs, results) = Default::default();
+        Ok(Self { log, store, for_log, for_store, jobs, results, log_wakes_at: now, store_wakes_at: now })
     }
 
     /// Gives an event to the part that it is for, which first reads the mail that was sent to it before.
@@ -50,10 +54,18 @@ impl Server {
     /// first. That may be `now`.
     pub fn poll(&mut self, now: Moment) -> Result<(Vec<Action>, Moment)> {
         let mut actions = Vec::new();
-        for part in [Part::Log, Part::Store, Part::Log] {
+        for part in [Part::Log, Part::Store, Part::Log, Part::Bulk] {
             actions.extend(self.turn(part, now)?);
         }
-        Ok((actions, self.wake_at(Part::Log).min(self.wake_at(Part::Store)).max(now)))
+        Ok((
+            actions,
+            self.wake_at(Part::Log)
+                .into_iter()
+                .chain(self.wake_at(Part::Store))
+                .min()
+                .unwrap_or(now)
+                .max(now),
+        ))
     }
 
     /// Has one part read its mail, and do a bounded amount of what is due.
@@ -70,18 +82,21 @@ impl Server {
             Part::Store => {
                 let turn = self.store.poll(now)?;
                 self.for_log.extend(turn.mail);
+                self.jobs.extend(turn.jobs);
                 self.store_wakes_at = turn.wake_at;
                 Ok(turn.actions)
             }
+            Part::Bulk => Ok(Vec::new()),
         }
     }
 
-    /// When a part next wants a turn. That may be long past.
-    pub fn wake_at(&self, part: Part) -> Moment {
+    /// When a part next wants a turn, if it does. That may be long past.
+    pub fn wake_at(&self, part: Part) -> Option<Moment> {
         match part {
-            Part::Log if self.for_log.is_empty() => self.log_wakes_at,
-            Part::Store if self.for_store.is_empty() => self.store_wakes_at,
-            Part::Log | Part::Store => Moment::default(),
+            Part::Log if self.for_log.is_empty() => Some(self.log_wakes_at),
+            Part::Store if self.for_store.is_empty() && self.results.is_empty() => Some(self.store_wakes_at),
+            Part::Bulk if self.jobs.is_empty() => None,
+            Part::Log | Part::Store | Part::Bulk => Some(Moment::default()),
         }
     }
 
@@ -96,7 +111,11 @@ impl Server {
             Part::Store => {
                 self.store_wakes_at = now;
                 self.store.on_mail(take(&mut self.for_store));
+                take(&mut self.results).into_iter().for_each(|result| self.store.on_bulk(result, now));
                 Ok(())
+            }
+            Part::Bulk => {
+                take(&mut self.jobs).into_iter().try_for_each(|job| job.run().map(|it| self.results.push(it)))
             }
         }
     }
@@ -115,9 +134,10 @@ impl Server {
         now: Moment,
     ) -> Result<BackupAnswer> {
         self.read_mail(Part::Store, now)?;
-        match self.store.back_up(session, request, now)? {
+        match self.store.back_up(session, request, now) {
             BackupStep::Answer(answer) => Ok(answer),
             BackupStep::FromLog(page) => page.read(&mut self.log),
+            BackupStep::FromSnapshot(page) => page.read(),
         }
     }
 

@@ -104,7 +104,7 @@ pub trait Store: Snapshot {
     /// Deletes the keys in `from..to`, all at once.
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
     /// The map as it is now, unaffected by later changes.
-    fn snapshot(&self) -> Box<dyn Snapshot>;
+    fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
     /// How many deleted keys its scans have stepped over in all. No visitor sees that work.
     fn skipped_keys(&self) -> usize {
         0

@@ -92,7 +92,7 @@ impl Store for Memory<Rows> {
         Ok(())
     }
 
-    fn snapshot(&self) -> Box<dyn Snapshot> {
+    fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
         Box::new(Self::new(self.contents()))
     }
 }

@@ -15,6 +15,7 @@ mod restore;
 mod stream;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub use contents::{BackupError, Label, Piece};
@@ -67,6 +68,21 @@ enum Answer {
 pub enum BackupStep {
     Answer(BackupAnswer),
     FromLog(GroupsPage),
+    FromSnapshot(RowsPage),
+}
+
+/// A request that is left to the bulk part.
+pub struct RowsPage {
+    snapshot: Arc<ScopeSnapshot>,
+    after: Bytes,
+    bytes_max: usize,
+}
+
+impl RowsPage {
+    pub fn read(self) -> Result<BackupAnswer> {
+        let (entries, through) = self.snapshot.page(&self.after, self.bytes_max)?;
+        Ok(BackupAnswer(Some(Answer::Rows { entries, through })))
+    }
 }
 
 /// A request that only the log can answer.
@@ -93,7 +109,7 @@ pub fn genesis(incarnation: Incarnation) -> Position {
 
 /// The snapshots that backups are reading, one for each connection and until it ends.
 #[derive(Default)]
-pub struct Backups(BTreeMap<SessionId, ScopeSnapshot>);
+pub struct Backups(BTreeMap<SessionId, Arc<ScopeSnapshot>>);
 
 impl Backups {
     pub fn answer(
@@ -101,20 +117,19 @@ impl Backups {
         (session, BackupRequest(ask)): (SessionId, BackupRequest),
         page_bytes: usize,
         context: &mut Context,
-    ) -> Result<BackupStep> {
-        Ok(BackupStep::Answer(BackupAnswer(match (ask, self.0.get(&session)) {
+    ) -> BackupStep {
+        match (ask, self.0.get(&session).cloned()) {
             (Ask::Snapshot { scope, including }, _) => {
-                self.take_snapshot(session, scope, &including, context)
+                BackupStep::Answer(BackupAnswer(self.take_snapshot(session, scope, &including, context)))
             }
             (Ask::Rows { after }, Some(snapshot)) => {
-                let (entries, through) = snapshot.page(&after, page_bytes)?;
-                Some(Answer::Rows { entries, through })
+                BackupStep::FromSnapshot(RowsPage { snapshot, after, bytes_max: page_bytes })
             }
             (Ask::Groups { scope, from }, Some(snapshot)) => {
-                return Ok(BackupStep::FromLog(GroupsPage { scope, from, to: snapshot.frontier.clone() }));
+                BackupStep::FromLog(GroupsPage { scope, from, to: snapshot.frontier.clone() })
             }
-            (_, None) => None,
-        })))
+            (_, None) => BackupStep::Answer(BackupAnswer(None)),
+        }
     }
 
     fn take_snapshot(
@@ -128,7 +143,7 @@ impl Backups {
         let snapshot =
             context.state.frontier().covers(including).then(|| context.state.snapshot(scope))??;
         let (at, frontier, digest) = (snapshot.at, snapshot.frontier.clone(), snapshot.digest);
-        self.0.insert(session, snapshot);
+        self.0.insert(session, snapshot.into());
         Some(Answer::Snapshot { at, frontier, digest, topology: context.topology.clone() })
     }
 

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use copy::CopyMessage;
+pub(crate) use copy::Page;
 use seamline_cluster::{Action, Actions, Checkpoint, ClusterMap, Counters, Floor, Mandate, Tuning};
 use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point, invariant};
 use seamline_escrow::Decree;
@@ -34,6 +35,7 @@ use self::doubt::Doubts;
 use self::mend::Mender;
 use self::scrub::Scrub;
 use self::source::Source;
+use crate::bulk::{BulkJob, BulkResult, Done};
 
 pub(crate) type Context<'a> = seamline_cluster::Context<'a, CopyMessage>;
 
@@ -58,6 +60,7 @@ pub struct Retention {
     mender: Mender,
     doubts: Doubts,
     scrub: Scrub,
+    jobs: Vec<BulkJob>,
     tuning: Tuning,
 }
 
@@ -87,6 +90,7 @@ impl Retention {
             mender: Mender::default(),
             doubts: Doubts::default(),
             scrub: Scrub::Resting { until: now + tuning.scrub_pause },
+            jobs: Vec::new(),
             tuning,
         })
     }
@@ -196,15 +200,26 @@ impl Retention {
     }
 
     /// Does the part of the work that talks to others. Returns when it next wants to be called.
-    pub fn poll(&mut self, log: &LogLink, context: &mut Context) -> Result<Option<Moment>> {
+    pub fn poll(&mut self, log: &LogLink, context: &mut Context) -> Option<Moment> {
         let arriving = self.arriving();
         for &scope in &arriving {
             if let Some(Readiness::Replaying(frontier)) = context.state.copy_readiness(scope) {
                 context.output.awaited.extend(frontier.beyond(context.state.frontier()));
             }
         }
-        let ask_at = self.copier.poll(&arriving, |scope| self.mender.source_of(scope), log, context);
-        Ok(if self.source.poll(self.tuning.page_bytes, context)? { Some(context.now) } else { ask_at })
+        self.source.poll(self.tuning.page_bytes, &mut self.jobs);
+        self.copier.poll(&arriving, |scope| self.mender.source_of(scope), log, context)
+    }
+
+    pub fn take_jobs(&mut self) -> Vec<BulkJob> {
+        std::mem::take(&mut self.jobs)
+    }
+
+    pub fn on_bulk(&mut self, BulkResult(done): BulkResult, context: &mut Context) {
+        match done {
+            Done::Copy { to, scope, page } => self.source.on_read(to, scope, page, context),
+            Done::Scrub(rest) => self.scrub.on_read(rest),
+        }
     }
 
     pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) {
@@ -248,7 +263,7 @@ impl Retention {
     ) -> Result<()> {
         self.source.tick(now);
         self.copier.tick(state, now)?;
-        counters.scrubs += u64::from(self.scrub.tick(log, state, &self.tuning, now)?);
+        counters.scrubs += u64::from(self.scrub.tick(log, state, &self.tuning, &mut self.jobs, now));
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;

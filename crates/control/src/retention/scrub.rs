@@ -7,35 +7,56 @@
 use seamline_cluster::{TICK_INTERVAL, Tuning};
 use seamline_core::{Moment, Scope};
 use seamline_log::LogLink;
-use seamline_store::disk::Result;
 use seamline_store::{Recount, State};
 
+use crate::bulk::{BulkJob, Job};
+
 pub(super) enum Scrub {
-    Resting { until: Moment },
+    Resting {
+        until: Moment,
+    },
     Log,
     Scope(Scope, Box<Recount>),
+    /// The bulk part is reading a page of this scope, or has read its last.
+    Reading(Scope),
+    Read(Scope),
 }
 
 impl Scrub {
     /// Reads one tick's share. Returns whether that ended a pass over the whole disk.
-    pub fn tick(&mut self, log: &mut LogLink, state: &State, tuning: &Tuning, now: Moment) -> Result<bool> {
+    pub fn tick(
+        &mut self,
+        log: &mut LogLink,
+        state: &State,
+        tuning: &Tuning,
+        jobs: &mut Vec<BulkJob>,
+        now: Moment,
+    ) -> bool {
         let bytes_max = (tuning.scrub_bytes_per_s as f64 * TICK_INTERVAL.as_secs_f64()).ceil() as usize;
-        let finished = match self {
-            Self::Resting { until } => {
-                if *until <= now {
-                    *self = Self::Log;
-                }
-                return Ok(false);
+        let finished = match std::mem::replace(self, Self::Log) {
+            Self::Resting { until } if until <= now => return false,
+            Self::Log if log.scrub(bytes_max) => None,
+            Self::Read(scope) => Some(scope),
+            Self::Scope(scope, recount) => {
+                jobs.push(BulkJob(Job::Scrub { recount, bytes_max }));
+                *self = Self::Reading(scope);
+                return false;
             }
-            Self::Log => log.scrub(bytes_max).then_some(None),
-            Self::Scope(scope, recount) => recount.step(bytes_max)?.then_some(Some(*scope)),
+            waiting => {
+                *self = waiting;
+                return false;
+            }
         };
-        let Some(finished) = finished else { return Ok(false) };
         let next = state.scopes().find(|&scope| Some(scope) > finished);
         *self = match next.and_then(|scope| Some((scope, state.snapshot(scope)?))) {
             Some((scope, snapshot)) => Self::Scope(scope, Box::new(Recount::of(snapshot))),
             None => Self::Resting { until: now + tuning.scrub_pause },
         };
-        Ok(matches!(self, Self::Resting { .. }))
+        matches!(self, Self::Resting { .. })
+    }
+
+    pub fn on_read(&mut self, rest: Option<Box<Recount>>) {
+        let Self::Reading(scope) = *self else { unreachable!("a page was asked for") };
+        *self = rest.map_or(Self::Read(scope), |rest| Self::Scope(scope, rest));
     }
 }

@@ -1,14 +1,15 @@
 //! The giving end of a copy. It goes on serving meanwhile: a snapshot costs it nothing but space.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_core::{Moment, Scope, ServerId};
 use seamline_store::ScopeSnapshot;
-use seamline_store::disk::Result;
 
 use super::copy::{Ask, CopyMessage, Page};
+use crate::bulk::{BulkJob, Job};
 use crate::retention::Context;
 
 /// How long a snapshot is kept for a server that has stopped asking. Long enough for it to restart.
@@ -21,12 +22,13 @@ const PAGES_IN_FLIGHT_MAX: usize = 8;
 pub(super) struct Source(BTreeMap<(ServerId, Scope), Giving>);
 
 struct Giving {
-    snapshot: ScopeSnapshot,
+    snapshot: Arc<ScopeSnapshot>,
     asked_at: Moment,
     /// The last key of each page that was sent and is not known to have arrived.
     in_flight: VecDeque<Bytes>,
     /// The key after which the next page starts. None once the last has been sent.
     next: Option<Bytes>,
+    is_reading: bool,
 }
 
 impl Source {
@@ -42,7 +44,13 @@ impl Source {
                     };
                     self.0.insert(
                         key,
-                        Giving { snapshot, asked_at: context.now, in_flight: VecDeque::new(), next: None },
+                        Giving {
+                            snapshot: snapshot.into(),
+                            asked_at: context.now,
+                            in_flight: VecDeque::new(),
+                            next: None,
+                            is_reading: false,
+                        },
                     );
                 }
                 Bytes::new()
@@ -63,20 +71,29 @@ impl Source {
         giving.asked_at = context.now;
     }
 
-    /// Sends one page of each copy that has room, so that live traffic goes in between. Says whether it sent any.
-    pub fn poll(&mut self, page_bytes: usize, context: &mut Context) -> Result<bool> {
-        let mut has_sent = false;
-        for (&(to, scope), Giving { snapshot, in_flight, next, .. }) in &mut self.0 {
-            let Some(after) = next.take_if(|_| in_flight.len() < PAGES_IN_FLIGHT_MAX) else { continue };
-            let (entries, through) = snapshot.page(&after, page_bytes)?;
-            let frontier = if through.is_none() { snapshot.frontier.clone() } else { Default::default() };
-            in_flight.extend(through.clone());
-            next.clone_from(&through);
-            let page = Page { at: snapshot.at, digest: snapshot.digest, after, entries, through, frontier };
-            context.tell_peer(to, CopyMessage::Page { scope, page });
-            has_sent = true;
+    /// Has the next page read, for each copy that has room.
+    pub fn poll(&mut self, bytes_max: usize, jobs: &mut Vec<BulkJob>) {
+        for (&(to, scope), Giving { snapshot, in_flight, next, is_reading, .. }) in &mut self.0 {
+            if let Some(after) =
+                next.clone().filter(|_| !*is_reading && in_flight.len() < PAGES_IN_FLIGHT_MAX)
+            {
+                *is_reading = true;
+                jobs.push(BulkJob(Job::Copy { to, scope, snapshot: snapshot.clone(), after, bytes_max }));
+            }
         }
-        Ok(has_sent)
+    }
+
+    /// Sends a page that has been read, unless the copy has meanwhile begun again or gone back.
+    pub fn on_read(&mut self, to: ServerId, scope: Scope, page: Page, context: &mut Context) {
+        let Some(giving) = self.0.get_mut(&(to, scope)).filter(|it| it.snapshot.at == page.at) else {
+            return;
+        };
+        giving.is_reading = false;
+        if giving.next.as_ref() == Some(&page.after) {
+            giving.in_flight.extend(page.through.clone());
+            giving.next.clone_from(&page.through);
+            context.tell_peer(to, CopyMessage::Page { scope, page });
+        }
     }
 
     pub fn tick(&mut self, now: Moment) {

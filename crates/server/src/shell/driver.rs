@@ -15,6 +15,7 @@ use seamline_store::disk::{Result, Volume};
 use tokio::sync::oneshot;
 
 use super::Meters;
+use super::bulk_thread::BulkInput;
 use super::inbox::{Input, Inputs};
 use super::log_thread::{LogInbox, LogInput};
 use super::recovery::Recovery;
@@ -46,6 +47,8 @@ impl Clock {
 pub(super) struct Driver<'a> {
     pub server: StorePart,
     pub log: &'a LogInbox,
+    /// If its thread has ended, the failure that ended it is already in the inbox.
+    pub bulk: mpsc::Sender<BulkInput>,
     pub clock: Clock,
     pub meters: &'a Meters,
     pub recovery: &'a mut Recovery,
@@ -66,8 +69,9 @@ impl Driver<'_> {
     fn take_turns(&mut self, inputs: &Inputs, on_serving: &mut Option<impl FnOnce()>) -> Result<()> {
         let mut began_at = self.clock.now();
         loop {
-            let StoreTurn { mail, actions, wake_at } = self.server.poll(self.clock.now())?;
+            let StoreTurn { mail, jobs, actions, wake_at } = self.server.poll(self.clock.now())?;
             self.log.post_mail(mail);
+            jobs.into_iter().for_each(|job| drop(self.bulk.send(BulkInput::Job(job))));
             self.peers.lock().follow(&self.server);
             self.carry_out(actions);
             if let Some(announce) = on_serving.take_if(|_| self.report().serving) {
@@ -97,10 +101,12 @@ impl Driver<'_> {
         self.server.probe().enter(match input {
             Input::Event(Event::Peer(..) | Event::Synced(_)) | Input::Log(_) => Phase::Peers,
             Input::Event(_) | Input::Newcomer(..) | Input::Ended(_) => Phase::Devices,
+            Input::Bulk(_) => Phase::Upkeep,
             Input::Report(_) | Input::Operator(..) | Input::Stop(_) => Phase::Operators,
         });
         match input {
             Input::Event(event) => self.server.handle(event, now)?,
+            Input::Bulk(result) => self.server.on_bulk(result, now),
             Input::Log(mail) => self.server.on_mail(mail),
             Input::Newcomer(session, reply, event) => {
                 self.newcomers.insert(session, reply);
@@ -116,9 +122,10 @@ impl Driver<'_> {
                 reply.send(OperatorAnswer::Order(verdict, overview)).ok();
             }
             Input::Operator(session, OperatorCall::Backup(request), reply) => {
-                match self.server.back_up(session, request, now)? {
+                match self.server.back_up(session, request, now) {
                     BackupStep::Answer(answer) => drop(reply.send(OperatorAnswer::Backup(answer))),
                     BackupStep::FromLog(page) => self.log.post(LogInput::Backup(page, reply)),
+                    BackupStep::FromSnapshot(page) => drop(self.bulk.send(BulkInput::Backup(page, reply))),
                 }
             }
             Input::Operator(_, OperatorCall::Devices(home, call), reply) => {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use prometheus::Histogram;
 use seamline_cluster::SessionId;
+use seamline_control::BulkResult;
 use seamline_core::ServerId;
 use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_link::Admission;
@@ -36,6 +37,7 @@ const GATHERED_MAX: usize = 64;
 pub(crate) enum Input {
     Event(Event),
     Log(Vec<FromLog>),
+    Bulk(BulkResult),
     /// A newcomer's one event, and where its answer goes.
     Newcomer(SessionId, oneshot::Sender<Admission>, Event),
     Ended(SessionId),

@@ -118,8 +118,8 @@ impl Drop for RunningLog {
     }
 }
 
-/// A broken invariant must stop the server, and the runtime would only end the task.
-struct AbortOnPanic;
+/// A broken invariant must stop the server, and not just one of its threads or tasks.
+pub(super) struct AbortOnPanic;
 
 impl Drop for AbortOnPanic {
     fn drop(&mut self) {

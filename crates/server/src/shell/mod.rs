@@ -5,13 +5,14 @@
 //! devices ◀──▶ feeds ──────────▶ store ───────────────────▶ log ◀──▶ peers
 //!                    ◀────────── │   ▲ ◀─────────────────── │ ▲
 //!                 cuts, receipts ▼   │     safe batches     ▼ │
-//!                            a thread for each volume, which syncs it
+//!                            a thread for each volume, which syncs it, and one for bulk
 //! ```
 //!
 //! Nothing here knows the protocol, and no part waits for a sync or a socket. When the disk fails,
 //! `recovery` takes their place until a new server can be started.
 
 mod backup;
+mod bulk_thread;
 mod driver;
 mod inbox;
 mod log_thread;
@@ -192,6 +193,7 @@ fn keep_running(
                 let driver = Driver {
                     server,
                     log: &inbox.log,
+                    bulk: bulk_thread::start(scope, inbox)?,
                     clock,
                     meters,
                     turns: turns::Turns::start(),

@@ -120,7 +120,7 @@ impl Store for Database {
         self.shared.rocks.clear(from, to)
     }
 
-    fn snapshot(&self) -> Box<dyn Snapshot> {
+    fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
         let layers = self.shared.layers().clone();
         Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
     }

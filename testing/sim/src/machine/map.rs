@@ -91,14 +91,24 @@ impl Map {
 /// A process's handle on a map, which outlives the process.
 pub(crate) struct OpenMap(pub Rc<RefCell<Map>>);
 
-impl Snapshot for OpenMap {
+impl Snapshot for Map {
     fn get(&self, key: &[u8]) -> disk::Result<Option<Vec<u8>>> {
-        Ok(self.0.borrow().records.get(key).cloned())
+        Ok(self.records.get(key).cloned())
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> disk::Result<()> {
-        let _ = self.0.borrow().range(from, to).try_for_each(|(key, value)| visit(key, value));
+        let _ = self.range(from, to).try_for_each(|(key, value)| visit(key, value));
         Ok(())
+    }
+}
+
+impl Snapshot for OpenMap {
+    fn get(&self, key: &[u8]) -> disk::Result<Option<Vec<u8>>> {
+        self.0.borrow().get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> disk::Result<()> {
+        self.0.borrow().scan(from, to, visit)
     }
 }
 
@@ -117,9 +127,9 @@ impl Store for OpenMap {
         Store::write(self, changes)
     }
 
-    fn snapshot(&self) -> Box<dyn Snapshot> {
+    fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
         let records = self.0.borrow().records.clone();
-        Box::new(Self(Rc::new(RefCell::new(Map { records, ..Map::default() }))))
+        Box::new(Map { records, ..Map::default() })
     }
 }
 

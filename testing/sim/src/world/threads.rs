@@ -11,7 +11,7 @@ use crate::machine::Machine;
 
 /// What a fast machine takes to hear of something.
 const EVENT_TIME: Duration = Duration::from_micros(3);
-const PARTS: [Part; 2] = [Part::Log, Part::Store];
+const PARTS: [Part; 3] = [Part::Log, Part::Store, Part::Bulk];
 /// One turn in so many is followed by a stall of up to so long: a preemption, a long step, a read from a bad disk.
 const STALLS: [(u64, Duration); 3] =
     [(20, Duration::from_millis(3)), (500, Duration::from_millis(80)), (20_000, Duration::from_millis(2500))];
@@ -52,7 +52,7 @@ impl Threads {
         let (mut parts, mut actions, clock_now) = (PARTS, Vec::new(), machine.clock.read(now));
         parts.rotate_left(dice.within(0..PARTS.len()));
         for part in parts {
-            if self.turn_at(part, server, machine, now) > now {
+            if self.turn_at(part, server, machine, now).is_none_or(|at| at > now) {
                 continue;
             }
             let events = std::mem::take(&mut self.0.entry(part).or_default().inbox);
@@ -74,13 +74,13 @@ impl Threads {
             }
         }
         let turns_at = PARTS.map(|part| self.turn_at(part, server, machine, now));
-        Ok((actions, turns_at.into_iter().min().unwrap_or(now)))
+        Ok((actions, turns_at.into_iter().flatten().min().unwrap_or(now)))
     }
 
-    fn turn_at(&mut self, part: Part, server: &Server, machine: &Machine, now: Duration) -> Duration {
-        let (thread, wake_at) = (self.0.entry(part).or_default(), server.wake_at(part));
+    fn turn_at(&mut self, part: Part, server: &Server, machine: &Machine, now: Duration) -> Option<Duration> {
+        let (thread, wake_at) = (self.0.entry(part).or_default(), server.wake_at(part)?);
         let is_due = !thread.inbox.is_empty() || wake_at <= machine.clock.read(now);
-        thread.busy_until.max(if is_due { now } else { machine.clock.reaches(wake_at, now) })
+        Some(thread.busy_until.max(if is_due { now } else { machine.clock.reaches(wake_at, now) }))
     }
 }
 

@@ -44,7 +44,7 @@ impl Store for Metered {
         self.0.clear(from, to)
     }
 
-    fn snapshot(&self) -> Box<dyn Snapshot> {
+    fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
         self.0.snapshot()
     }
 }
