@@ -104,6 +104,8 @@ impl Row {
     fn write(&mut self, dot: Dot, replaces: &[Dot], value: &Bytes) {
         self.forget(dot, replaces);
         let index = self.versions.partition_point(|other| (&other.value, other.dot) > (value, dot));
+        // Nearly every row has one version for good, and a vector would make room for four.
+        self.versions.reserve_exact(usize::from(self.versions.is_empty()));
         self.versions.insert(index, Version { dot, value: value.clone() });
     }
 

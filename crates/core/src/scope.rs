@@ -1,5 +1,6 @@
 //! Scopes, and the parts of them that devices watch.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 const NAME_BYTES_MAX: usize = 24;
 
 /// The unit of placement and permission, such as one festival site. It is its own name, held inline.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Scope([u8; NAME_BYTES_MAX]);
 
 /// A name that no scope can have.
@@ -19,8 +20,36 @@ pub struct InvalidScope(String);
 impl Scope {
     /// The scope's name.
     pub fn as_str(&self) -> &str {
-        let length = self.0.iter().position(|&byte| byte == 0).unwrap_or(NAME_BYTES_MAX);
-        str::from_utf8(&self.0[..length]).expect("scope names are ASCII")
+        str::from_utf8(self.as_bytes()).expect("scope names are ASCII")
+    }
+
+    /// The same, at less cost.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        let bytes_in = |word: u64| size_of::<u64>() - word.trailing_zeros() as usize / 8;
+        &self.0[..self.words().map(bytes_in).iter().sum()]
+    }
+
+    /// Every edit names its scope, so scopes are measured and compared a word at a time.
+    #[inline]
+    fn words(&self) -> [u64; NAME_BYTES_MAX / size_of::<u64>()] {
+        let (words, _) = self.0.as_chunks();
+        std::array::from_fn(|index| u64::from_be_bytes(words[index]))
+    }
+}
+
+/// By name.
+impl Ord for Scope {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.words().cmp(&other.words())
+    }
+}
+
+impl PartialOrd for Scope {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -52,7 +81,12 @@ impl fmt::Debug for Scope {
 
 impl Serialize for Scope {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(self.as_str())
+        // The binary encodings of the two are the same.
+        if serializer.is_human_readable() {
+            serializer.serialize_str(self.as_str())
+        } else {
+            serializer.serialize_bytes(self.as_bytes())
+        }
     }
 }
 
@@ -92,5 +126,22 @@ impl Shape {
     /// Whether a key, or every key with that prefix, is in this shape.
     pub fn covers(&self, scope: Scope, key: &str) -> bool {
         self.scope == scope && crate::key::has_prefix(key, &self.prefix)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::codec;
+
+    proptest! {
+        #[test]
+        fn a_scope_sorts_and_encodes_as_its_name(one in "[a0_-]{1,24}", other in "[a0_-]{1,24}") {
+            let [first, second]: [Scope; 2] = [one.parse()?, other.parse()?];
+            prop_assert_eq!(first.cmp(&second), one.cmp(&other));
+            prop_assert_eq!(codec::encode(&first), codec::encode(&one));
+        }
     }
 }

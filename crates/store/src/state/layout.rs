@@ -28,7 +28,7 @@ pub(super) const KEPT: &[u8] = b"kept/";
 pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 fn in_scope(scope: Scope, kind: u8, rest: &[u8]) -> Vec<u8> {
-    [b"/", scope.as_str().as_bytes(), &[b'/', kind], rest].concat()
+    [b"/", scope.as_bytes(), &[b'/', kind], rest].concat()
 }
 
 pub(super) fn row(scope: Scope, key: &str) -> Vec<u8> {
@@ -37,7 +37,7 @@ pub(super) fn row(scope: Scope, key: &str) -> Vec<u8> {
 
 /// The row's own key, within its key in the store.
 pub(super) fn row_key(scope: Scope, stored: &[u8]) -> &[u8] {
-    &stored[scope.as_str().len() + 3..]
+    &stored[scope.as_bytes().len() + 3..]
 }
 
 /// Just past the rows with a prefix. No byte of a string is `0xff`.
@@ -58,7 +58,7 @@ pub(super) enum Part {
 
 /// No byte of a row's key is `0xff`, so no row's parts lie among another's.
 pub(super) fn part(scope: Scope, part: Part, key: &str, name: &[u8]) -> Vec<u8> {
-    [b"/", scope.as_str().as_bytes(), &[b'/', part as u8], key.as_bytes(), &[0xff, 0], name].concat()
+    [b"/", scope.as_bytes(), &[b'/', part as u8], key.as_bytes(), &[0xff, 0], name].concat()
 }
 
 /// The range of a row's [`Part::Place`]s.
@@ -81,20 +81,20 @@ pub(super) fn spare(scope: Scope, stored: &[u8]) -> Vec<u8> {
 }
 
 pub(super) fn kept(scope: Scope) -> Vec<u8> {
-    [KEPT, scope.as_str().as_bytes()].concat()
+    [KEPT, scope.as_bytes()].concat()
 }
 
 pub(super) fn is_row(scope: Scope, stored: &[u8]) -> bool {
-    stored[scope.as_str().len() + 2] == b'r'
+    stored[scope.as_bytes().len() + 2] == b'r'
 }
 
 pub(super) fn is_mark(scope: Scope, stored: &[u8]) -> bool {
-    stored[scope.as_str().len() + 2] == b'm'
+    stored[scope.as_bytes().len() + 2] == b'm'
 }
 
 /// A row's parts count too.
 pub(super) fn is_mark_or_row(scope: Scope, stored: &[u8]) -> bool {
-    let rest = stored.strip_prefix(b"/").and_then(|rest| rest.strip_prefix(scope.as_str().as_bytes()));
+    let rest = stored.strip_prefix(b"/").and_then(|rest| rest.strip_prefix(scope.as_bytes()));
     matches!(rest, Some([b'/', b'm' | b'o'..=b'r', ..]))
 }
 

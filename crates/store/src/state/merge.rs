@@ -20,6 +20,8 @@ use crate::disk::Result;
 /// What a [note](super::orphans) is charged as. It is dear because one group may have to remove all that have piled
 /// up, and an honest device leaves few.
 const NOTE_ENTRIES: usize = 256;
+/// Room for what most stored rows have besides their values.
+const ROW_OVERHEAD_BYTES: usize = 40;
 const CACHED_MARKS_MAX: usize = 1 << 18;
 
 /// What some groups changed.
@@ -225,7 +227,9 @@ impl State {
 
         for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
             let stored_key = layout::row(scope, key);
-            let value = codec::encode_onto(Vec::with_capacity(256), &(stamp, row));
+            let bytes =
+                row.versions.iter().map(|version| version.value.len()).sum::<usize>() + ROW_OVERHEAD_BYTES;
+            let value = codec::encode_onto(Vec::with_capacity(bytes), &(stamp, row));
             if !row.is_empty() {
                 kept.digest.rows.add(&stored_key, &value[codec::encoded_len(&stamp)..]);
             }

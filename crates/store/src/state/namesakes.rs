@@ -6,11 +6,11 @@
 //! Groups are forgotten oldest first, and hashed with a secret key. So a forger can neither choose what is forgotten,
 //! nor make two groups look alike.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
-use seamline_core::{Group, codec, fail_point};
+use seamline_core::{Edit, Group, Op, codec, fail_point};
 
 use super::State;
 
@@ -24,7 +24,6 @@ pub(super) struct Namesakes {
     older: HashMap<u64, u64>,
     /// Differs between runs, which changes no answer.
     key: RandomState,
-    buffer: Vec<u8>,
 }
 
 impl Namesakes {
@@ -34,12 +33,22 @@ impl Namesakes {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
         }
-        self.buffer.clear();
-        self.buffer = codec::encode_onto(std::mem::take(&mut self.buffer), &group.edits);
-        let (name, edits) = (self.key.hash_one(group.dot), self.key.hash_one(&self.buffer));
+        let (name, edits) = (self.key.hash_one(group.dot), hash_of(&group.edits, &self.key));
         let first = self.older.get(&name).unwrap_or_else(|| self.newer.entry(name).or_insert(edits));
         *first != edits && !fail_point!("forgery-unnoticed-in-log")
     }
+}
+
+/// Most edits are writes, which need no encoding to be told apart.
+fn hash_of(edits: &[Edit], key: &RandomState) -> u64 {
+    let mut hasher = key.build_hasher();
+    for Edit { scope, key, op } in edits {
+        match op {
+            Op::Write { replaces, value } => (scope, key, true, replaces, value).hash(&mut hasher),
+            other => (scope, key, false, codec::encode(other)).hash(&mut hasher),
+        }
+    }
+    hasher.finish()
 }
 
 impl State {
@@ -48,13 +57,13 @@ impl State {
         let Namesakes { newer, older, key, .. } = &self.namesakes;
         let name = key.hash_one(group.dot);
         let first = older.get(&name).or_else(|| newer.get(&name));
-        first.is_some_and(|&first| first != key.hash_one(codec::encode(&group.edits)))
+        first.is_some_and(|&first| first != hash_of(&group.edits, key))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::{Dot, Edit, Op, WriterId};
+    use seamline_core::{Dot, WriterId};
 
     use super::*;
 

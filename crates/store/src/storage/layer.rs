@@ -4,24 +4,21 @@
 //! once however often it changes, and RocksDB later gets only its last value, in key order.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use smallvec::SmallVec;
 
+use super::order::{Order, Span};
 use crate::disk::{Result, Snapshot, Visit};
 
-/// Nearly all keys fit in the tree's own nodes, so a search follows no other pointers.
-type Key = SmallVec<[u8; 56]>;
-/// What a key costs in the table and the tree, which are each about half full.
-const KEY_OVERHEAD_BYTES: usize = 208;
+/// What a key costs in the table and the order, which are each about half full.
+const KEY_OVERHEAD_BYTES: usize = 64;
 /// The size at which a layer is full.
-const BYTES_MAX: usize = 64 << 20;
+const BYTES_MAX: usize = 48 << 20;
 /// Reserved at once, with room for the write that fills the layer, since moving it holds up the writer for a tenth of
 /// a second. It takes memory only as it is filled.
 const HEAP_BYTES: usize = BYTES_MAX + BYTES_MAX / 4;
@@ -33,25 +30,24 @@ pub(super) struct Layer {
     /// Every key and value that was set, one after another.
     heap: Vec<u8>,
     latest: HashTable<Change>,
-    order: BTreeSet<Key>,
+    order: Order,
     hasher: RandomState,
 }
 
 /// Where a key is in the heap. Its value follows it.
 struct Change {
     hash: u64,
-    start: usize,
-    key_bytes: usize,
-    value_bytes: Option<usize>,
+    key: Span,
+    value_bytes: Option<u32>,
 }
 
 impl Change {
     fn key<'a>(&self, heap: &'a [u8]) -> &'a [u8] {
-        &heap[self.start..][..self.key_bytes]
+        self.key.of(heap)
     }
 
     fn value<'a>(&self, heap: &'a [u8]) -> Option<&'a [u8]> {
-        Some(&heap[self.start + self.key_bytes..][..self.value_bytes?])
+        Some(Span { start: self.key.start + self.key.bytes, bytes: self.value_bytes? }.of(heap))
     }
 }
 
@@ -64,18 +60,18 @@ impl Default for Layer {
 
 impl Layer {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let narrow = |bytes| u32::try_from(bytes).expect("a layer is filed long before it has 4 GiB");
         let hash = self.hasher.hash_one(key);
         let change = Change {
             hash,
-            start: self.heap.len(),
-            key_bytes: key.len(),
-            value_bytes: value.map(<[u8]>::len),
+            key: Span { start: narrow(self.heap.len()), bytes: narrow(key.len()) },
+            value_bytes: value.map(|value| narrow(value.len())),
         };
         self.heap.extend_from_slice(key);
         self.heap.extend_from_slice(value.unwrap_or_default());
         let entry = self.latest.entry(hash, |old| old.key(&self.heap) == key, |old| old.hash);
         if let Entry::Vacant(_) = entry {
-            self.order.insert(Key::from_slice(key));
+            self.order.insert(change.key, &self.heap);
         }
         entry.insert(change);
     }
@@ -89,10 +85,14 @@ impl Layer {
         self.bytes() > BYTES_MAX
     }
 
-    /// The changes from a key on, in order.
-    pub fn changes_from(&self, from: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        keys.map(|key| (key.as_slice(), self.get(key).expect("the order has only keys that were set")))
+    /// The changes in `from..to`, in order. With no `to`, they go on to the last.
+    pub fn changes<'a>(
+        &'a self,
+        from: &'a [u8],
+        to: Option<&'a [u8]>,
+    ) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
+        let keys = self.order.range(from, to, &self.heap);
+        keys.map(|key| (key, self.get(key).expect("the order has only keys that were set")))
     }
 
     fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
@@ -121,7 +121,7 @@ impl Snapshot for Layered<'_> {
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
         let Some((top, layers)) = self.layers.split_last() else { return self.base.scan(from, to, visit) };
-        let mut changes = top.changes_from(from).take_while(|(key, _)| *key < to).peekable();
+        let mut changes = top.changes(from, Some(to)).peekable();
         let mut offer = |(key, value): (&[u8], Option<&[u8]>)| {
             self.skipped_keys.update(|count| count + usize::from(value.is_none()));
             value.map_or(ControlFlow::Continue(()), |value| visit(key, value))

@@ -10,6 +10,7 @@
 
 mod files;
 mod layer;
+mod order;
 mod rocks;
 mod stamp;
 mod store;

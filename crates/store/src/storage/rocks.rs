@@ -24,7 +24,8 @@ const INFO_LOG_BYTES_MAX: usize = 4 << 20;
 /// A file is compacted at once if it has so many deleted keys among twice as many. A scan cannot stop among those.
 pub(super) const DELETIONS_MAX: usize = 1 << 16;
 
-pub(super) struct Rocks(Arc<DB>);
+/// With the options for a read of one key, which cost more to make than a filter does to ask.
+pub(super) struct Rocks(Arc<DB>, ReadOptions);
 
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
 
@@ -41,12 +42,12 @@ impl Rocks {
     pub fn open(path: &Path) -> Result<Self> {
         // Otherwise the blocks of deleted files stay until the cache is full, however little data is live.
         let options = options().get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
-        Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?)))
+        Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?), ReadOptions::default()))
     }
 
     pub fn write(&self, layer: &Layer) -> Result<()> {
         let mut batch = WriteBatch::with_capacity_bytes(layer.bytes());
-        for (key, value) in layer.changes_from(&[]) {
+        for (key, value) in layer.changes(&[], None) {
             match value {
                 Some(value) => batch.put(key, value),
                 None => batch.delete(key),
@@ -106,7 +107,7 @@ fn options() -> Options {
 
 impl Snapshot for Rocks {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.0.get(key).map_err(failed)
+        self.0.get_opt(key, &self.1).map_err(failed)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
