@@ -31,7 +31,7 @@ pub struct Tuning {
     pub seal_interval: Duration,
     /// A batch takes no more groups once it is this large.
     pub batch_bytes: usize,
-    /// A batch names no more new causes than this, so that a healed backlog doesn't hold up fresh groups.
+    /// How much of the batches that a server had missed may be on their way into its store. A live sale waits for that much.
     pub causes_bytes: usize,
     /// A server lets in as much bulk as makes its turns this long. A live sale waits for about seven of them.
     #[serde(rename = "bulk_turn_ms", deserialize_with = "milliseconds")]
@@ -119,7 +119,7 @@ impl Default for Tuning {
         Self {
             seal_interval: Duration::from_millis(10),
             batch_bytes: 256 << 10,
-            causes_bytes: 1 << 20,
+            causes_bytes: 256 << 10,
             bulk_turn: Duration::from_millis(12),
             device_time_ms_per_s: 200,
             device_bytes_per_s: 8 << 20,

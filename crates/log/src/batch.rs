@@ -58,8 +58,13 @@ impl Batch {
 
     /// One of its causes that is not in `held`.
     pub fn missing_cause(&self, held: &Frontier) -> Option<Position> {
+        self.causes().find(|&cause| !held.includes(cause))
+    }
+
+    /// The batches that it comes directly after.
+    pub fn causes(&self) -> impl Iterator<Item = Position> {
         let previous = Position { number: self.position.number.saturating_sub(1), ..self.position };
-        [previous].iter().chain(&self.after).copied().find(|&cause| !held.includes(cause))
+        [previous].into_iter().chain(self.after.iter().copied())
     }
 }
 

@@ -73,6 +73,14 @@ impl Early {
         self.lanes.contains_key(&lane)
     }
 
+    /// The causes of the batches that a peer had sent by some moment. It has them all, with their own pasts.
+    pub fn causes_from(&self, sender: ServerId, by: Moment) -> Frontier {
+        let is_theirs = |waiting: &&Waiting| waiting.sender == sender && waiting.since <= by;
+        let ends =
+            self.lanes.values().flat_map(|lane| [lane.iter().find(is_theirs), lane.iter().rfind(is_theirs)]);
+        ends.flatten().flat_map(|waiting| waiting.batch.causes()).collect()
+    }
+
     /// For each lane that is stuck, who sent its first batch and when. A sender has its batch's causes.
     pub fn senders(&self) -> impl Iterator<Item = (ServerId, Moment)> + '_ {
         self.lanes.values().map(|lane| (lane[0].sender, lane[0].since))

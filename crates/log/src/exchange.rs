@@ -6,7 +6,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use seamline_cluster::Edition;
-use seamline_core::{LaneId, Position, ServerId, codec};
+use seamline_core::{LaneId, Position, ServerId, codec, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,10 @@ use super::{Batch, Lanes, is_news};
 use crate::Context;
 use crate::status::Condition;
 
+/// The first reply to a pull is a page, since several peers may have been asked. The later ones are this large, since
+/// there is only one to a round trip, and they must bring more than the cluster writes meanwhile.
+const SEQUEL_BYTES_MAX: usize = 1 << 20;
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LaneMessage {
     /// A new batch of the sender's lane.
@@ -25,8 +29,8 @@ pub enum LaneMessage {
     Ack(Position),
     /// Sent to every peer at every tick.
     Gossip(Gossip),
-    /// Asks for whatever is beyond this.
-    Pull(PullId, Frontier),
+    /// Asks for the batches beyond `held`, as far as `lacking`. Any later ones are most likely on their way.
+    Pull { pull: PullId, held: Frontier, lacking: Frontier },
     /// Answers a pull, in causal order.
     Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
     /// Answers a pull from further back than the sender's log, and from below this floor.
@@ -45,7 +49,7 @@ impl fmt::Display for LaneMessage {
             Self::Batch { batch, .. } => write!(f, "batch {batch}"),
             Self::Ack(position) => write!(f, "ack {position}"),
             Self::Gossip(_) => f.write_str("gossip"),
-            Self::Pull(..) => f.write_str("pull"),
+            Self::Pull { .. } => f.write_str("pull"),
             Self::Supply { batches, .. } => match &batches[..] {
                 [] => f.write_str("supply nothing"),
                 [only] => write!(f, "supply {only}"),
@@ -74,7 +78,7 @@ impl Lanes {
                 if wants_ack {
                     self.acks_owed.insert(batch.position.lane);
                 }
-                self.receive(from, batch, context)?;
+                self.receive(from, batch, true, context)?;
             }
             LaneMessage::Ack(position) if position.lane == self.own.id => {
                 self.own.on_acknowledged(position.number)
@@ -84,10 +88,13 @@ impl Lanes {
                 self.own.on_acknowledged(gossip.held.number(self.own.id));
                 self.peers.on_gossip(from, gossip, self.log.held(), context);
             }
-            LaneMessage::Pull(pull, have) => self.supply(from, pull, &have, context)?,
+            LaneMessage::Pull { pull, held, lacking } => {
+                self.supply((from, pull), &held, &lacking, context)?
+            }
             LaneMessage::Supply { pull, batches, more } => {
                 for batch in batches {
-                    self.receive(from, batch, context)?;
+                    // If a link is down one way, even the latest batches come like this.
+                    self.receive(from, batch, !more, context)?;
                 }
                 self.peers.on_supplied(from, pull, more, self.log.held(), context);
             }
@@ -133,7 +140,16 @@ impl Lanes {
         Ok(())
     }
 
-    fn receive(&mut self, from: ServerId, batch: Arc<Batch>, context: &mut Context) -> Result<()> {
+    fn receive(
+        &mut self,
+        from: ServerId,
+        batch: Arc<Batch>,
+        is_live: bool,
+        context: &mut Context,
+    ) -> Result<()> {
+        if is_live && !self.log.held().includes(batch.position) {
+            self.own.credit.note_live(&batch);
+        }
         if batch.follows(self.log.held()) {
             self.append(&batch, context)?;
             self.append_early(context)?;
@@ -157,7 +173,14 @@ impl Lanes {
         Ok(())
     }
 
-    fn supply(&mut self, to: ServerId, pull: PullId, have: &Frontier, context: &mut Context) -> Result<()> {
+    /// Answers a pull with a stretch of this log, which therefore has every batch after its causes.
+    fn supply(
+        &mut self,
+        (to, pull): (ServerId, PullId),
+        have: &Frontier,
+        lacking: &Frontier,
+        context: &mut Context,
+    ) -> Result<()> {
         let Some(mut missing) = self.log.after(have) else {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
             let answer = if have.covers(&self.floor) {
@@ -169,14 +192,22 @@ impl Lanes {
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        while bytes < pull.bytes_max(self.tuning.page_bytes)
+        let bytes_max = if pull.is_sequel && !fail_point!("sequels-are-single-pages") {
+            SEQUEL_BYTES_MAX
+        } else {
+            self.tuning.page_bytes
+        };
+        let mut unsupplied: Vec<_> = lacking.meet(self.log.held()).beyond(have).collect();
+        while bytes < bytes_max
+            && !unsupplied.is_empty()
             && let Some(position) = missing.next()
         {
             let batch = self.log.read(position)?;
             bytes += codec::encoded_len(&batch);
             batches.push(batch);
+            unsupplied.retain(|&last| last != position);
         }
-        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: missing.next().is_some() });
+        context.tell_peer(to, LaneMessage::Supply { pull, batches, more: !unsupplied.is_empty() });
         Ok(())
     }
 }

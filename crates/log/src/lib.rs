@@ -13,6 +13,7 @@
 )]
 
 mod batch;
+mod cause_credit;
 mod early;
 mod exchange;
 mod gossip;
@@ -109,7 +110,7 @@ impl Lanes {
         tuning: Tuning,
         now: Moment,
     ) -> Result<Self> {
-        let mut own = OwnLane::new(id, state.frontier().clone(), now);
+        let mut own = OwnLane::new(id, state.frontier().clone(), &tuning, now);
         let mut has_skipped = false;
         let mut held = Frontier::default();
         let log = LaneLog::open(files, tuning.segment_bytes, |entry| match entry {
@@ -158,8 +159,7 @@ impl Lanes {
         counters.sealed_groups += groups.len() as u64;
         counters.sealed_metadata_bytes += groups.iter().map(Group::metadata_bytes).sum::<u64>();
 
-        let (position, after) =
-            self.own.seal(groups, contents.bytes as usize, &floor.frontier, context.now, &self.tuning);
+        let (position, after) = self.own.seal(groups, contents.bytes as usize, &floor.frontier, context.now);
         let batch = Arc::new(Batch { position, after, contents });
         self.log.append(&batch)?;
         self.needs_sync = true;
@@ -218,7 +218,8 @@ impl Lanes {
         for (sender, since) in self.early.senders() {
             let overdue_at = since + self.spread.grace_for(sender);
             if overdue_at <= context.now {
-                self.peers.pull(sender, self.log.held(), context);
+                let sent_by = Moment(context.now.0.saturating_sub(self.spread.grace_for(sender)));
+                self.peers.pull(sender, self.log.held(), &self.early.causes_from(sender, sent_by), context);
             } else {
                 wake_at = Some(overdue_at.min(wake_at.unwrap_or(overdue_at)));
             }
@@ -267,6 +268,7 @@ impl Lanes {
         if condition != self.condition {
             tracing::info!(?condition, "condition changed");
             self.condition = condition;
+            self.own.credit.is_serving = condition == Condition::Serving;
         }
         Ok(())
     }
@@ -297,7 +299,7 @@ impl Lanes {
         let heard_enough = present.len() == peers.len() || now - self.away_until > ROLL_CALL;
         let caught_up =
             present.iter().all(|&peer| self.peers.has_caught_up_with(peer, context.state.frontier()));
-        let replayed = context.state.position().is_some() && self.own.is_current(&self.tuning);
+        let replayed = context.state.position().is_some() && self.own.is_current();
         if heard_enough && caught_up && replayed { Condition::Serving } else { Condition::CatchingUp }
     }
 

@@ -13,19 +13,13 @@ use seamline_core::{Group, LaneId, Moment, Position, fail_point};
 use seamline_store::Frontier;
 
 use super::Batch;
+use super::cause_credit::{CauseCredit, weight};
 
 /// How much a server seals that no peer has acknowledged, or its store has yet to merge. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
 const UNACKNOWLEDGED_BYTES_MAX: usize = 4 << 20;
 /// Groups of scopes that are not hosted here change no row, but a cut should pass them before long.
 const IDLE_SEAL_DELAY: Duration = Duration::from_secs(1);
-/// What a batch counts for against [`Tuning::causes_bytes`], besides its groups. One with no groups counts for
-/// nothing, or servers that catch up together could keep each other behind for ever with their empty batches.
-const CAUSE_OVERHEAD_BYTES: usize = 64;
-/// A small [`Tuning::causes_bytes`] may be less than what the other lanes bring in meanwhile. So while a backlog
-/// lasts, that much is added to it again after each so many batches, up to this size.
-const BACKLOG_BATCHES_PER_RAISE: usize = 32;
-const RAISED_CAUSES_BYTES_MAX: usize = 1 << 20;
 /// How many of the batches that wait to be named are kept at hand. A backlog is read back from the log.
 const CAUSES_IN_MEMORY_MAX: usize = 128;
 
@@ -60,15 +54,14 @@ pub(super) struct OwnLane {
     /// The past of the last batch sealed, or before that, of the recovered state.
     named: Frontier,
     unnamed: VecDeque<Cause>,
-    /// How many batches in a row have left some unnamed.
-    backlog_batches: usize,
+    pub credit: CauseCredit,
     /// The log as far as its last batch that is news, and as far as its last that has groups.
     last_news: Option<Position>,
     last_groups: Option<Position>,
 }
 
 impl OwnLane {
-    pub fn new(id: LaneId, applied: Frontier, now: Moment) -> Self {
+    pub fn new(id: LaneId, applied: Frontier, tuning: &Tuning, now: Moment) -> Self {
         Self {
             id,
             sealed_number: 0,
@@ -79,7 +72,7 @@ impl OwnLane {
             unmerged: VecDeque::new(),
             named: applied,
             unnamed: VecDeque::new(),
-            backlog_batches: 0,
+            credit: CauseCredit::new(tuning.causes_bytes),
             last_news: None,
             last_groups: None,
         }
@@ -93,11 +86,7 @@ impl OwnLane {
         }
         let cause = Cause {
             position: *position,
-            bytes: if contents.groups == 0 && !fail_point!("empty-batches-weigh") {
-                0
-            } else {
-                CAUSE_OVERHEAD_BYTES + contents.bytes as usize
-            },
+            bytes: weight(batch),
             has_groups: contents.groups > 0,
             batch: (contents.groups > 0 && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
@@ -176,18 +165,16 @@ impl OwnLane {
         bytes: usize,
         floor: &Frontier,
         now: Moment,
-        tuning: &Tuning,
     ) -> (Position, Vec<Position>) {
         let mut causes = Vec::new();
         let mut causes_bytes = 0;
-        let causes_bytes_max = self.causes_bytes_max(tuning);
+        let causes_bytes_max = self.credit.bytes_max();
         while causes_bytes < causes_bytes_max
             && let Some(cause) = self.unnamed.pop_front()
         {
             causes_bytes += cause.bytes;
             causes.push(cause);
         }
-        self.backlog_batches = if self.unnamed.is_empty() { 0 } else { self.backlog_batches + 1 };
         let mut after: Frontier = causes.iter().map(|cause| cause.position).collect();
         if self.sealed_number == 0 {
             // The floor is in the past of the batch that raised it, which is itself beyond the floor.
@@ -197,6 +184,7 @@ impl OwnLane {
         self.sealed_number += 1;
         self.sealed_at = now;
         let position = Position { lane: self.id, number: self.sealed_number };
+        self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
         self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
         (position, after.positions().collect())
     }
@@ -218,6 +206,7 @@ impl OwnLane {
     }
 
     pub fn on_merged(&mut self, cut: &Frontier) {
+        self.credit.on_merged(cut);
         self.unmerged.retain(|&(position, _)| !cut.includes(position));
     }
 
@@ -226,13 +215,8 @@ impl OwnLane {
     }
 
     /// Whether the next batch could name all the groups that the log holds.
-    pub fn is_current(&self, tuning: &Tuning) -> bool {
-        self.unnamed.iter().map(|cause| cause.bytes).sum::<usize>() <= self.causes_bytes_max(tuning)
-    }
-
-    fn causes_bytes_max(&self, tuning: &Tuning) -> usize {
-        let raised = tuning.causes_bytes.saturating_mul(1 + self.backlog_batches / BACKLOG_BATCHES_PER_RAISE);
-        raised.min(RAISED_CAUSES_BYTES_MAX).max(tuning.causes_bytes)
+    pub fn is_current(&self) -> bool {
+        self.credit.covers(self.unnamed.iter().map(|cause| cause.bytes).sum())
     }
 
     /// For how long the oldest batch that is not yet safe has been sealed.
@@ -243,32 +227,5 @@ impl OwnLane {
     /// For how long sealed batches have waited without any becoming safe.
     pub fn stalled_for(&self, now: Moment) -> Duration {
         self.sealed.front().map_or(Duration::ZERO, |oldest| now - oldest.at.max(self.progress_at))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use seamline_core::ServerId;
-
-    use super::*;
-    use crate::Contents;
-
-    #[test]
-    fn catches_up_with_lanes_that_bring_more_than_one_batch_may_name() {
-        let (tuning, now) = (Tuning { causes_bytes: 500, ..Tuning::default() }, Moment::default());
-        let [ours, theirs] = [1, 2].map(|id| LaneId { server: ServerId(id), nonce: 0 });
-        let (mut own, mut number) = (OwnLane::new(ours, Frontier::default(), now), 0);
-        let catches_up = (0..1000).any(|_| {
-            for _ in 0..3 {
-                number += 1;
-                let contents =
-                    Contents { scopes: Vec::new(), groups: 1, bytes: 500, body: Default::default() };
-                let position = Position { lane: theirs, number };
-                own.add_cause(&Arc::new(Batch { position, after: Vec::new(), contents }), true);
-            }
-            own.seal(Vec::new(), 0, &Frontier::default(), now, &tuning);
-            own.is_current(&tuning)
-        });
-        assert!(catches_up);
     }
 }

@@ -24,27 +24,12 @@ const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// lane, and each peer would answer with all the same batches.
 const PULL_SPACING: Duration = Duration::from_millis(40);
 
-/// A reply to a pull is this many pages, since the source may be a long round trip away.
-const PULL_PAGES: usize = 4;
-/// With small pages, that may be less than the cluster writes in a round trip, and a far server would never catch
-/// up. So each further reply in a row has as many pages more, up to this size.
-const RAISED_PULL_BYTES_MAX: usize = 1 << 20;
-
 /// Names one pull from one peer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PullId {
     number: u64,
-    /// How many replies in a row have said that there is more.
-    streak: u16,
-}
-
-impl PullId {
-    /// About how much its reply may hold.
-    pub(super) fn bytes_max(self, page_bytes: usize) -> usize {
-        let usual = PULL_PAGES * page_bytes;
-        let streak = if fail_point!("pulls-never-grow") { 0 } else { usize::from(self.streak) };
-        (usual * (1 + streak)).min(RAISED_PULL_BYTES_MAX).max(usual)
-    }
+    /// Whether the last reply said that there is more. Only this peer is then being asked.
+    pub(super) is_sequel: bool,
 }
 
 #[derive(Clone, Default)]
@@ -85,7 +70,7 @@ impl Peers {
         }
         // What is only in its newest gossip is most likely on its way.
         let overdue = if peer.goal.is_some() { &peer.held } else { &gossip.held };
-        let is_behind = !held.covers(overdue) && !held.covers(&gossip.held);
+        let lacking = (!held.covers(overdue) && !held.covers(&gossip.held)).then(|| overdue.clone());
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
         (peer.held, peer.slowdown) = (gossip.held, gossip.slowdown);
@@ -94,30 +79,41 @@ impl Peers {
             compare_digests(from, &report, context);
             peer.report = report;
         }
-        if is_behind && !(fail_point!("no-pull-after-gossip") && self.has_caught_up_with(from, held)) {
-            self.pull(from, held, context);
+        if let Some(lacking) = lacking
+            && !(fail_point!("no-pull-after-gossip") && self.has_caught_up_with(from, held))
+        {
+            self.pull(from, held, &lacking, context);
         }
     }
 
-    /// Asks a peer for all that it has beyond `held`, unless an answer that may do is being waited for.
-    pub fn pull(&mut self, from: ServerId, held: &Frontier, context: &mut Context) {
+    /// Asks a peer for what it has beyond `held` as far as `lacking`, unless an answer that may do is being waited for.
+    pub fn pull(&mut self, from: ServerId, held: &Frontier, lacking: &Frontier, context: &mut Context) {
         let kind = usize::from(context.topology.are_near(context.me, from));
-        if self.may_pull_at[kind] <= context.now && self.pull_on(from, 0, held, context) {
+        if self.may_pull_at[kind] <= context.now && self.pull_on(from, false, held, lacking, context) {
             self.may_pull_at[kind] = context.now + PULL_SPACING;
         }
     }
 
     /// Returns whether it asked. It does not while that peer owes it an answer, or any peer is supplying a long catch-up.
-    fn pull_on(&mut self, from: ServerId, streak: u16, held: &Frontier, context: &mut Context) -> bool {
+    fn pull_on(
+        &mut self,
+        from: ServerId,
+        is_sequel: bool,
+        held: &Frontier,
+        lacking: &Frontier,
+        context: &mut Context,
+    ) -> bool {
         let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
-        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.streak > 0)) {
+        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.is_sequel)) {
             return false;
         }
         let peer = self.known.entry(from).or_default();
         peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
-        peer.pull = PullId { number: peer.pull.number + 1, streak };
+        peer.pull = PullId { number: peer.pull.number + 1, is_sequel };
         context.output.counters.pulls += 1;
-        context.tell_peer(from, LaneMessage::Pull(peer.pull, held.clone()));
+        let lacking = lacking.beyond(held).collect();
+        context.tell_peer(from, LaneMessage::Pull { pull: peer.pull, held: held.clone(), lacking });
+
         true
     }
 
@@ -135,7 +131,8 @@ impl Peers {
         let Some(peer) = self.known.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
         peer.pull_ends_at = None;
         if more {
-            self.pull_on(from, pull.streak.saturating_add(1), held, context);
+            let lacking = peer.held.clone();
+            self.pull_on(from, true, held, &lacking, context);
         }
     }
 
@@ -237,18 +234,5 @@ fn compare_digests(peer: ServerId, report: &Report, context: &mut Context) {
             tracing::error!(%scope, %peer, "alarm: two hosts have merged the same dots into different rows");
             context.output.counters.digests_differed += 1;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn small_replies_grow_while_there_is_more_and_large_ones_do_not() {
-        let bytes =
-            |page_bytes| [0, 9, u16::MAX].map(|streak| PullId { number: 1, streak }.bytes_max(page_bytes));
-        assert_eq!(bytes(256), [1024, 10_240, 1 << 20]);
-        assert_eq!(bytes(1 << 20), [4 << 20; 3]);
     }
 }

@@ -22,6 +22,22 @@ pub(crate) enum Topic {
     Placement(PlacementMessage),
 }
 
+/// A supply of batches that is larger than this would hold up what is sent behind it.
+const PROMPT_SUPPLY_BYTES_MAX: usize = 64 << 10;
+
+impl PeerMessage {
+    /// Whether it is a large piece of a catch-up, which should share no queue with acknowledgements and votes.
+    pub fn is_bulk(&self) -> bool {
+        match &self.0 {
+            Topic::Lanes(LaneMessage::Supply { batches, .. }) => {
+                batches.iter().map(|batch| batch.contents.body.len()).sum::<usize>() > PROMPT_SUPPLY_BYTES_MAX
+            }
+            Topic::Copies(CopyMessage::Page { .. }) => true,
+            _ => false,
+        }
+    }
+}
+
 /// One line for people to read. Its first word is the kind of message, which the simulator's scripts select by.
 impl fmt::Display for PeerMessage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

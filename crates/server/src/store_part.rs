@@ -23,6 +23,9 @@ use seamline_sync::{DeviceAnswer, DeviceCall, DeviceRefusal, Sessions, read_page
 use crate::message::Topic;
 use crate::{Action, Event, Finding, Inquiry, Status};
 
+/// A step takes all the batches that are safe, up to this many times [`Tuning::causes_bytes`].
+const STEP_CREDITS: usize = 4;
+
 pub(crate) struct StorePart {
     id: ServerId,
     cluster_map: Arc<ClusterMap>,
@@ -320,7 +323,9 @@ impl StorePart {
     /// Moves to the next cut, if a batch has become safe.
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
         self.output.probe.enter(Phase::Merge);
-        let Some(step) = self.log.take_step(&self.state, self.tuning.causes_bytes)? else { return Ok(false) };
+        let Some(step) = self.log.take_step(&self.state, STEP_CREDITS * self.tuning.causes_bytes)? else {
+            return Ok(false);
+        };
         let applied = self.state.apply(step)?;
         self.output.counters.applied_groups += applied.groups;
         self.output.counters.double_spends += applied.double_spends;

@@ -2,6 +2,9 @@
 //!
 //! The protocol survives lost messages, so nothing here ever waits for a peer: what cannot be sent is dropped.
 //!
+//! Large pieces of a catch-up go on a second link, which is open only while there are any. On the first they would hold
+//! up acknowledgements and votes, or have them dropped.
+//!
 //! A link that has been cut off looks just like an idle one, and after a long cut TCP may take minutes to try
 //! again. So the receiving end sends back a pulse, and a sender that misses it dials afresh.
 
@@ -30,6 +33,8 @@ const PULSE_INTERVAL: Duration = Duration::from_millis(250);
 const PULSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Peers gossip many times a second, so an incoming link that is silent for this long was given up.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
+/// A link for bulk is closed after this long with nothing to send, well before the other end gives it up.
+const BULK_IDLE_MAX: Duration = Duration::from_secs(20);
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// While a dial gets no answer, another starts beside it this often. A link that heals is then found soon,
 /// and a slow one still gets its time.
@@ -39,8 +44,15 @@ const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct PeerLinks {
     dialer: Dialer,
     runtime: Handle,
-    links: BTreeMap<ServerId, (String, mpsc::Sender<Vec<PeerMessage>>)>,
+    links: BTreeMap<ServerId, Links>,
     traffic: SharedTraffic,
+}
+
+/// The two links to one peer.
+struct Links {
+    address: String,
+    live: mpsc::Sender<Vec<PeerMessage>>,
+    bulk: mpsc::Sender<Vec<PeerMessage>>,
 }
 
 /// The store says who the peers are, and both it and the log send to them.
@@ -75,31 +87,38 @@ impl PeerLinks {
         Self { dialer, runtime, links: BTreeMap::new(), traffic: SharedTraffic::default() }
     }
 
-    /// Keeps one link to each of the server's peers, and to no other.
+    /// Keeps links to each of the server's peers, and to no other.
     pub fn follow(&mut self, server: &StorePart) {
-        let is_linked = |(peer, address)| self.links.get(&peer).is_some_and(|link| link.0 == address);
+        let is_linked = |(peer, address)| self.links.get(&peer).is_some_and(|links| links.address == address);
         if server.peers().count() == self.links.len() && server.peers().all(is_linked) {
             return;
         }
         let peers: BTreeMap<_, _> = server.peers().collect();
-        self.links.retain(|peer, (address, _)| peers.get(peer) == Some(&address.as_str()));
+        self.links.retain(|peer, links| peers.get(peer) == Some(&links.address.as_str()));
         for (peer, address) in peers {
             self.links.entry(peer).or_insert_with(|| {
-                let (link, channel) = outlet::channel();
-                let (address, dialer, traffic) =
-                    (address.to_owned(), self.dialer.clone(), self.traffic.clone());
-                let outgoing =
-                    Outgoing { peer, address: address.clone(), dialer, channel, traffic, last_failure: None };
-                self.runtime.spawn(outgoing.run());
-                (address, link)
+                let open = || {
+                    let (link, channel) = outlet::channel();
+                    let (address, dialer, traffic) =
+                        (address.to_owned(), self.dialer.clone(), self.traffic.clone());
+                    (link, Outgoing { peer, address, dialer, channel, traffic, last_failure: None })
+                };
+                let ((live, live_task), (bulk, bulk_task)) = (open(), open());
+                self.runtime.spawn(live_task.run());
+                self.runtime.spawn(bulk_task.run_on_demand());
+                Links { address: address.to_owned(), live, bulk }
             });
         }
     }
 
     /// What is handed over together leaves in one write.
     pub fn send(&self, peer: ServerId, messages: Vec<PeerMessage>) {
-        if let Some((_, link)) = self.links.get(&peer) {
-            link.try_send(messages).ok();
+        let Some(links) = self.links.get(&peer) else { return };
+        let (bulk, live): (Vec<_>, Vec<_>) = messages.into_iter().partition(PeerMessage::is_bulk);
+        for (link, messages) in [(&links.live, live), (&links.bulk, bulk)] {
+            if !messages.is_empty() {
+                link.try_send(messages).ok();
+            }
         }
     }
 
@@ -124,13 +143,33 @@ impl Outgoing {
         while let Some((mut sender, mut pulses)) = self.dial().await {
             let mut was_heard = false;
             let outcome = tokio::select! {
-                outcome = self.write(&mut sender) => outcome,
+                outcome = self.write(&mut sender, Vec::new(), None) => outcome,
                 Err(error) = hear_pulses(&mut pulses, &mut was_heard) => Err(error),
             };
             let Err(error) = outcome else { return };
             self.last_failure.take_if(|_| was_heard);
             self.report(&error);
             sleep(REDIAL_DELAY).await;
+        }
+    }
+
+    /// Dials when there is something to send. If that fails, the peer asks again.
+    async fn run_on_demand(mut self) {
+        while let Some(first) = self.channel.recv().await {
+            let outcome = match self.dialer.connect(self.peer, &self.address).await {
+                Ok((mut sender, mut pulses)) => {
+                    let mut was_heard = false;
+                    tokio::select! {
+                        outcome = self.write(&mut sender, first, Some(BULK_IDLE_MAX)) => outcome,
+                        Err(error) = hear_pulses(&mut pulses, &mut was_heard) => Err(error),
+                    }
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = outcome {
+                tracing::debug!(peer = %self.peer, %error, "a link for bulk ended");
+                while self.channel.try_recv().is_ok() {}
+            }
         }
     }
 
@@ -158,15 +197,27 @@ impl Outgoing {
         }
     }
 
-    async fn write(&mut self, sender: &mut Sender<Bytes>) -> Result<(), LinkError> {
+    /// Sends `first`, and then whatever comes, until the channel is closed or has been idle for too long.
+    async fn write(
+        &mut self,
+        sender: &mut Sender<Bytes>,
+        first: Vec<PeerMessage>,
+        idle_max: Option<Duration>,
+    ) -> Result<(), LinkError> {
         let mut encoder = PeerEncoder::default();
-        while let Some(messages) = outlet::next_messages(&mut self.channel, sender).await? {
+        let mut next = Some(vec![first]);
+        while let Some(messages) = next {
             for message in messages.into_iter().flatten() {
                 if sender.queued_bytes() <= QUEUED_BYTES_MAX {
                     sender.queue(&encoder.encode(&message).into());
                 }
             }
             *self.traffic.lock() += encoder.take_traffic();
+            let waiting = outlet::next_messages(&mut self.channel, sender);
+            next = match idle_max {
+                Some(idle_max) => timeout(idle_max, waiting).await??,
+                None => waiting.await?,
+            };
         }
         Ok(())
     }

@@ -18,14 +18,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("waits-for-lost-batches", disks::a_starting_server_does_not_wait_for_batches_that_a_peer_has_lost, &[Progress]),
     // A running server pulls what gossip shows it to lack. (A starting one still does.)
     Guard::scene("no-pull-after-gossip", catching_up::a_server_that_missed_the_last_batches_gets_them, &[Progress]),
-    // Replies to a pull grow while there is more.
-    Guard::scene("pulls-never-grow", catching_up::a_far_server_with_small_pages_catches_up_under_load, &[Progress]),
+    // After the first, replies to a pull are large.
+    Guard::scene("sequels-are-single-pages", catching_up::a_far_server_with_small_pages_catches_up_under_load, &[Progress]),
     // A server seals a batch when something waits for a position that it holds.
     Guard::seeds("no-seal-for-a-waiter", General, &[Progress]),
     // An empty batch of another lane is no reason to seal.
     Guard::seeds("seal-for-empty-batches", General, &[Quiet]),
-    // Nor does it count against what a batch may name.
-    Guard::scene("empty-batches-weigh", catching_up::servers_that_start_together_do_not_keep_each_other_behind, &[Progress]),
+    // Batches that come live are named without credit.
+    Guard::scene("live-batches-need-credit", catching_up::servers_that_start_together_do_not_keep_each_other_behind, &[Progress]),
     // A lane's id is drawn at random at every start. A counter on the disk goes back with the disk, and the
     // server then meets its own earlier batches. Its log's assertion stops it before any device can see the harm.
     Guard::seeds("lane-id-from-disk", General, &[Soundness]),
