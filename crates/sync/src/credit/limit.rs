@@ -4,6 +4,9 @@
 //! turn will be, since that depends on the machine, on the neighbours' bulk and on how many gates watch. So the server
 //! times its turns. Each time that credit comes back, the limit moves towards what would have made them just long enough.
 //!
+//! A gate shows cuts in order, so bulk that comes faster than gates store it would only queue up again in front of them.
+//! The limit therefore also falls while a site's gates are behind.
+//!
 //! Waiting for a disk or an acknowledgement is not part of a turn. So slow ones raise the limit until it covers them.
 
 use std::time::Duration;
@@ -51,6 +54,9 @@ impl Limit {
         if self.is_step_due {
             self.step();
         }
+        if turn.are_gates_behind && !fail_point!("credit-ignores-gates") {
+            self.longest_turn = Duration::MAX;
+        }
         self.began_at = turn.is_timed.then_some(now);
         self.is_step_due = turn.has_repaid;
         self.has_held_back |= turn.has_held_back;
@@ -73,4 +79,6 @@ pub(super) struct Turn {
     /// Whether any bulk was finished, and whether any had to wait for that.
     pub has_repaid: bool,
     pub has_held_back: bool,
+    /// If so, it counts as far too long.
+    pub are_gates_behind: bool,
 }

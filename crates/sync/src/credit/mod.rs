@@ -174,8 +174,9 @@ impl Credit {
         self.turn.has_repaid |= work.is_bulk();
     }
 
-    /// Notes that this turn has merged something, which may be a neighbour's bulk.
-    pub fn note_merge(&mut self) {
+    /// Notes that this turn has merged something, which may be a neighbour's bulk, and whether gates are behind.
+    pub fn note_merge(&mut self, are_gates_behind: bool) {
+        self.turn.are_gates_behind |= are_gates_behind && self.under_way.is_bulk();
         self.turn.is_timed |= self.under_way.is_bulk();
     }
 

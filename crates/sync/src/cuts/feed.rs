@@ -37,6 +37,8 @@ pub(super) struct Feed {
     /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
     pub due_at: Option<Moment>,
     pub is_scanning: bool,
+    /// Whether it is in the queue for a further piece.
+    pub is_behind: bool,
     /// How many rows its shapes have taken from the wake.
     pub reached_back_rows: usize,
 }
@@ -72,6 +74,7 @@ impl Feed {
             news_at: None,
             due_at: None,
             is_scanning: false,
+            is_behind: false,
             reached_back_rows: 0,
         }
     }

@@ -44,6 +44,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 /// How many pages' worth of scanning is done in one poll. Live traffic goes in between.
 const SCAN_PAGES_PER_POLL: usize = 2;
+/// How many feeds that are behind get a further piece from memory in one poll.
+const PIECES_PER_POLL: usize = 16;
 /// However little a scan finds, it counts as this fraction of a page.
 const SHORT_SCANS_PER_PAGE: usize = 16;
 /// Once a greeting has taken this many rows from the wake, its other shapes are scanned, a page at a time.
@@ -57,6 +59,10 @@ pub(crate) struct Cuts {
     listeners: HashMap<WriterId, Vec<SessionId>>,
     schedule: BTreeSet<(Moment, SessionId)>,
     scans: VecDeque<SessionId>,
+    /// The feeds that wait their turn for a further piece.
+    behind: VecDeque<SessionId>,
+    /// For each home, how many more of its prompt watchers have lately been sent a piece than a whole cut.
+    lag: BTreeMap<Scope, i64>,
     /// What scans have cost beyond their pages, in bytes read, until their devices are charged.
     pub skipping: Vec<(SessionId, usize)>,
     /// The latest cut as devices of each home know it, made once.
@@ -73,6 +79,8 @@ impl Cuts {
             listeners: HashMap::default(),
             schedule: BTreeSet::new(),
             scans: VecDeque::new(),
+            behind: VecDeque::new(),
+            lag: BTreeMap::new(),
             skipping: Vec::new(),
             latest: BTreeMap::new(),
             tuning,
@@ -249,6 +257,12 @@ impl Cuts {
     pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
         let (now, page_bytes) = (context.now, self.tuning.page_bytes);
         self.scan(context)?;
+        for session in self.behind.drain(..self.behind.len().min(PIECES_PER_POLL)) {
+            if let Some(feed) = self.feeds.get_mut(&session) {
+                feed.is_behind = false;
+                reschedule(&mut self.schedule, session, feed, now);
+            }
+        }
         while let Some(&(at, session)) = self.schedule.first()
             && at <= now
         {
@@ -264,16 +278,30 @@ impl Cuts {
             if feed.has_room() {
                 let latest = latest(&mut self.latest, feed.home, context);
                 let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
+                let is_prompt = feed.news_at.is_some();
                 let served = feed.serve(&self.watches, latest, share_bytes, context);
-                if served.has_more {
-                    reschedule(&mut self.schedule, session, feed, now);
+                if is_prompt {
+                    let has_cut = feed.news_at.is_none();
+                    *self.lag.entry(feed.home).or_default() +=
+                        if has_cut { -1 } else { served.has_more.into() };
+                }
+                if served.has_more && !std::mem::replace(&mut feed.is_behind, true) {
+                    self.behind.push_back(session);
                 }
                 if served.needs_scan && !std::mem::replace(&mut feed.is_scanning, true) {
                     self.scans.push_back(session);
                 }
             }
         }
-        Ok(if self.scans.is_empty() { self.schedule.first().map(|&(at, _)| at) } else { Some(now) })
+        let has_more = !self.scans.is_empty() || !self.behind.is_empty();
+        Ok(if has_more { Some(now) } else { self.schedule.first().map(|&(at, _)| at) })
+    }
+
+    /// Whether, since the last call, some site's gates have mostly been too far behind for a cut.
+    ///
+    /// It counts only what was sent, so a gate that is absent has no say, and a slow one has less than a quick one.
+    pub fn take_lagging(&mut self) -> bool {
+        std::mem::take(&mut self.lag).into_values().any(|lag| lag > 0)
     }
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.

@@ -347,6 +347,7 @@ impl Sessions {
         merged: ParcelNumber,
         context: &mut Context,
     ) -> disk::Result<()> {
+        self.credit.note_merge(self.cuts.take_lagging());
         self.uploads.on_cut(merged, &mut self.credit, context);
         self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);

@@ -206,7 +206,6 @@ impl Uploads {
 
     /// Gives receipts for the parcels up to `merged`, which are on two disks, and repays their credit.
     pub fn on_cut(&mut self, merged: ParcelNumber, credit: &mut Credit, context: &mut Context) {
-        credit.note_merge();
         let mut receipts = BTreeMap::new();
         while self.handed.front().is_some_and(|(parcel, _)| *parcel <= merged) {
             for owed in self.handed.pop_front().into_iter().flat_map(|(_, owed)| owed) {

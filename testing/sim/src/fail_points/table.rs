@@ -96,6 +96,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("bulk-without-credit", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
     // The credit is what keeps turns short on this machine.
     Guard::scene("credit-ignores-turns", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
+    // And what a site's gates can store.
+    Guard::scene("credit-ignores-gates", bulk::a_backlog_goes_no_faster_than_its_gates, &[LiveFirst]),
     // Live work past its bound queues like bulk.
     Guard::scene("live-without-bound", bulk::an_overloaded_region_keeps_its_devices_and_recovers, &[LiveFirst]),
 

@@ -37,7 +37,7 @@ pub(crate) struct Machine {
     /// Added to each sync of a server's seam log, so that a scene can lose that log's last writes alone.
     pub seam_sync_delay: Duration,
     pub starvation: Option<Starvation>,
-    /// How many times as long as a fast machine it takes over a server's work.
+    /// How many times as long as a fast machine it takes over its work.
     pub slowness: u32,
     slice_ends_at: Duration,
     /// The process's next turn.
@@ -84,6 +84,11 @@ impl Machine {
             self.slice_ends_at = self.paused_until + SLICE_MAX / 2 + dice.up_to(SLICE_MAX / 2);
         }
         now < self.paused_until
+    }
+
+    /// Keeps the process busy, so that whatever comes meanwhile waits for its next turn.
+    pub fn work(&mut self, now: Duration, time: Duration) {
+        self.paused_until = self.paused_until.max(now + time * self.slowness);
     }
 
     pub fn sync_time(&self, now: Duration, usual: Duration, dice: &mut Dice) -> Duration {

@@ -15,6 +15,8 @@ use crate::workload::{Action, App, Memory, Run};
 
 /// A device that asks for this many turns in a row, with nothing coming in, is spinning.
 const IDLE_TURNS_MAX: u32 = 1000;
+/// What a fast device takes to store a row.
+const ROW_TIME: Duration = Duration::from_micros(10);
 
 /// A device's machine, whether or not its app is running.
 pub(crate) struct Handheld {
@@ -43,6 +45,17 @@ pub(super) enum Input {
     Disconnected(ConnectionId),
     Synced(Result<(), SyncFailure>),
     Action(Action),
+}
+
+impl Input {
+    /// How many rows it brings for the device to store.
+    fn rows(&self) -> usize {
+        match self {
+            Self::Message(_, ToDevice::Stage(stage)) => stage.rows.len(),
+            Self::Message(_, ToDevice::Cut(cut)) => cut.shapes.iter().map(|(_, rows)| rows.len()).sum(),
+            _ => 0,
+        }
+    }
 }
 
 impl Handheld {
@@ -169,7 +182,10 @@ impl World {
 
     pub(super) fn run_device(&mut self, device: usize) -> Verdict {
         let _span = tracing::info_span!("device", id = device).entered();
-        let inputs = std::mem::take(&mut self.handhelds[device].inbox);
+        let handheld = &mut self.handhelds[device];
+        let inputs = std::mem::take(&mut handheld.inbox);
+        let rows: usize = inputs.iter().map(Input::rows).sum();
+        handheld.machine.work(self.now, ROW_TIME * rows as u32);
         let Some(mut app) = self.app(device) else { return Ok(()) };
         inputs.into_iter().try_for_each(|input| take_input(&mut app, input))?;
         if app.run.replica.check_running().is_err() {
