@@ -174,10 +174,14 @@ impl Credit {
         self.turn.has_repaid |= work.is_bulk();
     }
 
-    /// Notes that this turn has merged something, which may be a neighbour's bulk, and whether gates are behind.
+    pub fn has_bulk_under_way(&self) -> bool {
+        self.under_way.is_bulk()
+    }
+
+    /// Notes that this turn has merged something while bulk was under way, and whether gates are behind.
     pub fn note_merge(&mut self, are_gates_behind: bool) {
-        self.turn.are_gates_behind |= are_gates_behind && self.under_way.is_bulk();
-        self.turn.is_timed |= self.under_way.is_bulk();
+        self.turn.is_timed = true;
+        self.turn.are_gates_behind |= are_gates_behind;
     }
 
     /// Repays the work that needed no batch. Returns when the next turn must be, short of a merge.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use seamline_cluster::{SessionId, Wait};
-use seamline_core::limits::CUT_WINDOW;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
@@ -11,6 +10,7 @@ use seamline_store::disk::Result;
 use super::follower::{Age, Follower, Next};
 use super::late::LateGroups;
 use super::watches::Watches;
+use super::window::Window;
 use crate::cuts::Context;
 
 /// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,
@@ -29,8 +29,7 @@ pub(super) struct Feed {
     pub after_cut: Vec<ToDevice>,
     /// Whether a cut is owed even if it is empty.
     pub is_owed: bool,
-    sent: u64,
-    applied: u64,
+    pub window: Window,
     pub cut_at: Moment,
     /// When the oldest unsent row that the device wants at once was merged.
     pub news_at: Option<Moment>,
@@ -68,8 +67,7 @@ impl Feed {
             late,
             after_cut: Vec::new(),
             is_owed: true,
-            sent: 0,
-            applied: 0,
+            window: Window::default(),
             cut_at: now,
             news_at: None,
             due_at: None,
@@ -80,14 +78,7 @@ impl Feed {
     }
 
     pub fn has_room(&self) -> bool {
-        self.sent < self.applied + CUT_WINDOW
-    }
-
-    /// Returns whether that made room where there was none.
-    pub fn on_applied(&mut self, count: u64) -> bool {
-        let had_room = self.has_room();
-        self.applied = count.clamp(self.applied, self.sent);
-        !had_room && self.has_room()
+        self.window.has_room()
     }
 
     /// Sends a cut if every held shape can be brought to it. A new shape that cannot joins a later one.
@@ -151,7 +142,7 @@ impl Feed {
     }
 
     fn send_stage(&mut self, stage: Stage, context: &mut Context) {
-        self.sent += 1;
+        self.window.on_sent(context.now);
         context.output.counters.rows_sent += stage.rows.len() as u64;
         context.tell_device(self.session, ToDevice::Stage(stage));
     }
@@ -184,7 +175,9 @@ impl Feed {
         counters.cuts_sent += 1;
         counters.cut_metadata_bytes += codec::encoded_len(&(&cut.bookmark, &cut.marks)) as u64;
         counters.rows_sent += cut.shapes.iter().map(|(_, rows)| rows.len() as u64).sum::<u64>();
-        (self.sent, self.cut_at, self.is_owed) = (self.sent + 1, context.now, false);
+        self.window.on_sent(context.now);
+        self.cut_at = context.now;
+        self.is_owed = false;
         context.tell_device(self.session, ToDevice::Cut(cut));
         self.after_cut.drain(..).for_each(|answer| context.tell_device(self.session, answer));
     }

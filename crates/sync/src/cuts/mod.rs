@@ -13,6 +13,7 @@ mod page;
 mod reads;
 mod wake;
 mod watches;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -35,6 +36,7 @@ use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
 use self::late::LateGroups;
 use self::wake::Wake;
 use self::watches::Watches;
+use self::window::Pace;
 
 pub(crate) type Context<'a> = seamline_cluster::Context<'a, ReadMessage>;
 
@@ -61,8 +63,6 @@ pub(crate) struct Cuts {
     scans: VecDeque<SessionId>,
     /// The feeds that wait their turn for a further piece.
     behind: VecDeque<SessionId>,
-    /// For each home, how many more of its prompt watchers have lately been sent a piece than a whole cut.
-    lag: BTreeMap<Scope, i64>,
     /// What scans have cost beyond their pages, in bytes read, until their devices are charged.
     pub skipping: Vec<(SessionId, usize)>,
     /// The latest cut as devices of each home know it, made once.
@@ -80,7 +80,6 @@ impl Cuts {
             schedule: BTreeSet::new(),
             scans: VecDeque::new(),
             behind: VecDeque::new(),
-            lag: BTreeMap::new(),
             skipping: Vec::new(),
             latest: BTreeMap::new(),
             tuning,
@@ -183,7 +182,7 @@ impl Cuts {
     }
 
     pub fn on_applied_by_device(&mut self, session: SessionId, count: u64, now: Moment) {
-        if self.feeds.get_mut(&session).is_some_and(|feed| feed.on_applied(count)) {
+        if self.feeds.get_mut(&session).is_some_and(|feed| feed.window.on_applied(count, now)) {
             self.serve_by(session, now);
         }
     }
@@ -278,13 +277,7 @@ impl Cuts {
             if feed.has_room() {
                 let latest = latest(&mut self.latest, feed.home, context);
                 let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
-                let is_prompt = feed.news_at.is_some();
                 let served = feed.serve(&self.watches, latest, share_bytes, context);
-                if is_prompt {
-                    let has_cut = feed.news_at.is_none();
-                    *self.lag.entry(feed.home).or_default() +=
-                        if has_cut { -1 } else { served.has_more.into() };
-                }
                 if served.has_more && !std::mem::replace(&mut feed.is_behind, true) {
                     self.behind.push_back(session);
                 }
@@ -297,11 +290,17 @@ impl Cuts {
         Ok(if has_more { Some(now) } else { self.schedule.first().map(|&(at, _)| at) })
     }
 
-    /// Whether, since the last call, some site's gates have mostly been too far behind for a cut.
-    ///
-    /// It counts only what was sent, so a gate that is absent has no say, and a slow one has less than a quick one.
-    pub fn take_lagging(&mut self) -> bool {
-        std::mem::take(&mut self.lag).into_values().any(|lag| lag > 0)
+    /// Whether, at some site, most of the devices that are owed rows at once are behind with those that they were sent.
+    pub fn are_gates_behind(&self, now: Moment) -> bool {
+        let mut votes = BTreeMap::<Scope, i64>::new();
+        for feed in self.feeds.values().filter(|feed| feed.news_at.is_some()) {
+            *votes.entry(feed.home).or_default() += match feed.window.pace(now) {
+                Pace::Behind => 1,
+                Pace::Absent => 0,
+                Pace::KeepingUp => -1,
+            };
+        }
+        votes.into_values().any(|majority| majority > 0)
     }
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.

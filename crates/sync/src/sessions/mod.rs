@@ -347,12 +347,15 @@ impl Sessions {
         merged: ParcelNumber,
         context: &mut Context,
     ) -> disk::Result<()> {
-        self.credit.note_merge(self.cuts.take_lagging());
+        let has_bulk = self.credit.has_bulk_under_way();
         self.uploads.on_cut(merged, &mut self.credit, context);
         self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);
         self.credit.budgets.surcharge(&applied.surcharges, context.now);
         self.cuts.on_cut(applied, context);
+        if has_bulk {
+            self.credit.note_merge(self.cuts.are_gates_behind(context.now));
+        }
         self.open_waiting(context)
     }
 

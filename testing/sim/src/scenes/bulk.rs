@@ -97,7 +97,7 @@ impl Site {
 
     /// Trades until the whole crowd is served and has its receipts, which must take no longer than `limit`.
     fn drain_within(&mut self, limit: Duration) -> Verdict {
-        let (began, deadline) = (self.world.now, self.world.now + limit);
+        let deadline = self.world.now + limit;
         for device in self.crowd.clone() {
             let is_done = |world: &World| {
                 let status = world.handhelds[device].status(world.now);
@@ -109,12 +109,6 @@ impl Site {
                 self.step()?;
             }
         }
-        eprintln!(
-            "XX {} {limit:?} drained {:?} wait {:?}",
-            self.crowd.len(),
-            self.world.now - began,
-            self.longest_wait
-        );
         Ok(())
     }
 
@@ -149,8 +143,7 @@ pub(crate) fn a_backlog_goes_no_faster_than_its_gates() -> Verdict {
     site.make_backlog(300, "gate")?;
     site.drain_within(ms(15_000))?;
     (0..1000).try_for_each(|_| site.step())?;
-    eprintln!("XX gates {:?}", site.longest_wait);
-    site.require_waits_within(ms(20000))
+    site.require_waits_within(ms(3500))
 }
 
 /// Nobody has a backlog at first. For three seconds the crowd just sells twice as fast as the servers can merge.
@@ -166,7 +159,7 @@ pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
         }
     }
     site.drain_within(ms(5000))?;
-    site.require_waits_within(ms(2000))?;
+    site.require_waits_within(ms(500))?;
     Rule::LiveFirst
         .require(servers(&site) == servers_before, || "devices left a server for being busy".into())
 }
