@@ -62,6 +62,8 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Shelves, and figures that refusing cannot improve](shelves-and-due-customers.md)
 - [Changes that made a check easier to pass](changes-taken-back.md)
 - [An hour of random faults](random-faults.md)
+- [One audit, and few ways to start a cluster](one-audit.md)
+- [The audit's runs](audit-runs.md)
 - [Faults in pairs: three planted bugs that the lab missed](double-faults.md)
 - [A verdict at full size](verdict-at-full-size.md)
 

@@ -2,7 +2,7 @@
 
 It was built at `39df752`, and it worked: a soak of 200 restarts ended with 6 lanes in a cut. But it could lose edits that had receipts, so **dead lanes stay**.
 
-**The problem.** Every start of a server opens a lane, and its last position stays for ever: 65 bytes in a `$floor/` row, and 12 in every frontier. The [soak](../docs/reliability.md#the-soak) showed the rows.
+**The problem.** Every start of a server opens a lane, and its last position stays for ever: 65 bytes in a `$floor/` row, and 12 in every frontier. The [soak](audit-runs.md#the-soak) showed the rows.
 We had [argued](retiring-rights.md#dead-lanes) that this was cheap. It was less cheap than we thought, since one frontier is written with every cut.
 
 To forget a lane, a server must tell it from one that it has not heard of *yet*. And two servers that come back with old disks while cut off cannot tell that from a plain restart. So something has to give.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [soak](../docs/reliability.md#the-soak) edits a fixed set of keys, and its live rows grew from 166 to 1,220 KiB in 30 minutes. Nearly all of that was a `$right/` row for
+The [soak](audit-runs.md#the-soak) edits a fixed set of keys, and its live rows grew from 166 to 1,220 KiB in 30 minutes. Nearly all of that was a `$right/` row for
 every grant, which stayed after all its units had come back. The rest was a `$floor/` row for every start of a server.
 
 ## Rights
