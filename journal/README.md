@@ -97,3 +97,4 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Signed tickets, places and takings](signed-tickets.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [What one device could still do](second-attack.md)
+- [An audit of the tickets against the rights](ticket-audit.md)

@@ -40,4 +40,4 @@ The gateway's role was first written for its own site alone. Running the gateway
 ## A ticket with no spend
 It was asked whether a role could create some keys only in a group that spends. That would cost nothing, and was not built, because it would prove nothing. The store cannot read a ticket, so a till would
 spend one sticker and write a ticket for a hundred seats. Tying the two needs the gate's row compared with the spends in the order, and those with the right's usage, which may be in three scopes. That is the ticket
-layer's audit to make, over the books of a day, and it does not exist yet.
+layer's audit to make, and [it came later](ticket-audit.md).

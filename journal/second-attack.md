@@ -26,6 +26,6 @@ One device with many lives was expected to fill a desk and have every claim refu
 
 ## Left open
 - **A copied order.** A tampered till copied another's order under a name of its own. An honest supervisor refunded the copy, the seat was sold again, and the gate admitted both tickets, with no alarm.
-  Checking that a spend's holder is the order's author would not close it, since the till can copy its own orders. It is [a ticket with no spend](create-only-roles.md#a-ticket-with-no-spend) by another way, and needs the same audit.
+  Checking that a spend's holder is the order's author would not close it, since the till can copy its own orders. It is [a ticket with no spend](create-only-roles.md#a-ticket-with-no-spend) by another way, and needs the same audit, which [came later](ticket-audit.md).
 - **Scattered slices.** By reading, what a site gives back to the root is remembered as one set, which only grows. A `member` that has a plentiful item gathered again and again can scatter that without limit.
   Postponing returns would not help, since no grant shrinks that set.

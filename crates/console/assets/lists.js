@@ -8,6 +8,7 @@ const ALARMS = {
   forged_group: ["bad", "Forged group"],
   overruled_decision: ["bad", "Overruled decision"],
   double_spend: ["bad", "Double spend"],
+  ticket_without_stock: ["bad", "Ticket without stock"],
   quarantined_upload: ["warn", "Quarantined upload"],
   ended_twice: ["warn", "Ended twice"],
   ticket_without_sale: ["warn", "Ticket without sale"],

@@ -12,6 +12,7 @@ use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
 use seamline_tickets::{Account, Payment, SaleName, Scan, Verdict};
 use serde::Serialize;
 
+use crate::audit::Flaw;
 use crate::cluster::RollCall;
 use crate::devices::Fleet;
 use crate::survey::{DoubleSpend, Examples, OutTwice, PendingSale};
@@ -33,7 +34,7 @@ pub struct Attention {
     pub pending_count: usize,
     /// In order of name.
     pub pending: Vec<PendingSale>,
-    /// What has been searched for second scans, lines ended twice, double spends and pending sales.
+    /// What has been searched for second scans, lines ended twice, double spends, tickets without stock and pending sales.
     pub coverage: Coverage,
 }
 
@@ -61,6 +62,8 @@ pub enum AlarmKind {
     OverruledDecision,
     /// A device used a unit of a right twice, or a unit is out on two rights.
     DoubleSpend,
+    /// A ticket has no unit of its own behind it: its till never spent one, or the unit has been freed.
+    TicketWithoutStock,
     /// A device wrote a second value under a key that its role may only create.
     SecondCreation,
     /// A revoked device's uploads wait for an operator.
@@ -78,11 +81,15 @@ impl Console {
     pub async fn attention(self: &Arc<Self>) -> Result<Attention, Error> {
         let (roll_call, fleet) = (self.roll_call().await?, self.fleet().await?);
         let scopes: Vec<_> = roll_call.scopes().collect();
-        let (found, coverage) = self.survey(&scopes);
+        let (found, mut coverage) = self.survey(&scopes);
+        let audit = self.last_audit(&scopes, &mut coverage);
         let mut alarms: Vec<_> = roll_call.statuses().flat_map(counted_alarms).collect();
         let forgers = roll_call.statuses().flat_map(|status| &status.forgers);
         let forgers: BTreeMap<_, _> = forgers.map(|identity| (identity.device, identity)).collect();
         alarms.extend(forgers.into_values().map(forged_group));
+        alarms.extend(
+            audit.charges.iter().map(|((tag, flaw), sales)| without_stock(tag, *flaw, sales, &fleet)),
+        );
         alarms.extend_from_slice(
             &self
                 .quarantines
@@ -227,6 +234,38 @@ fn without_sale(till: DeviceId, sales: &Examples<SaleName>, fleet: &Fleet) -> Al
         detail: format!(
             "It signed tickets for {} that no server has, such as {}, and they were admitted. Get it to sync. If it \
              has, or is lost: `seamline cluster revoke {till}`.",
+            counted(sales.count as u64, "sale"),
+            named.join(", ")
+        ),
+    }
+}
+
+fn without_stock(tag: &str, flaw: Flaw, sales: &Examples<SaleName>, fleet: &Fleet) -> Alarm {
+    const TAMPERED: &str = "It has been tampered with: revoke it.";
+    const COPIED: &str = "Revoke it. Do not refund the copy, which would free the units of the real sale.";
+    let (fault, advice) = match flaw {
+        Flaw::NotOrdered => ("it left a gate list admitting someone whom the order does not", TAMPERED),
+        Flaw::OthersRight => ("it wrote an order for another device's units", COPIED),
+        Flaw::Repeated => ("it wrote an order for units that are in another of its orders", COPIED),
+        Flaw::NotSpent => ("it wrote an order for units or seats that it never spent", TAMPERED),
+        Flaw::NotOut => (
+            "its ticket is valid, but the stock does not count the units as sold",
+            "It made the sale up, or another device freed them, as by refunding a copy of the order.",
+        ),
+        Flaw::Limited => ("it sold an item of the catalog as if that had no stock limit", "Correct its app."),
+    };
+    let devices = fleet.with_tag(tag).iter().filter_map(|&device| fleet.get(device));
+    let names: Vec<_> = devices.map(|device| device.name.as_str()).collect();
+    let named: Vec<_> = sales.first.iter().take(SALES_LISTED_MAX).map(ToString::to_string).collect();
+    Alarm {
+        kind: AlarmKind::TicketWithoutStock,
+        subject: if names.is_empty() {
+            format!("an unknown device, tagged {tag:?}")
+        } else {
+            names.join(" or ")
+        },
+        detail: format!(
+            "In {}, such as {}, {fault}. {advice}",
             counted(sales.count as u64, "sale"),
             named.join(", ")
         ),

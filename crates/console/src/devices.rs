@@ -79,6 +79,8 @@ pub struct DeviceRow {
 pub(crate) struct Fleet {
     devices: Vec<DeviceRow>,
     places: BTreeMap<DeviceId, usize>,
+    /// By tag, which two may share.
+    tagged: BTreeMap<String, Vec<DeviceId>>,
     /// The holders that a recall would reach.
     reachable: BTreeSet<HolderId>,
     unserved: Vec<Scope>,
@@ -126,9 +128,11 @@ impl Console {
         let mut identities: Vec<_> = rosters.into_iter().flatten().flatten().collect();
         identities.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
         let places = identities.iter().map(|identity| identity.device).zip(0..).collect();
+        let mut tagged = BTreeMap::<_, Vec<_>>::new();
+        identities.iter().for_each(|it| tagged.entry(it.device.tag()).or_default().push(it.device));
         let rulings = &roll_call.overview.placement.rulings;
         let row = |it: Identity| DeviceRow::new(rulings.on(it.device), contacts.get(&it.device).copied(), it);
-        Ok(Fleet { devices: identities.into_iter().map(row).collect(), places, reachable, unserved })
+        Ok(Fleet { devices: identities.into_iter().map(row).collect(), places, tagged, reachable, unserved })
     }
 
     async fn roster(&self, scope: Scope) -> Result<Vec<Identity>, Error> {
@@ -153,6 +157,10 @@ impl Console {
 impl Fleet {
     pub fn get(&self, device: DeviceId) -> Option<&DeviceRow> {
         self.places.get(&device).map(|&place| &self.devices[place])
+    }
+
+    pub fn with_tag(&self, tag: &str) -> &[DeviceId] {
+        self.tagged.get(tag).map_or(&[], Vec::as_slice)
     }
 
     /// The device whose right has this key. It takes a hash for each device.

@@ -8,12 +8,13 @@
 //! | `cluster` | servers, lag, scopes and seams | one call to each server |
 //! | `devices` | last contact, and what each waits for | each server's sessions, and each scope's enrolments |
 //! | `stock` | free, held, stranded and sold; seat maps | one page of items, with their loans and rights |
-//! | `alarms` | alarms and pending sales | the servers' counters, and the `survey` |
+//! | `alarms` | alarms and pending sales | the servers' counters, the `survey` and the `audit` |
 //!
-//! The `survey` is the one thing that must read many rows. It does so slowly, in the background.
+//! Only the `survey` and the `audit` must read many rows. They do so slowly, in the background.
 //! `web` serves all this as JSON, with the pages in `assets/` that draw it.
 
 mod alarms;
+mod audit;
 mod cluster;
 mod devices;
 mod lines;

@@ -20,6 +20,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use crate::audit::{self, Audit};
 use crate::lines::lock;
 use crate::{Console, Error};
 
@@ -37,7 +38,7 @@ const STEP_TICKETS: usize = 200;
 /// How much of the cluster has been searched.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Coverage {
-    /// The scopes whose first pass is still under way. Nothing of theirs is listed yet.
+    /// The scopes whose first pass or first audit is still under way, so that not all of theirs is listed yet.
     pub searching: Vec<Scope>,
     /// The scopes whose last pass failed, because no host served them.
     pub unserved: Vec<Scope>,
@@ -87,18 +88,37 @@ pub(crate) struct Examples<T> {
 
 #[derive(Default)]
 pub(crate) struct Surveys {
-    scopes: Mutex<BTreeMap<Scope, Survey>>,
+    scopes: Mutex<BTreeMap<Scope, Survey<Findings>>>,
+    audit: Mutex<Survey<Audit>>,
     looked_at: Mutex<Option<Instant>>,
     on_look: Notify,
 }
 
 #[derive(Default)]
-struct Survey {
+struct Survey<Found> {
     /// With when that pass began.
-    latest: Option<(Arc<Findings>, Instant)>,
+    latest: Option<(Arc<Found>, Instant)>,
     has_failed: bool,
     is_running: bool,
     due_at: Option<Instant>,
+}
+
+impl<Found> Survey<Found> {
+    /// Says whether the caller is to run a pass.
+    fn start_if_due(&mut self) -> bool {
+        let is_due = !self.is_running && self.due_at.is_none_or(|due_at| due_at <= Instant::now());
+        self.is_running |= is_due;
+        is_due
+    }
+
+    fn finish(&mut self, found: Option<Found>, began_at: Instant, pauses: Duration) {
+        self.is_running = false;
+        self.has_failed = found.is_none();
+        self.due_at = Some(Instant::now() + REST_MIN.max(pauses));
+        if let Some(found) = found {
+            self.latest = Some((found.into(), began_at));
+        }
+    }
 }
 
 impl Console {
@@ -110,8 +130,7 @@ impl Console {
         let mut surveys = lock(&self.surveys.scopes);
         for &scope in scopes {
             let survey = surveys.entry(scope).or_default();
-            if !survey.is_running && survey.due_at.is_none_or(|due_at| due_at <= Instant::now()) {
-                survey.is_running = true;
+            if survey.start_if_due() {
                 tokio::spawn(self.clone().run_pass(scope));
             }
             if let Some((findings, began_at)) = &survey.latest {
@@ -132,12 +151,30 @@ impl Console {
         let mut surveyor = Surveyor { console: &self, scope, steps: 0 };
         let findings = surveyor.run().await;
         let mut surveys = lock(&self.surveys.scopes);
-        let survey = surveys.entry(scope).or_default();
-        (survey.is_running, survey.has_failed) = (false, findings.is_err());
-        survey.due_at = Some(Instant::now() + REST_MIN.max(STEP_PAUSE * surveyor.steps));
-        if let Ok(findings) = findings {
-            survey.latest = Some((findings.into(), began_at));
+        surveys.entry(scope).or_default().finish(findings.ok(), began_at, STEP_PAUSE * surveyor.steps);
+    }
+
+    /// What the last audit found, and what that takes from the coverage. Starts the next if it is due.
+    pub(crate) fn last_audit(self: &Arc<Self>, scopes: &[Scope], coverage: &mut Coverage) -> Arc<Audit> {
+        let mut survey = lock(&self.surveys.audit);
+        if survey.start_if_due() {
+            tokio::spawn(self.clone().run_audit());
         }
+        let Some((audit, began_at)) = &survey.latest else {
+            coverage.searching =
+                scopes.iter().copied().filter(|it| !coverage.unserved.contains(it)).collect();
+            return Arc::default();
+        };
+        coverage.age_ms = coverage.age_ms.max(began_at.elapsed().as_millis() as u64);
+        coverage.unserved = Vec::from_iter(&audit.unserved | &coverage.unserved.iter().copied().collect());
+        audit.clone()
+    }
+
+    async fn run_audit(self: Arc<Self>) {
+        let began_at = Instant::now();
+        let audit = self.audit().await;
+        let pauses = audit::STEP_PAUSE * audit.steps;
+        lock(&self.surveys.audit).finish(Some(audit), began_at, pauses);
     }
 }
 
@@ -320,7 +357,7 @@ impl Surveyor<'_> {
 }
 
 impl Surveys {
-    async fn until_looked_at(&self) {
+    pub async fn until_looked_at(&self) {
         let next_look = self.on_look.notified();
         if lock(&self.looked_at).is_none_or(|looked_at| looked_at.elapsed() > ATTENTION_SPAN) {
             next_look.await;
@@ -329,7 +366,7 @@ impl Surveys {
 }
 
 impl<T> Examples<T> {
-    fn add(&mut self, example: T) {
+    pub fn add(&mut self, example: T) {
         self.count += 1;
         if self.first.len() < EXAMPLES_MAX {
             self.first.push(example);

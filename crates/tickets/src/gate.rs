@@ -141,15 +141,15 @@ impl Gate {
     fn holder(&self, Verified { pass, signer, trust }: &Verified, ticket: &Ticket) -> Result<Party, BadCode> {
         let place = Units::from(pass.place..pass.place + 1);
         let (valid, trust) = match ticket.lines.iter().find(|line| line.id == pass.line) {
-            Some(line) if line.backs(&pass.item, &place) => (&place - &line.ended_places, None),
+            Some(line) if line.backs(&pass.item, pass.seat.as_ref(), &place) => {
+                (&place - &line.ended_places, None)
+            }
             Some(_) => return Err(BadCode::NotSold),
             None if ticket.listed && pass.line.is_of_basket() => return Err(BadCode::NotSold),
             None => {
                 (*trust)?;
-                (
-                    place.clone(),
-                    Some(Trust { signer: signer.device, line: pass.line.clone(), item: pass.item.clone() }),
-                )
+                let Pass { line, item, seat, .. } = pass.clone();
+                (place.clone(), Some(Trust { signer: signer.device, line, item, seat }))
             }
         };
         let welcome = if self.admits_to(&pass.item) { valid.clone() } else { Units::default() };

@@ -17,6 +17,7 @@ const NAME_BYTES_MAX: usize = 64;
 /// Seventy bits, so that devices can name things without asking each other.
 const RANDOM_NAME_BYTES: usize = 12;
 pub(crate) const STAMP_SIGN: char = '~';
+pub(crate) const TAG_BYTES: usize = 6;
 /// Two tags, around a count in hexadecimal.
 const STAMP_BYTES: RangeInclusive<usize> = 13..=28;
 
@@ -88,6 +89,11 @@ impl Name {
 
     pub(crate) fn was_stamped_by(&self, run: WriterId) -> bool {
         self.0.split_once(STAMP_SIGN).is_some_and(|(_, stamp)| stamp.starts_with(&run.tag()))
+    }
+
+    /// The end of a stamp, which is the tag of the device that made it.
+    pub(crate) fn device_tag(&self) -> &str {
+        &self.0[self.0.len().saturating_sub(TAG_BYTES)..]
     }
 
     pub(crate) fn is_stamped(&self) -> bool {

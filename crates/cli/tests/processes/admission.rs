@@ -162,16 +162,27 @@ async fn a_dishonest_till_is_believed_only_for_what_it_may_sell_and_the_list_doe
     let sold = festival.office.sell("s", &[line("1A", 100)]).await["sale"].take();
     gate.until(ticket("s"), json!({})).await;
     let till = festival.cluster.device_as("crook", north(), "till").await;
-    let forge = |sale: &str, place: u64, scope: &str| {
-        let pass = (sale, "1", place, scope, "arena", None::<String>, "north", vec!["fri"]);
+    let forge_seat = |sale: &str, place: u64, scope: &str, seat: Option<&str>| {
+        let pass = (sale, "1", place, scope, "arena", seat, "north", vec!["fri"]);
         let signed = till.sign("ticket", &seamline_core::codec::encode(&pass));
         scan(&format!("SL1:{}", data_encoding::BASE32_NOPAD.encode(&signed)))
     };
+    let forge = |sale, place, scope| forge_seat(sale, place, scope, None);
+    assert_eq!(says(&mut gate, forge_seat(sold.as_str().unwrap(), 1, "north", Some("1B"))).await, "not_sold");
     let invented = format!("{}~0000001{}", sale("free"), till.identity().device.tag());
     assert_eq!(says(&mut gate, forge(sold.as_str().unwrap(), 2, "north")).await, "not_sold");
     assert_eq!(says(&mut gate, forge(&invented, 1, "south")).await, "forbidden");
     assert_eq!(says(&mut gate, forge(&invented, 1, "north")).await, "admitted");
     assert!(festival.alarms(1).await.contains("Ticket Without Sale: crook"));
+
+    // A gate that has not heard of a real sale believes any seat, until it does.
+    gate.go_offline(&festival.cluster).await;
+    let cheap = festival.office.sell("cheap", &[line("2A", 10)]).await["sale"].take();
+    let dear = forge_seat(cheap.as_str().unwrap(), 1, "north", Some("1A"));
+    assert_eq!(says(&mut gate, dear).await, "admitted");
+    gate.go_online(&festival.cluster, ALL).await;
+    let scans = json!({ "ticket": { "listed": true, "scans": [{ "unbacked": true }] } });
+    festival.office.until(ticket("cheap"), scans).await;
 }
 
 #[tokio::test]

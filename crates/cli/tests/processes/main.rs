@@ -10,6 +10,7 @@ mod dealing;
 mod disks;
 mod export;
 mod faults;
+mod forged_books;
 mod formats;
 mod gateway;
 mod gateway_changes;

@@ -37,6 +37,8 @@ async fn a_lost_devices_units_are_released_after_a_warning_and_a_sale_that_turns
     }
     assert_eq!(alarms().await, 1);
     lost.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
+    let listed = cluster.alarms().await;
+    assert!(listed.starts_with("Alarms: 1\n") && listed.contains("Double Spend: lost"), "{listed}");
 }
 
 #[tokio::test]

@@ -124,6 +124,8 @@ async fn nothing_that_was_sold_after_the_backup_is_sold_again_and_offline_sales_
         .await;
     away.sell("new", &[json!({ "scope": "tour", "item": "shirt", "price": 5 })]).await;
     office.until_stock("tour", "shirt", json!({ "stock": 11, "sold": 1, "frozen": 10 })).await;
+    let listed = cluster.alarms().await;
+    assert!(listed.starts_with("Alarms: 0\n"), "{listed}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -150,6 +152,7 @@ async fn a_resale_whose_refund_is_lost_raises_the_alarm_and_keeps_its_seat_off_s
     eventually("the alarm to be counted", is_counted).await;
     let listed = output_of(&mut cluster.command("status", "alarms --cluster .")).await;
     assert!(listed.contains("Double Spend: north:arena. 1 unit may have two buyers"), "{listed}");
+    assert!(!listed.contains("Ticket Without Stock"), "{listed}");
 
     // The operator makes the lost refund again. The seat is still the second customer's.
     office.ask(json!({ "op": "refund", "sale": sale("first") })).await;

@@ -69,6 +69,8 @@ pub struct Trust {
     pub line: Name,
     /// The item.
     pub item: String,
+    /// For a seat, its label.
+    pub seat: Option<String>,
 }
 
 /// What a gate says of a genuine ticket.
@@ -160,8 +162,12 @@ impl Verdict {
 
 impl Line<Admission> {
     /// Whether it was sold as a code says, whether or not it has ended since.
-    pub(crate) fn backs(&self, item: &str, places: &Units) -> bool {
-        self.detail.admits && self.detail.item == item && places.is_subset(&self.places)
+    pub(crate) fn backs(&self, item: &str, seat: Option<&String>, places: &Units) -> bool {
+        let mut seats = self.places.iter().zip(&self.detail.seats);
+        self.detail.admits
+            && self.detail.item == item
+            && places.is_subset(&self.places)
+            && seat.is_none_or(|seat| seats.any(|(place, label)| label == seat && places.contains(place)))
     }
 }
 
@@ -175,8 +181,8 @@ fn replay(page: &Page, lines: &[Line<Admission>]) -> Vec<Scan> {
     rows.sort_by_key(|(_, row)| row.clock_ms);
     let (valid, mut inside) = (valid(lines.iter()), Units::default());
     let scan = |(id, ScanRow { places, verdict, trust, .. }): (Name, ScanRow)| {
-        let unbacked = trust.as_ref().is_some_and(|Trust { line: id, item, .. }| {
-            !lines.iter().any(|line| line.id == *id && line.backs(item, &places))
+        let unbacked = trust.as_ref().is_some_and(|Trust { line: id, item, seat, .. }| {
+            !lines.iter().any(|line| line.id == *id && line.backs(item, seat.as_ref(), &places))
         });
         let (repeats, is_void) = match verdict {
             Verdict::Admitted => (!(&inside & &places).is_empty(), !unbacked && !places.is_subset(&valid)),

@@ -125,6 +125,11 @@ impl GateList {
         Self { site: sale.site, day: sale.day.clone() }
     }
 
+    /// The list that a row of the gate book is in.
+    pub(super) fn of_key(site: Scope, key: &str) -> Option<Self> {
+        Some(Self { site, day: key.split('/').nth(1)?.parse().ok()? })
+    }
+
     /// This list, and the site's lists for any other days on which these lines admit.
     pub(crate) fn and_days_of<'a>(&self, lines: impl IntoIterator<Item = &'a Purchase>) -> Vec<Self> {
         let days = lines.into_iter().flat_map(|line| &line.days).filter(|day| **day != self.day);

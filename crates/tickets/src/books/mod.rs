@@ -6,6 +6,7 @@
 //!
 //! A reader ignores keys that it doesn't know, so a later release can add kinds of rows. `row` says how it can add fields.
 
+mod audit;
 mod gate;
 mod key;
 mod ledger;
@@ -17,6 +18,7 @@ mod parts;
 pub(crate) mod row;
 pub(crate) mod write;
 
+pub use audit::{Listed, Sold, rows_around_line};
 pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
 pub(crate) use gate::{ScanRow, valid};
 pub(crate) use key::{Book, Slot, parse};

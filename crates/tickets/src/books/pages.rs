@@ -76,6 +76,17 @@ impl Page {
         self.slots.keys().any(|slot| slot.ended_line().is_some())
     }
 
+    /// By line, the stamps of the rows that end any of it.
+    pub fn ending_stamps(&self) -> BTreeMap<Name, BTreeSet<Name>> {
+        let mut stamps = BTreeMap::<_, BTreeSet<_>>::new();
+        for slot in self.slots.keys() {
+            if let Slot::Ended { line, stamp } = slot {
+                stamps.entry(line.clone()).or_default().insert(stamp.clone());
+            }
+        }
+        stamps
+    }
+
     pub fn get<T: DeserializeOwned>(&self, slot: &Slot) -> Result<Option<T>, Broken> {
         self.slots.get(slot).map(|version| self.decode(&version.value)).transpose()
     }

@@ -186,7 +186,7 @@ fn taken(purchase: &Purchase) -> Option<Taken> {
 }
 
 /// A line's entry in one of the lists of a sale whose own list is `gate`.
-fn admission(purchase: &Purchase, gate: &GateList, list: &GateList) -> Option<Admission> {
+pub(super) fn admission(purchase: &Purchase, gate: &GateList, list: &GateList) -> Option<Admission> {
     let admits = purchase.admits && purchase.days_at(gate).contains(&list.day);
     Some(Admission {
         item: purchase.item()?.1.to_owned(),

@@ -116,6 +116,11 @@ impl Cluster {
         command
     }
 
+    /// What `seamline status alarms` says.
+    pub async fn alarms(&self) -> String {
+        output_of(&mut self.command("status", "alarms --cluster .")).await
+    }
+
     pub fn server_command(&self, server: u16) -> Command {
         let (admin, proxy) = (self.addresses[&server][1], self.network.url_for(&server.to_string()));
         let files = format!("--config cluster.toml --identity server-{server}.pem --data data-{server}");

@@ -26,7 +26,7 @@ pub use self::tills::{Tills, hold_shirts, sell_held_shirt, sell_shirt, stock_up}
 pub const SEAMLINE: &str = env!("CARGO_BIN_EXE_seamline");
 pub const SHIPPED_ROLES: &str = include_str!("../../../../../docs/roles.toml");
 /// Long enough for a machine that is busy with much else. No test measures speed.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub fn tour() -> Scope {
     "tour".parse().unwrap()

@@ -1,0 +1,228 @@
+//! A tampered till writes tickets that no unit stands behind, and the audit of the books names it.
+
+use seamline_core::rights::Right;
+use seamline_core::{Edit, Op};
+use seamline_device::{Basket, Device, Need, Outcome, Spend, Transaction};
+use seamline_tickets::{Answer, Error, Money, Offer, Sale, Till};
+use serde_json::json;
+
+use crate::harness::*;
+
+/// An honest operator who has sold seat 1A as `real`.
+struct Festival {
+    office: Staff,
+    real: Spend,
+    cluster: Cluster,
+}
+
+impl Festival {
+    async fn start() -> Self {
+        let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+        let office = Staff::open_shop(&cluster, "office", north()).await;
+        let real = sell(&cluster.device_as("honest", north(), "till").await, "real", "1A").await;
+        Self { office, real, cluster }
+    }
+
+    async fn till(&self, name: &str) -> Device {
+        self.cluster.device_as(name, north(), "till").await
+    }
+
+    /// Waits until just these devices are named, each for its fault.
+    async fn assert_named(&self, expected: &[(&str, &str)]) {
+        eventually(&format!("alarms for {expected:?}"), async || {
+            let shown = self.cluster.alarms().await;
+            println!("{shown}");
+            let is_named = |(device, fault): &(&str, &str)| {
+                let start = format!("Ticket Without Stock: {device}.");
+                shown.lines().any(|line| line.contains(&start) && line.contains(fault))
+            };
+            shown.starts_with(&format!("Alarms: {}\n", expected.len())) && expected.iter().all(is_named)
+        })
+        .await;
+    }
+}
+
+fn seat_sale(id: &str, seat: &str) -> Sale {
+    Sale::new(sale(id).parse().unwrap(), [Offer::new(Need::seats(north(), "arena", [seat]), Money(100))])
+}
+
+async fn sell(till: &Device, id: &str, seat: &str) -> Spend {
+    let mut sold = None;
+    eventually("a sale", async || {
+        let answer = Till::new(till.clone()).sell(seat_sale(id, seat)).await.unwrap();
+        if let Answer::Confirmed(receipt) = answer {
+            sold = Some(receipt.sold[0].detail.spends[0].clone());
+        }
+        sold.is_some()
+    })
+    .await;
+    until_received(till).await;
+    sold.unwrap()
+}
+
+async fn until_received(till: &Device) {
+    in_time("a sync", till.sync()).await.unwrap();
+}
+
+/// Writes a sale in all four books, and spends nothing.
+async fn forge(till: &Device, id: &str, spend: Spend) {
+    let write = till.transact(|tx| seat_sale(id, "1A").write(tx, till.identity(), vec![vec![spend]]));
+    in_time("a receipt", write.await.unwrap().received()).await.unwrap();
+}
+
+/// Claims a seat and keeps it. Returns what a sale of it would spend.
+async fn held(till: &Device, reader: &Device, seat: &str) -> Spend {
+    let hold = async || till.hold(Need::seats(north(), "arena", [seat]), PATIENCE).await.unwrap().is_ok();
+    eventually("a seat to hold", hold).await;
+    let mut right = None;
+    eventually("its right", async || {
+        let prefix = Right::prefix_of_device(till.identity().device);
+        let rows = reader.fetch(north(), &[], &[&prefix]).await.unwrap().entries;
+        right = rows.iter().find_map(|entry| Right::from_row(&entry.row));
+        right.is_some()
+    })
+    .await;
+    let (Right { grant, units, .. }, _) = right.unwrap();
+    Spend { grant, units, seats: vec![seat.to_owned()] }
+}
+
+#[tokio::test]
+async fn a_copied_order_is_named_before_and_after_a_supervisor_refunds_it() {
+    let mut festival = Festival::start().await;
+    forge(&festival.till("thief").await, "copy", festival.real.clone()).await;
+    festival.assert_named(&[("thief", "another device's units")]).await;
+
+    festival.office.until(json!({ "op": "refund", "sale": sale("copy") }), json!({ "total": 100 })).await;
+    festival.office.sell("resold", &[line("1A", 100)]).await;
+    festival.assert_named(&[("thief", "another device's units"), ("honest", "refunding a copy")]).await;
+}
+
+#[tokio::test]
+async fn each_way_to_write_an_order_without_a_unit_of_its_own_is_named() {
+    let festival = Festival::start().await;
+    let reader = festival.cluster.operator("reader", north()).await;
+
+    let repeater = festival.till("repeater").await;
+    forge(&repeater, "again", sell(&repeater, "once", "1B").await).await;
+
+    let keeper = festival.till("keeper").await;
+    forge(&keeper, "kept", held(&keeper, &reader, "1C").await).await;
+
+    // It spends one seat, and writes the label of another.
+    let relabeller = festival.till("relabeller").await;
+    let spend = held(&relabeller, &reader, "1D").await;
+    let basket = Basket::new([Need::seats(north(), "arena", ["1D"])]);
+    let relabelled = vec![vec![Spend { seats: vec!["1A".into()], ..spend }]];
+    let write =
+        |tx: &mut Transaction<'_>, _| seat_sale("label", "1A").write(tx, relabeller.identity(), relabelled);
+    assert!(matches!(relabeller.spend(basket, write).await.unwrap(), Outcome::Confirmed(_)));
+
+    // Keys and scopes that cannot exist must not stop the audit.
+    let inventor = festival.till("inventor").await;
+    let mut invented = held(&inventor, &reader, "2A").await;
+    invented.grant.number += 1;
+    forge(&inventor, "number", invented.clone()).await;
+    invented.grant.lender = "nowhere".parse().unwrap();
+    invented.grant.item = "x".repeat(10_000);
+    forge(&inventor, "scope", invented).await;
+
+    let careless = Till::new(festival.till("careless").await);
+    for (id, scope, item) in [("beer", north(), "beer"), ("shirt", tour(), "shirt")] {
+        let offer = Offer::new(Need::count(scope, item, 1), Money(5)).unlimited();
+        let answer = careless.sell(Sale::new(sale(id).parse().unwrap(), [offer])).await.unwrap();
+        assert!(matches!(answer, Answer::Confirmed(_)));
+    }
+    let expected = [
+        ("repeater", "in another of its orders"),
+        ("keeper", "never spent"),
+        ("relabeller", "never spent"),
+        ("inventor", "In 2 sales"),
+        ("careless", "In 1 sale, such as north/fri/main/shirt~"),
+    ];
+    festival.assert_named(&expected).await;
+}
+
+#[tokio::test]
+async fn an_entry_in_a_gate_list_that_no_order_backs_is_named() {
+    let festival = Festival::start().await;
+    let reader = festival.cluster.operator("reader", north()).await;
+    let read = async |prefix: &str| {
+        let mut entries = Vec::new();
+        eventually("a row", async || {
+            entries = reader.fetch(north(), &[], &[prefix]).await.unwrap().entries;
+            !entries.is_empty()
+        })
+        .await;
+        entries.swap_remove(0)
+    };
+    let put = async |till: &Device, scope, key: String, value: Vec<u8>| {
+        receipt(&till.transact(|tx| tx.put(scope, &key, value)).await.unwrap()).await;
+    };
+    let ticket = read("gate/").await.value().unwrap().to_vec();
+
+    let printer = festival.till("printer").await;
+    let id = format!("free~0000001{}", printer.identity().device.tag());
+    put(&printer, north(), format!("gate/fri/north/fri/main/{id}/"), ticket.clone()).await;
+    put(&printer, north(), format!("gate/fri/nowhere/fri/main/{id}/"), ticket).await;
+
+    // It sells one seat, and lists that for another day and another site too.
+    let doubler = festival.till("doubler").await;
+    sell(&doubler, "twin", "1B").await;
+    let twin = read("gate/fri/north/fri/main/twin").await;
+    put(&doubler, north(), twin.key.replacen("fri", "sat", 1), twin.value().unwrap().to_vec()).await;
+    put(&doubler, south(), twin.key.clone(), twin.value().unwrap().to_vec()).await;
+
+    // It ends the order, and leaves the ticket valid.
+    let refunder = RawDevice::join_as(&festival.cluster, north(), "supervisor").await;
+    let key = format!("{}end/1/0000001{}", read("order/fri/main/real").await.key, refunder.id.tag());
+    let ending = Edit { scope: north(), key, op: Op::Write { replaces: Vec::new(), value: "".into() } };
+    refunder.upload(&festival.cluster, 1, vec![ending]).await.unwrap();
+
+    let expected = [("printer", "In 2 sales"), ("doubler", "In 2 sales"), ("raw", "whom the order does not")];
+    festival.assert_named(&expected).await;
+}
+
+#[tokio::test]
+async fn a_seat_that_is_freed_while_its_ticket_is_valid_is_an_alarm() {
+    let festival = Festival::start().await;
+    let supervisor = festival.cluster.device_as("supervisor", north(), "supervisor").await;
+    let refund = supervisor.transact(|tx| {
+        tx.refund(&festival.real);
+        Ok::<_, Error>(())
+    });
+    receipt(&refund.await.unwrap()).await;
+    festival.assert_named(&[("honest", "another device freed them")]).await;
+}
+
+#[tokio::test]
+async fn honest_trade_raises_no_alarm_even_while_it_goes_on() {
+    let Festival { mut office, cluster, .. } = Festival::start().await;
+    let mut away = Staff::join_as(&cluster, "away", south(), "supervisor").await;
+    let shirts = json!({ "scope": "tour", "item": "shirt", "count": 3, "price": 5, "days": ["fri", "sat"] });
+    let beer = json!({ "item": "beer", "count": 2, "price": 5, "unlimited": true, "admits": true });
+    let party = json!({ "item": "arena", "seats": ["2B", "2C", "2A"], "price": 50 });
+    office.sell("mixed", &[beer, party, shirts]).await;
+    away.until(json!({ "op": "refund", "sale": sale("mixed"), "places": [1, 4, 7] }), json!({})).await;
+    let to = json!({ "scope": "north", "item": "arena", "seats": ["2D"], "price": 200, "days": ["sun"] });
+    away.until(json!({ "op": "upgrade", "sale": sale("real"), "to": to }), json!({ "outcome": "confirmed" }))
+        .await;
+    let pending = json!({ "op": "sell", "sale": sale("p"), "lines": [line("1C", 100)], "pending": true });
+    office.go_offline(&cluster).await;
+    assert_has(&office.ask(pending).await, json!({ "outcome": "pending" }));
+    office.go_online(&cluster, &[3]).await;
+
+    let trade = async {
+        for round in 0.. {
+            let id = round.to_string();
+            office.sell(&id, &[line("1B", 10)]).await;
+            office.ask(json!({ "op": "refund", "sale": sale(&id) })).await;
+        }
+    };
+    let audits = async {
+        for _ in 0..5 {
+            let shown = cluster.alarms().await;
+            assert!(shown.starts_with("Alarms: 0\n") && !shown.contains("Not searched"), "{shown}");
+        }
+    };
+    tokio::select! { () = trade => {}, () = audits => {} }
+}

@@ -1,0 +1,120 @@
+//! Finding two lines that name one unit of one grant.
+//!
+//! A refunded unit is sold again under another grant. So this is wrong whenever each line was read, and whether or not
+//! either has ended. It takes a memory of every grant, so a *round* remembers only those whose hashes are in one range,
+//! and very large books take several rounds.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+
+use seamline_core::Units;
+use seamline_core::rights::Spend;
+use seamline_tickets::Sold;
+
+use super::stock::{Seller, used_twice};
+use super::{Auditor, Flaw, Folio};
+use crate::Error;
+use crate::lines::lock;
+
+/// Each takes about a hundred bytes.
+const GRANTS_MAX: usize = 1 << 20;
+
+/// The units that lines have named so far, by the hash of their grant.
+pub(super) struct Repeats {
+    hasher: RandomState,
+    named: BTreeMap<u64, Units>,
+    grants_max: usize,
+    /// This round's lowest hash.
+    first: u64,
+    /// The lowest that is left for the next round.
+    next: Option<u64>,
+}
+
+impl Default for Repeats {
+    fn default() -> Self {
+        Self {
+            hasher: RandomState::new(),
+            named: BTreeMap::new(),
+            grants_max: GRANTS_MAX,
+            first: 0,
+            next: None,
+        }
+    }
+}
+
+impl Repeats {
+    /// Returns those of a spend's units that were named before. A repeat may be found in more than one round.
+    fn note(&mut self, spend: &Spend) -> Units {
+        let hash = self.hasher.hash_one(&spend.grant);
+        if hash < self.first || self.next.is_some_and(|next| hash >= next) {
+            return Units::default();
+        }
+        let named = self.named.entry(hash).or_default();
+        let repeated = &*named & &spend.units;
+        *named = &*named | &spend.units;
+        if self.named.len() > self.grants_max {
+            self.next = self.named.pop_last().map(|(hash, _)| hash);
+        }
+        repeated
+    }
+
+    /// Starts on the grants that were left out, if there are any.
+    pub fn next_round(&mut self) -> bool {
+        self.named.clear();
+        self.next.take().map(|next| self.first = next).is_some()
+    }
+}
+
+impl Auditor<'_> {
+    pub(super) async fn find_repeats(&self, folios: &[Folio]) -> Result<(), Error> {
+        let (fleet, mut repeats) = (self.console.fleet().await?, Vec::new());
+        for sold in folios.iter().flat_map(|folio| Sold::read_all(&folio.entries)) {
+            let seller = Seller::of(&sold, &fleet);
+            // A line that names another's right must not get that device blamed.
+            for spend in sold.line.detail.spends.iter().filter(|spend| seller.may_hold(&spend.grant)) {
+                let units = lock(&self.repeats).note(spend);
+                if !units.is_empty() {
+                    let right = (seller.home, spend.grant.right_key());
+                    repeats.push((right, units, sold.seller().to_owned(), sold.sale.clone()));
+                }
+            }
+        }
+        let rights = self.read_rows(repeats.iter().map(|(right, ..)| right.clone()).collect()).await?;
+        repeats.retain(|(right, units, ..)| !units.is_subset(&used_twice(rights.get(right))));
+        repeats.dedup_by(|(.., tag, sale), (.., last_tag, last_sale)| tag == last_tag && sale == last_sale);
+        for (_, _, tag, sale) in repeats {
+            self.record((tag, Flaw::Repeated), sale);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use seamline_core::HolderId;
+    use seamline_core::rights::{ClaimId, Grant};
+
+    use super::*;
+
+    #[test]
+    fn rounds_with_little_memory_find_just_the_repeats() {
+        let spend = |number, unit: u64| {
+            let (scope, holder, claim) = ("north".parse().unwrap(), HolderId([0; 10]), ClaimId(1));
+            let grant = Grant { scope, item: "cap".into(), lender: scope, number, holder, claim };
+            Spend { grant, units: (unit..unit + 1).into(), seats: Vec::new() }
+        };
+        let first_sales = (0..100).map(|number| spend(number, 0));
+        let spends = Vec::from_iter(first_sales.chain((0..100).map(|number| spend(number, number % 3))));
+        let (mut repeats, mut found) = (Repeats { grants_max: 7, ..Repeats::default() }, BTreeSet::new());
+        loop {
+            found.extend(spends.iter().filter(|it| !repeats.note(it).is_empty()).map(|it| it.grant.number));
+            assert!(repeats.named.len() <= 7);
+            if !repeats.next_round() {
+                break;
+            }
+        }
+        assert_eq!(found, (0..100).step_by(3).collect());
+    }
+}

@@ -1,0 +1,176 @@
+//! Checking an order's lines against the rows of escrow: the catalog, the loans and the rights.
+//!
+//! A restore loses the rights from before it. For a grant that old, only seats can be checked, by their map and their
+//! loan. Counted units may have been added after the backup, and no row would show it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seamline_core::rights::{Grant, Item, Loan, Right, SeatMap, Spend};
+use seamline_core::{Row, Scope, Units, codec};
+use seamline_tickets::Sold;
+use serde::de::DeserializeOwned;
+
+use super::{Auditor, Charge, Flaw, Folio};
+use crate::Error;
+use crate::devices::Fleet;
+
+type RowKey = (Scope, String);
+type Evidence = BTreeMap<RowKey, Row>;
+
+/// The device that wrote a line, as far as its tag tells.
+pub(super) struct Seller {
+    /// Where its rights are.
+    pub home: Scope,
+    /// What their keys start with, for each device that has the tag. None has, if a restore lost its enrolment.
+    prefixes: Vec<String>,
+}
+
+impl Seller {
+    pub fn of(sold: &Sold, fleet: &Fleet) -> Self {
+        let devices = fleet.with_tag(sold.seller());
+        let home = devices.first().and_then(|&device| fleet.get(device)).map_or(sold.sale.site, |it| it.home);
+        Self { home, prefixes: devices.iter().map(|&device| Right::prefix_of_device(device)).collect() }
+    }
+
+    pub fn may_hold(&self, grant: &Grant) -> bool {
+        let key = grant.right_key();
+        self.prefixes.is_empty() || self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+}
+
+/// The units of a right that have raised `DoubleSpend`. An honest device can do that, and one alarm is enough.
+pub(super) fn used_twice(right: Option<&Row>) -> Units {
+    right.and_then(|row| row.usage.as_ref()).map(|usage| usage.twice.clone()).unwrap_or_default()
+}
+
+/// A line, and what needs stock behind it.
+struct Case {
+    folio: usize,
+    sold: Sold,
+    seller: Seller,
+    /// The parts of its spends that have not ended.
+    valid: Vec<Spend>,
+}
+
+impl Auditor<'_> {
+    /// What is wrong with each of these folios of the order book.
+    pub(super) async fn check_stock(&self, folios: &[Folio]) -> Result<Vec<BTreeSet<Charge>>, Error> {
+        let (fleet, mut cases) = (self.console.fleet().await?, Vec::new());
+        for (folio, Folio { entries, .. }) in folios.iter().enumerate() {
+            for sold in Sold::read_all(entries) {
+                let valid = sold.line.part(&sold.line.valid_places()).detail.spends;
+                cases.push(Case { folio, seller: Seller::of(&sold, &fleet), valid, sold });
+            }
+        }
+        let spends =
+            || cases.iter().flat_map(|case| case.valid.iter().map(move |spend| (case, &spend.grant)));
+        let mut places = Vec::from_iter(cases.iter().flat_map(|case| self.catalog_places(&case.sold)));
+        for (_, grant) in spends() {
+            places.extend(self.loan_places(grant));
+            places.extend(self.is_from_before_a_restore(grant).then(|| seat_map_place(grant)));
+        }
+        let mut rows = self.read_rows(places).await?;
+        let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
+        rows.extend(self.read_rows(rights).await?);
+
+        let mut charges = vec![BTreeSet::new(); folios.len()];
+        for case in &cases {
+            charges[case.folio].extend(self.flaw(case, &rows).map(|it| (case.sold.seller().to_owned(), it)));
+        }
+        Ok(charges)
+    }
+
+    fn flaw(&self, case @ Case { sold, seller, valid, .. }: &Case, rows: &Evidence) -> Option<Flaw> {
+        if !sold.line.detail.spends.iter().all(|spend| seller.may_hold(&spend.grant)) {
+            Some(Flaw::OthersRight)
+        } else if !sold.is_well_formed() {
+            Some(Flaw::NotSpent)
+        } else if self.catalog_places(sold).iter().any(|item| rows.get(item).and_then(Row::value).is_some()) {
+            Some(Flaw::Limited)
+        } else {
+            valid.iter().find_map(|spend| self.flaw_of_spend(case, spend, rows))
+        }
+    }
+
+    fn flaw_of_spend(&self, case: &Case, spend: &Spend, rows: &Evidence) -> Option<Flaw> {
+        let loans = self.loans(&spend.grant, rows);
+        let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
+        if self.is_from_before_a_restore(&spend.grant) {
+            let SeatMap(map) = values(rows.get(&seat_map_place(&spend.grant))).next()?;
+            let seats = Vec::from_iter((0..).zip(map.iter().flatten()));
+            let named = BTreeSet::from_iter(&spend.seats);
+            let is_lost = !named.is_empty() && !seats.iter().any(|(_, label)| named.contains(label));
+            return if is_lost {
+                None
+            } else if !has_its_seats(spend, seats) {
+                Some(Flaw::NotSpent)
+            } else {
+                (!spend.units.is_subset(&out)).then_some(Flaw::NotOut)
+            };
+        }
+        let row = rows.get(&self.right_place(case, &spend.grant, rows));
+        let units = &spend.units - &used_twice(row);
+        if units.is_empty() {
+            return None;
+        } else if !units.is_subset(&out) {
+            return Some(Flaw::NotOut);
+        }
+        let is_spent = row.and_then(|row| row.usage.as_ref()).is_some_and(|it| units.is_subset(&it.spent));
+        let is_as_granted = values(row).any(|right: Right| {
+            has_its_seats(spend, right.units.iter().zip(right.seats.iter().map(|(label, _)| label)))
+        });
+        (!is_spent || !is_as_granted).then_some(Flaw::NotSpent)
+    }
+
+    /// Where a valid line with no stock limit must not be in the catalog.
+    fn catalog_places(&self, Sold { line, gate, .. }: &Sold) -> Vec<RowKey> {
+        let Some(unlimited) = line.detail.unlimited.as_ref().filter(|_| !line.ended) else {
+            return Vec::new();
+        };
+        let mut scopes = vec![unlimited.scope];
+        if line.detail.admits {
+            // A gate list has only the item's name, which a gate takes for its site's or the root's.
+            scopes.extend(gate.iter().map(|gate| gate.site).chain([self.topology.root]));
+        }
+        scopes.into_iter().map(|scope| (scope, Item::key(&unlimited.item))).collect()
+    }
+
+    fn loan_places(&self, grant: &Grant) -> [RowKey; 2] {
+        let closed = (grant.lender, Loan::closed_key(grant));
+        if self.is_from_before_a_restore(grant) {
+            // The restore closed every loan, and moved those of a slice to the item's own scope.
+            [closed, (grant.scope, Loan::closed_key(grant))]
+        } else {
+            [closed, (grant.lender, Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim))]
+        }
+    }
+
+    fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Loan> {
+        let places = self.loan_places(grant);
+        let loans = places.iter().flat_map(|place| values::<Loan>(rows.get(place)));
+        loans.filter(|loan| loan.grant == *grant).collect()
+    }
+
+    fn right_place(&self, case: &Case, grant: &Grant, rows: &Evidence) -> RowKey {
+        (self.loans(grant, rows).first().map_or(case.seller.home, |loan| loan.home), grant.right_key())
+    }
+
+    fn is_from_before_a_restore(&self, grant: &Grant) -> bool {
+        grant.number >> Grant::PLACE_BITS < self.topology.incarnation.first_sequence()
+    }
+}
+
+fn seat_map_place(grant: &Grant) -> RowKey {
+    (grant.scope, SeatMap::key(&grant.item))
+}
+
+/// Whether a spend has just the labels that go with its units. Counted stock has none.
+fn has_its_seats<'a>(spend: &Spend, seats: impl IntoIterator<Item = (u64, &'a String)>) -> bool {
+    let labels = seats.into_iter().filter(|(unit, _)| spend.units.contains(*unit)).map(|(_, label)| label);
+    labels.eq(&spend.seats)
+}
+
+/// A seam's row has several values only if the seam was forced, and then what either epoch granted stands.
+fn values<T: DeserializeOwned>(row: Option<&Row>) -> impl Iterator<Item = T> {
+    row.into_iter().flat_map(|row| &row.versions).filter_map(|version| codec::decode(&version.value).ok())
+}

@@ -1,0 +1,125 @@
+//! The books as an audit reads them: every line that an order sells, and every line that a gate would admit.
+//!
+//! A gate believes its list, and a server cannot read it. So an audit follows each [`Listed`] line to a [`Sold`] one,
+//! and that to the rights. Both are read as gates and tills read them, so a forger cannot show the audit anything else.
+
+use std::collections::BTreeSet;
+
+use seamline_core::{Scope, Shape};
+use seamline_device::Entry;
+
+use super::pages::Page;
+use super::row::Nested;
+use super::write::admission;
+use super::{Admission, GateList, Line, OrderRow, Purchase, Slot, Ticket, parse};
+use crate::name::TAG_BYTES;
+use crate::{Name, SaleName};
+
+/// A line in the order book, ended or not.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sold {
+    /// Its sale.
+    pub sale: SaleName,
+    /// Where and when the sale admits. None if the sale's own row is missing, as when a restore lost it.
+    pub gate: Option<GateList>,
+    /// The line.
+    pub line: Line<Purchase>,
+    /// The stamps of the refunds and upgrades that ended any of it.
+    endings: BTreeSet<Name>,
+}
+
+/// A line in a gate list that lets someone in.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listed {
+    /// Its sale.
+    pub sale: SaleName,
+    /// The line.
+    pub line: Line<Admission>,
+    list: GateList,
+    endings: BTreeSet<Name>,
+}
+
+/// If this row sells or ends a line: all the rows of its sale in its book.
+pub fn rows_around_line(scope: Scope, key: &str) -> Option<Shape> {
+    let (_, slot) = parse(scope, key)?;
+    let rows = Shape::new(scope, key.strip_suffix(&slot.to_string())?);
+    matches!(slot, Slot::Sale | Slot::Added(_) | Slot::Ended { .. }).then_some(rows)
+}
+
+impl Sold {
+    /// The lines in some rows of the order book.
+    pub fn read_all(entries: &[Entry]) -> Vec<Self> {
+        let mut sold = Vec::new();
+        for page in Page::collect(entries).into_values() {
+            let (basket, gate) = match page.head() {
+                Ok(OrderRow { basket, gate, .. }) => (basket, gate.or(Some(GateList::of(&page.sale)))),
+                Err(_) => (Vec::new(), None),
+            };
+            let basket = basket.into_iter().map(|Nested(purchase)| (purchase.count(), purchase));
+            let mut stamps = page.ending_stamps();
+            for line in page.lines(basket) {
+                let endings = stamps.remove(&line.id).unwrap_or_default();
+                sold.push(Self { sale: page.sale.clone(), gate: gate.clone(), line, endings });
+            }
+        }
+        sold
+    }
+
+    /// The tag of the device that wrote it.
+    pub fn seller(&self) -> &str {
+        seller(&self.sale, &self.line.id)
+    }
+
+    /// Whether it has one place for each unit, and all of one item, as every line that a till writes does.
+    pub fn is_well_formed(&self) -> bool {
+        let purchase = &self.line.detail;
+        let mut items = purchase.spends.iter().map(|spend| (spend.grant.scope, spend.grant.item.as_str()));
+        self.line.places.len() == purchase.count()
+            && (purchase.unlimited.is_none() || purchase.spends.is_empty())
+            && items.all(|item| Some(item) == purchase.item())
+    }
+}
+
+impl Listed {
+    /// The lines in one sale's rows of one gate list.
+    pub fn read_all(entries: &[Entry]) -> Vec<Self> {
+        let Some(list) = entries.first().and_then(|entry| GateList::of_key(entry.scope, &entry.key)) else {
+            return Vec::new();
+        };
+        let mut listed = Vec::new();
+        for page in Page::collect(entries).into_values() {
+            let mut stamps = page.ending_stamps();
+            let Ok(Ticket { sale, lines, .. }) = Ticket::read(page) else { continue };
+            for line in lines.into_iter().filter(|line| line.detail.admits && !line.ended) {
+                let endings = stamps.remove(&line.id).unwrap_or_default();
+                listed.push(Self { sale: sale.clone(), list: list.clone(), line, endings });
+            }
+        }
+        listed
+    }
+
+    /// Checks that it admits just whom the line with its id in its sale's order does. If not, returns the tag of the device that is to blame.
+    ///
+    /// Only in a cluster that `was_restored` can an upgrade outlive its sale's own row.
+    pub fn check_against<'a>(&'a self, sold: Option<&'a Sold>, was_restored: bool) -> Result<(), &'a str> {
+        let is_its_source = |sold: &&Sold| {
+            let Some(gate) = sold.gate.as_ref().or(was_restored.then_some(&self.list)) else { return false };
+            sold.line.places == self.line.places
+                && gate.site == self.list.site
+                && admission(&sold.line.detail, gate, &self.list).as_ref() == Some(&self.line.detail)
+        };
+        let seller = seller(&self.sale, &self.line.id);
+        let sold = sold.filter(is_its_source).ok_or(seller)?;
+        if sold.line.ended_places.is_subset(&self.line.ended_places) {
+            return Ok(());
+        }
+        let left_out = sold.endings.difference(&self.endings).next();
+        Err(left_out.or(sold.endings.last()).map_or(seller, Name::device_tag))
+    }
+}
+
+fn seller<'a>(sale: &'a SaleName, line: &'a Name) -> &'a str {
+    // A forger need not give an added line a whole stamp, but its role makes it end the id with its tag.
+    let is_in_basket = line.as_str().len() < TAG_BYTES;
+    if is_in_basket { sale.id.device_tag() } else { line.device_tag() }
+}
