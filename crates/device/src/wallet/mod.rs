@@ -158,9 +158,7 @@ impl Wallet {
     }
 
     pub fn take_skipped(&mut self, claims: &[ClaimId]) {
-        for &claim in claims {
-            self.till.claim_skipped(claim);
-        }
+        self.till.claims_skipped(claims);
     }
 
     pub fn take_offers(&mut self, shortages: &[Shortage]) {

@@ -290,14 +290,21 @@ fn a_shift_ends_only_when_no_second_grant_can_be_on_its_way() {
 
 #[test]
 fn a_skipped_line_is_claimed_again_as_soon_as_the_doubtful_one_is_met() {
-    let mut bench = Bench::online();
-    bench.reserve(&[Need::count(home(), "cap", 1), Need::count(home(), "mug", 1)]);
-    let [cap, mug] = bench.claims().try_into().unwrap();
-    assert_eq!(cap.basket, mug.basket);
-    bench.receive(ToDevice::Skipped(vec![mug.id]));
-    assert!(bench.claims().is_empty());
-    bench.grant(&cap, 0..1);
-    assert_eq!(bench.claim().id, mug.id);
+    for is_met_first in [false, true] {
+        let mut bench = Bench::online();
+        bench.reserve(&[Need::count(home(), "cap", 1), Need::count(home(), "mug", 1)]);
+        let [cap, mug] = bench.claims().try_into().unwrap();
+        assert_eq!(cap.basket, mug.basket);
+        if is_met_first {
+            bench.grant(&cap, 0..1);
+            bench.receive(ToDevice::Skipped(vec![mug.id]));
+        } else {
+            bench.receive(ToDevice::Skipped(vec![mug.id]));
+            assert!(bench.claims().is_empty());
+            bench.grant(&cap, 0..1);
+        }
+        assert_eq!(bench.claim().id, mug.id);
+    }
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! The connections whose customers were refused, and when each is told to offer the item again.
 //!
 //! One refund must not wake every till, yet must not lie unsold while tills turn customers away. Nobody knows how many
-//! tills it takes to find a buyer, so the waitlist finds out: it wakes a few for each free unit, longest waiting first,
-//! and several times as many after each interval in which no unit was taken.
+//! tills it takes to find a buyer, so the waitlist finds out: it wakes a small share for each free unit, longest
+//! waiting first, and a larger one after each interval in which no unit was taken. The fifth share is everybody, so the
+//! time that a unit can lie unoffered does not grow with the fleet. Every till that is woken in vain costs a refused
+//! customer, which is why the first shares are so small.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,8 +15,10 @@ use seamline_core::rights::Want;
 
 use super::cache::{AvailabilityCache, Entry};
 
-/// How many tills are woken for each unit at first, and by what factor that grows. Five rounds reach a server's tills.
-const FAN_OUT: u64 = 4;
+/// The first round wakes one in so many of the waiting tills for each unit, and at least one.
+const FIRST_ONE_IN: u64 = 256;
+/// Each further round wakes so many times the share.
+const GROWTH: u64 = 4;
 /// A closed connection's places cost only memory, and a sweep looks at every place.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// Past either, a till is told to offer the item again at once, so it merely goes on asking.
@@ -44,7 +48,7 @@ struct Line {
 
 struct Round {
     at: Moment,
-    tills_per_unit: u64,
+    one_in: u64,
 }
 
 impl Waitlist {
@@ -99,7 +103,7 @@ impl Waitlist {
         let first = Round::first(if entry.free() > 0 { entry.credit_at() } else { now });
         match self.rounds.get_mut(item) {
             // Someone is buying, so enough tills are awake.
-            Some(round) if entry.free() < free_before => round.tills_per_unit = FAN_OUT,
+            Some(round) if entry.free() < free_before => round.one_in = FIRST_ONE_IN,
             Some(_) if free_before > 0 => {}
             _ => drop(self.rounds.insert(item.to_owned(), first)),
         }
@@ -108,13 +112,11 @@ impl Waitlist {
     /// Wakes the tills that are due.
     pub fn advance(&mut self, now: Moment, cache: &AvailabilityCache) {
         let due = self.rounds.iter().filter(|(_, round)| round.at <= now);
-        for (item, tills_per_unit) in
-            due.map(|(item, round)| (item.clone(), round.tills_per_unit)).collect::<Vec<_>>()
-        {
+        for (item, one_in) in due.map(|(item, round)| (item.clone(), round.one_in)).collect::<Vec<_>>() {
             self.rounds.remove(&item);
-            if cache.get(&item).is_some_and(|entry| self.wake(&item, entry, tills_per_unit)) {
-                let tills_per_unit = tills_per_unit.saturating_mul(FAN_OUT);
-                self.rounds.insert(item, Round { at: now + self.interval, tills_per_unit });
+            if cache.get(&item).is_some_and(|entry| self.wake(&item, entry, one_in)) {
+                let one_in = one_in.div_ceil(GROWTH);
+                self.rounds.insert(item, Round { at: now + self.interval, one_in });
             }
         }
     }
@@ -140,7 +142,7 @@ impl Waitlist {
     }
 
     /// Wakes some of those who wait for what can be had, and says whether any of them are left.
-    fn wake(&mut self, item: &str, entry: &Entry, tills_per_unit: u64) -> bool {
+    fn wake(&mut self, item: &str, entry: &Entry, one_in: u64) -> bool {
         let Some(lines) = self.items.get_mut(item).filter(|_| entry.is_worth_offering(&Want::Count(1)))
         else {
             return false;
@@ -152,7 +154,7 @@ impl Waitlist {
                 Some(seat) if entry.is_worth_offering(&Want::Seats(vec![seat.clone()])) => 1,
                 Some(_) => return true,
             };
-            let count = units.saturating_mul(tills_per_unit).min(line.members.len() as u64) as usize;
+            let count = (line.members.len() as u64 * units.min(one_in)).div_ceil(one_in) as usize;
             for session in line.oldest_first.drain(..count) {
                 line.members.remove(&session);
                 self.offers.push((session, item.to_owned(), seat.clone()));
@@ -170,6 +172,6 @@ impl Waitlist {
 
 impl Round {
     fn first(at: Moment) -> Self {
-        Self { at, tills_per_unit: FAN_OUT }
+        Self { at, one_in: FIRST_ONE_IN }
     }
 }

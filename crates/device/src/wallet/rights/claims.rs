@@ -62,10 +62,15 @@ impl Claims {
         self.open.insert(open.claim.id, open);
     }
 
-    pub fn note_skipped(&mut self, id: ClaimId) {
-        if let Some(open) = self.open.get_mut(&id) {
-            open.is_skipped = true;
-        }
+    /// Notes that the server has left a claim aside, and returns the basket that waits for it.
+    pub fn note_skipped(&mut self, id: ClaimId) -> Option<BasketId> {
+        let open = self.open.get_mut(&id)?;
+        open.is_skipped = true;
+        Some(open.owner.0)
+    }
+
+    pub fn is_skipped(&self, id: ClaimId) -> bool {
+        self.open.get(&id).is_some_and(|open| open.is_skipped)
     }
 
     /// Makes a claim due at once, if the server skipped its last copy.

@@ -180,9 +180,17 @@ impl Till {
         }
     }
 
-    /// The server has left a claim aside, until another line of its basket is met.
-    pub fn claim_skipped(&mut self, claim: ClaimId) {
-        self.claims.note_skipped(claim);
+    /// The server has left these claims aside, until another line of their basket is met.
+    pub fn claims_skipped(&mut self, skipped: &[ClaimId]) {
+        let owners: BTreeSet<_> =
+            skipped.iter().filter_map(|&claim| self.claims.note_skipped(claim)).collect();
+        for basket in owners.iter().filter_map(|id| self.baskets.get(id)) {
+            // Another grant may have met that line while the server's message was on its way.
+            let claims = || basket.lines.iter().filter_map(|line| line.claim);
+            if claims().all(|claim| self.claims.is_skipped(claim)) {
+                claims().for_each(|claim| self.claims.resume_skipped(claim));
+            }
+        }
     }
 
     /// What has become worth offering again since the last call.
