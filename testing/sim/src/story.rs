@@ -6,7 +6,8 @@
 //! 4. **Healing.** Faults and traffic end. Everything must arrive everywhere by itself, and then all must go quiet.
 //! 5. **Famine**, in some runs. Every machine is starved of CPU and has a slow disk. Work must go on, and then heal.
 //! 6. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
-//! 7. **Selling off.** One customer must be able to buy all that is free, wherever it is, and the next is told the truth.
+//! 7. **Selling off.** No till may have a free unit greyed out. One customer must be able to buy all that is free,
+//!    wherever it is, and the next is told the truth.
 //! 8. **[Disaster](crate::disaster)**, in some runs. The cluster is backed up, destroyed and restored.
 //! 9. **[Relapse](crate::relapse)**, in some others. A till sells the same units twice, which must raise an alarm.
 //! 10. **[Stranding](crate::stranding)**, in yet others. An offline till's units are refunded or released.
@@ -16,12 +17,13 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use seamline_core::rights::Refusal;
+use seamline_core::rights::{Refusal, Shortage};
 use seamline_core::{ServerId, Units};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::disaster::disaster;
+use crate::oracle::seat_label;
 use crate::relapse::relapse;
 use crate::steps::{
     CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, SPREAD_TIME_MAX, STANDOFF_SETTLING_TIME, audit,
@@ -33,6 +35,8 @@ use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
 use crate::{churn, forgery, ousting, revival, rot, stranding, swindle};
 
+/// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
+const OFFER_TIME: Duration = Duration::from_secs(4);
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
@@ -235,6 +239,11 @@ fn sell_off(world: &mut World) -> Verdict {
         world.coverage.add("stock: slice topped up", account.topped_up_slices);
         world.coverage.add("stock: slice gathered", account.gathered_slices);
         let free: u64 = account.free.values().map(Units::len).sum();
+        require_offered(
+            world,
+            &stock.item,
+            &account.free.values().fold(Units::default(), |all, free| &all | free),
+        )?;
         let none_left = if account.is_held { Refusal::NoneNow } else { Refusal::SoldOut };
         for (count, due) in [(free, Ok(())), (1, Err(none_left))] {
             let Some(device) = world.dice.pick(&devices).filter(|_| count > 0) else { continue };
@@ -250,4 +259,21 @@ fn sell_off(world: &mut World) -> Verdict {
     Rule::NoOversell.require(world.oracle.sales.disputes() == disputes, || {
         "a unit that a forced site had sold was still on sale at rest".into()
     })
+}
+
+/// Requires that no till goes on taking an item, or a seat of it, to be short while these units of it are free.
+fn require_offered(world: &mut World, item: &str, free: &Units) -> Verdict {
+    let is_free = |shortage: &Shortage| {
+        let is_asked_for = |unit| shortage.seat.as_ref().is_none_or(|seat| *seat == seat_label(unit));
+        shortage.item == item && free.iter().any(is_asked_for)
+    };
+    let unoffered = |world: &World| {
+        let runs = world.handhelds.iter().filter_map(|handheld| handheld.run.as_ref());
+        runs.flat_map(|run| run.replica.shortages()).find(is_free)
+    };
+    if unoffered(world).is_some() {
+        world.run_for(OFFER_TIME)?;
+    }
+    let shortage = unoffered(world);
+    Rule::OfferedAgain.require(shortage.is_none(), || format!("{shortage:?} was never offered again"))
 }

@@ -26,6 +26,8 @@ pub enum Rule {
     RevokedStops,
     #[error("only what was sold is refused as sold")]
     TrueRefusal,
+    #[error("what is free is offered again")]
+    OfferedAgain,
     #[error("every unit is free, held or sold")]
     NoLeak,
     #[error("work goes on wherever two servers meet")]

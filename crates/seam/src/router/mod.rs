@@ -17,7 +17,7 @@ use std::time::Duration;
 use seamline_cluster::{SessionId, Tuning};
 use seamline_core::limits::CLAIMS_MAX;
 use seamline_core::rights::{Claim, ClaimId, TopUp};
-use seamline_core::{DeviceId, HolderId, Moment, ServerId};
+use seamline_core::{DeviceId, HolderId, Moment, ServerId, fail_point};
 use seamline_escrow::{Claimant, Verdict};
 pub(super) use waitlist::Offer;
 
@@ -238,6 +238,9 @@ impl<Client> Router<Client> {
 
     /// Some update may have been lost, or the leader's subscriptions with the leader.
     fn doubt_all(&mut self, now: Moment) {
+        if fail_point!("stale-availability-trusted") {
+            return;
+        }
         self.is_subscribed = false;
         for item in self.cache.items() {
             self.doubt(now, &item);

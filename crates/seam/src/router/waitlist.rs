@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use seamline_cluster::SessionId;
-use seamline_core::Moment;
 use seamline_core::rights::Want;
+use seamline_core::{Moment, fail_point};
 
 use super::cache::{AvailabilityCache, Entry};
 
@@ -97,7 +97,7 @@ impl Waitlist {
 
     /// Notes that an item's entry has changed, from one that had `free_before` units free.
     pub fn note_update(&mut self, now: Moment, item: &str, free_before: u64, entry: &Entry) {
-        if !self.has(item) {
+        if !self.has(item) || fail_point!("refund-wakes-nobody") {
             return;
         }
         let first = Round::first(if entry.free() > 0 { entry.credit_at() } else { now });

@@ -122,8 +122,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("empty-disk-vouched-for", disks::nobody_can_vouch_for_an_empty_disk, &[NoOversell]),
     // A decision enters a lane only after the returns that it used.
     Guard::seeds("decision-before-its-causes", General, &[Causality, Convergence, NoLeak]),
-    // A customer who has waited in vain for a recall is not told "sold out".
+    // A unit that is lent and has no sale is not called "sold out".
     Guard::seeds("held-told-as-sold-out", General, &[TrueRefusal]),
+    // A till that was refused is told when units come back.
+    Guard::seeds("refund-wakes-nobody", General, &[OfferedAgain]),
+    // A router asks afresh for what it has cached, once it may have missed an update.
+    Guard::seeds("stale-availability-trusted", General, &[OfferedAgain, NoLeak]),
 
     // == Loans ==
     // No timeout frees a right.

@@ -12,7 +12,7 @@ mod sales;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-pub(crate) use books::{Holders, Stock};
+pub(crate) use books::{Holders, Stock, seat_label};
 pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen};
 pub(crate) use past::{GroupId, Past};
 pub(crate) use sales::Sales;
