@@ -13,8 +13,6 @@ use super::level::{self, Child};
 use super::recalls::Recall;
 use super::sharing::Who;
 
-/// A smaller first slice would cost more decisions than it saves.
-const SLICE_UNITS_MIN: u64 = 4;
 /// A site that has owed a trim for so many intervals is left out. Both seams must decide, and may be far apart.
 const TRIM_PATIENCE_INTERVALS: u32 = 6;
 /// An item is ending when it would last no longer than units take to go from one site's tills to another's.
@@ -81,10 +79,8 @@ impl Outlook {
 
 /// Deals about half of a new item evenly, if there is enough. Nobody's demand is known yet, and this costs no message.
 pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
-    let count = sites.len() as u64;
-    let units_each =
-        item.free.len().saturating_sub(count * SLICE_UNITS_MIN).checked_div(2 * count).unwrap_or(0);
-    if !item.seated && units_each >= SLICE_UNITS_MIN {
+    let units_each = item.free.len().saturating_sub(2 * END_UNITS as u64).checked_div(2 * sites.len() as u64);
+    if let Some(units_each @ 1..) = units_each.filter(|_| !item.seated) {
         item.deal = Deal::Even { sites, first_unit: item.next_unit - item.stock, units_each };
         item.free = &item.free - &item.deal.away();
     }
