@@ -72,10 +72,8 @@ impl Availability {
         };
         // Nobody waits for a slice's units: a claim that it cannot meet goes on to the item's own seam.
         if item.slice.is_none() {
-            availability.idle = Lent {
-                count: outlook.lent.idle + if crate::ends_at_sites() { 0 } else { outlook.dealt },
-                seats: item.idle.seats.clone(),
-            };
+            availability.idle =
+                Lent { count: outlook.lent.idle + outlook.dealt, seats: item.idle.seats.clone() };
             if item.recalling {
                 let count = outlook.lent.recalled + outlook.gathering;
                 availability.recalled = Lent { count, seats: item.recalled.seats.clone() };

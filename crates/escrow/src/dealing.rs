@@ -42,10 +42,7 @@ impl Outlook {
         };
         for slice in slices {
             let units = slice.dealt.len() - slice.given_back.len();
-            if !slice.is_gathered() && crate::ends_at_sites() {
-                let unsold = units.saturating_sub(slice.reply.report.used) + slice.reply.totals.open;
-                outlook.dealt += unsold.min(units);
-            } else if !slice.is_gathered() {
+            if !slice.is_gathered() {
                 outlook.dealt += units;
             } else if !slice.has_reply() {
                 outlook.gathering += units;
@@ -168,7 +165,7 @@ impl Draft<'_> {
         let is_dealt = self.item(name).is_some_and(is_lent);
         // It takes twice as much to deal again, so that an item does not swing between the two.
         let end = (demand.units_per_s() * END_S + END_UNITS) * if is_dealt { 1.0 } else { 2.0 };
-        let is_ending = (stock as f64) < end && !crate::ends_at_sites();
+        let is_ending = (stock as f64) < end;
         if is_ending && is_dealt {
             self.recall(name, Recall::default());
         }

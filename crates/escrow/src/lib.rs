@@ -45,10 +45,3 @@ pub use rows::{MemoryCut, Rows};
 pub use seating::{Seating, Seatings};
 pub use sharing::Shared;
 pub use soundness::Booked;
-
-/// An experiment: an item's end and its refunds are left at the sites, and only trims bring units back.
-fn ends_at_sites() -> bool {
-    static IS_ON: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("SEAMLINE_END_AT_SITES").is_some());
-    *IS_ON
-}

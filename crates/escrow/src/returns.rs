@@ -126,7 +126,7 @@ impl Draft<'_> {
 
         let left = if is_open { loan.out.len() } else { 0 };
         self.book.tallies.note_left(name, &loan.grant, loan.device, left);
-        if !freed.is_empty() || crate::ends_at_sites() {
+        if !freed.is_empty() {
             self.book.tallies.touch(name);
         }
 

@@ -92,14 +92,6 @@ impl Draft<'_> {
             let units = &item.free - &item.free.lowest(item.free.len().saturating_sub(repaid));
             hand_over(item, &units);
             self.reply(name, totals, report);
-        } else if crate::ends_at_sites()
-            && stock < REPORT_DIVISOR
-            && slice.reply.sequence > 0
-            && !slice.is_gathered()
-            && (report.used != slice.reply.report.used
-                || (totals.open == 0) != (slice.reply.totals.open == 0))
-        {
-            self.reply(name, totals, report);
         } else if is_news && level::is_low(stock, level::of_site(demand).want) {
             self.reply(name, totals, report);
         }
