@@ -79,6 +79,25 @@ impl Seams {
         })
     }
 
+    /// A site's one till asks for so many units, which it sells in an hour. Then the seams have time to settle.
+    fn top_up(&mut self, site: Scope, want: u64) {
+        self.claims += 1;
+        let claimant =
+            Claimant { device: DeviceId(1), holder: HolderId::of_life(DeviceId(1), LifeId(0)), home: site };
+        let (demand, now) = (Demand { units_per_hour: want, want }, self.now);
+        let top_up = TopUp { id: ClaimId(self.claims), scope: site, item: name_at(site), demand, stock: 0 };
+        self.decide(site, |draft| draft.top_up(now, claimant, &top_up)).unwrap();
+        for _ in 0..10 {
+            self.now = self.now + Duration::from_millis(100);
+            scopes().into_iter().for_each(|scope| self.decide(scope, |_| ()));
+        }
+    }
+
+    /// A site's slice, as the root knows it.
+    fn slice(&mut self, site: Scope) -> Slice {
+        self.decide(scopes()[0], |draft| draft.item(ITEM).unwrap().deal.slice(site).into_owned())
+    }
+
     fn free(&mut self, scope: Scope) -> Units {
         self.decide(scope, |draft| draft.item(&name_at(scope)).unwrap().free.clone())
     }
@@ -117,6 +136,33 @@ fn a_site_with_all_the_demand_is_topped_up_ahead_of_it_until_the_item_is_nearly_
     }
     assert!(sold_at_the_root < 200, "{sold_at_the_root}");
     assert!(scopes().iter().all(|&scope| seams.free(scope).is_empty()));
+}
+
+#[test]
+fn a_site_with_no_demand_gives_its_slice_to_one_that_has_some_and_neither_is_gathered() {
+    let ([_, north, south], mut seams) = (scopes(), Seams::with(1000));
+    seams.top_up(north, 900);
+    assert_eq!(seams.free(south), Units::default());
+    assert!(seams.slice(north).units().len() > 900 * 3 / 4, "it is no longer low");
+    assert!(!seams.slice(north).is_gathered() && !seams.slice(south).is_gathered());
+}
+
+#[test]
+fn a_site_that_has_enough_writes_nothing_at_the_root() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
+    let before = seams.rows[&root].clone();
+    seams.top_up(north, 20);
+    assert_eq!(seams.claim(north, north, 1), Outcome::Granted);
+    assert_eq!(seams.rows[&root], before);
+}
+
+#[test]
+fn the_root_hears_when_a_sites_demand_has_passed() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    seams.top_up(north, 900);
+    assert_eq!(seams.slice(north).reply.report.demand.want, 900);
+    seams.top_up(north, 0);
+    assert_eq!(seams.slice(north).reply.report.demand, Demand::default());
 }
 
 #[test]

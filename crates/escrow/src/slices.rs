@@ -34,16 +34,20 @@ fn knows_more_of_our_half(copy: &Slice, item: &Item, from: Scope) -> bool {
 
 /// Whether a report could change what the owner does. Each costs both seams a decision.
 fn is_news(slice: &Slice, report: Report, stock: u64) -> bool {
-    let last = slice.reply.report;
+    let (last, demand) = (slice.reply.report, report.demand);
+    // The owner must also hear when the site is no longer low, or it would go on serving a demand that has passed.
+    if [demand, last.demand].iter().all(|&demand| !level::is_low(stock, level::of_site(demand).want)) {
+        return false;
+    }
     if slice.is_gathered() {
         // The site's customers go to the owner, which so knows of them.
-        return report.demand.units_per_hour / 2 >= last.demand.units_per_hour.max(1)
-            || (last.demand == Demand::default() && report.demand != last.demand);
+        let (rate, last_rate) = (demand.units_per_hour, last.demand.units_per_hour);
+        return rate != last_rate && rate.min(last_rate) <= rate.max(last_rate) / 2;
     }
-    // While the owner is far from meeting the last want, it goes by the rate alone.
-    let want = if stock >= last.demand.want / 2 { report.demand.want } else { last.demand.want };
-    report.used.abs_diff(last.used) > stock / REPORT_DIVISOR
-        || Demand { want, ..report.demand }.is_news_after(last.demand)
+    // While the owner is far from meeting the want, it goes by the rate alone.
+    let is_far = demand.want.min(last.demand.want) / 2 > stock;
+    let demand = if is_far { Demand { want: last.demand.want, ..demand } } else { demand };
+    report.used.abs_diff(last.used) > stock / REPORT_DIVISOR || demand.is_news_after(last.demand)
 }
 
 /// Gives free units of a slice back. The owner has them once it hears of that.
@@ -92,7 +96,7 @@ impl Draft<'_> {
             let units = &item.free - &item.free.lowest(item.free.len().saturating_sub(repaid));
             hand_over(item, &units);
             self.reply(name, totals, report);
-        } else if is_news && level::is_low(stock, level::of_site(demand).want) {
+        } else if is_news {
             self.reply(name, totals, report);
         }
     }
