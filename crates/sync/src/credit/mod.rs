@@ -43,15 +43,20 @@ const SENT_AHEAD_GROUPS: usize = 4096;
 
 pub(crate) struct Credit {
     pub budgets: Budgets,
-    queue: FairQueue,
-    /// The lines that are out of the queue until their devices have paid, and when that will be.
+    /// Each has a credit of its own, so that a greeting or a claim never waits for an upload's round trip to a disk.
+    requests: Pool,
+    uploads: Pool,
+    /// The lines that are out of their queues until their devices have paid, and when that will be.
     slowed: BTreeSet<(Moment, LineId)>,
-    limit: Limit,
-    /// How much live work may be under way: a turn's worth.
+    /// How much live work of each kind may be under way: a turn's worth.
     live_max: Duration,
+}
+
+/// One kind of traffic: what waits, what is under way, and how much may be.
+struct Pool {
+    queue: FairQueue,
     under_way: Work,
-    /// The part of that which ends with this turn.
-    this_turn: Work,
+    limit: Limit,
     turn: Turn,
 }
 
@@ -84,17 +89,48 @@ impl Work {
     }
 }
 
+impl Pool {
+    fn new(tuning: &Tuning) -> Self {
+        let (queue, under_way, turn) = Default::default();
+        Self { queue, under_way, limit: Limit::new(tuning.bulk_turn), turn }
+    }
+
+    /// Whether more bulk may be begun. The last piece may overdraw, so one that is dearer than the credit still goes in.
+    fn has_room(&self) -> bool {
+        self.under_way.bulk < self.limit.price() || fail_point!("bulk-without-credit")
+    }
+
+    fn repay(&mut self, work: Work) {
+        self.under_way.live -= work.live;
+        self.under_way.bulk -= work.bulk;
+        self.turn.has_repaid |= work.is_bulk();
+    }
+
+    /// Returns whether the next turn must follow at once, either to be timed or to let more in.
+    fn end_turn(&mut self, now: Moment) -> bool {
+        let mut turn = std::mem::take(&mut self.turn);
+        turn.has_held_back = self.queue.has_turns();
+        turn.is_timed |= turn.has_repaid;
+        self.limit.on_turn(turn, now);
+        turn.is_timed || (self.queue.has_turns() && self.has_room())
+    }
+}
+
 impl Credit {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             budgets: Budgets::new(tuning),
-            queue: FairQueue::default(),
+            requests: Pool::new(tuning),
+            uploads: Pool::new(tuning),
             slowed: BTreeSet::new(),
-            limit: Limit::new(tuning.bulk_turn),
             live_max: tuning.bulk_turn,
-            under_way: Work::default(),
-            this_turn: Work::default(),
-            turn: Turn::default(),
+        }
+    }
+
+    fn pool(&mut self, traffic: Traffic) -> &mut Pool {
+        match traffic {
+            Traffic::Requests => &mut self.requests,
+            Traffic::Uploads => &mut self.uploads,
         }
     }
 
@@ -111,12 +147,14 @@ impl Credit {
         }
         let line = LineId { session, traffic: Traffic::of(&message) };
         let cost = Cost::of_message(&message);
-        let is_live = is_small(&message, cost)
-            && (self.under_way.live < self.live_max || fail_point!("live-without-bound"))
-            && !self.queue.has_waiting(line)
-            && self.budgets.due_at(device) <= now;
+        let (live_max, can_pay) = (self.live_max, self.budgets.due_at(device) <= now);
+        let pool = self.pool(line.traffic);
+        let is_live = can_pay
+            && is_small(&message, cost)
+            && (pool.under_way.live < live_max || fail_point!("live-without-bound"))
+            && !pool.queue.has_waiting(line);
         if !is_live {
-            self.queue.push(line, device, message, cost, now)?;
+            pool.queue.push(line, device, message, cost, now)?;
             return Ok(None);
         }
         let work = Work { live: cost.time, bulk: Duration::ZERO };
@@ -129,16 +167,20 @@ impl Credit {
             && due_at <= now
         {
             self.slowed.pop_first();
-            self.queue.rejoin(line);
+            self.pool(line.traffic).queue.rejoin(line);
         }
-        while self.has_room() {
-            let (line, device) = self.queue.next_turn()?;
+        self.take_from(Traffic::Requests, now).or_else(|| self.take_from(Traffic::Uploads, now))
+    }
+
+    fn take_from(&mut self, traffic: Traffic, now: Moment) -> Option<Admitted> {
+        while self.pool(traffic).has_room() {
+            let (line, device) = self.pool(traffic).queue.next_turn()?;
             let due_at = self.budgets.due_at(device);
             if due_at > now {
                 self.slowed.insert((due_at, line));
                 continue;
             }
-            let (message, cost, arrived_at) = self.queue.take(line, split_turn);
+            let (message, cost, arrived_at) = self.pool(traffic).queue.take(line, split_turn);
             let work = Work { live: Duration::ZERO, bulk: cost.time };
             let admitted = Admitted { session: line.session, message, work, arrived_at };
             return Some(self.admit(device, admitted, cost, now));
@@ -148,79 +190,74 @@ impl Credit {
 
     fn admit(&mut self, device: DeviceId, admitted: Admitted, cost: Cost, now: Moment) -> Admitted {
         self.budgets.charge(device, cost, now);
-        self.under_way.add(admitted.work);
-        match &admitted.message {
-            ToServer::Upload(upload) => self.budgets.note_run(device, upload.run),
-            _ => self.this_turn.add(admitted.work),
+        self.pool(Traffic::of(&admitted.message)).under_way.add(admitted.work);
+        if let ToServer::Upload(upload) = &admitted.message {
+            self.budgets.note_run(device, upload.run);
         }
         admitted
     }
 
-    /// Whether more bulk may be begun. The last piece may overdraw, so one that is dearer than the credit still goes in.
+    /// Whether uploads are moving, or would be if any were waiting.
     pub fn has_room(&self) -> bool {
-        self.under_way.bulk < self.limit.price() || fail_point!("bulk-without-credit")
+        self.uploads.has_room()
     }
 
-    /// Counts bulk that is done within this turn, and whose price was not known beforehand.
+    /// Counts what a request turned out to cost beyond its price, if this turn has had any that were bulk.
     pub fn spend(&mut self, cost: Cost) {
-        let work = Work { live: Duration::ZERO, bulk: cost.time };
-        self.under_way.add(work);
-        self.this_turn.add(work);
+        if self.requests.under_way.is_bulk() {
+            self.requests.under_way.bulk += cost.time;
+        }
     }
 
+    /// Takes back what an upload was lent.
     pub fn repay(&mut self, work: Work) {
-        self.under_way.live -= work.live;
-        self.under_way.bulk -= work.bulk;
-        self.turn.has_repaid |= work.is_bulk();
+        self.uploads.repay(work);
     }
 
     pub fn has_bulk_under_way(&self) -> bool {
-        self.under_way.is_bulk()
+        self.uploads.under_way.is_bulk()
     }
 
     /// Notes that this turn has merged something while bulk was under way, and whether gates are behind.
     pub fn note_merge(&mut self, are_gates_behind: bool) {
-        self.turn.is_timed = true;
-        self.turn.are_gates_behind |= are_gates_behind;
+        self.uploads.turn.is_timed = true;
+        self.uploads.turn.are_gates_behind |= are_gates_behind;
     }
 
-    /// Repays the work that needed no batch. Returns when the next turn must be, short of a merge.
+    /// Repays the requests, which are done. Returns when the next turn must be, short of a merge.
     pub fn end_turn(&mut self, now: Moment) -> Option<Moment> {
-        self.turn.has_held_back = self.queue.has_turns();
-        let done = std::mem::take(&mut self.this_turn);
-        self.repay(done);
-        self.turn.is_timed |= self.turn.has_repaid;
-        let turn = std::mem::take(&mut self.turn);
-        self.limit.on_turn(turn, now);
-        let next_at = self.queue.has_turns().then_some(now).or(self.slowed.first().map(|&(at, _)| at));
-        turn.is_timed.then_some(now).or(next_at.filter(|_| self.has_room()))
+        self.requests.repay(self.requests.under_way);
+        let is_due = self.requests.end_turn(now) | self.uploads.end_turn(now);
+        is_due.then_some(now).or(self.slowed.first().map(|&(at, _)| at))
     }
 
     /// How many groups a device with a backlog should have on their way. The rest stay in its outbox.
     ///
     /// It is a power of two, so that it seldom changes.
     pub fn upload_window(&self) -> usize {
-        let share = SENT_AHEAD_GROUPS / self.queue.backlogs().max(1);
+        let share = SENT_AHEAD_GROUPS / self.uploads.queue.backlogs().max(1);
         1 << share.clamp(UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS).ilog2()
     }
 
     /// The sessions that have messages waiting.
-    pub fn waiting(&self) -> impl Iterator<Item = SessionId> {
-        self.queue.sessions()
+    pub fn waiting(&self) -> BTreeSet<SessionId> {
+        self.requests.queue.sessions().chain(self.uploads.queue.sessions()).collect()
     }
 
     pub fn waiting_groups(&self, session: SessionId) -> usize {
-        self.queue.groups(session)
+        self.uploads.queue.groups(session)
     }
 
     /// Whether a session's messages wait because its device is over its budget.
     pub fn is_slowed(&self, (session, device): (SessionId, DeviceId), now: Moment) -> bool {
-        self.budgets.due_at(device) > now && LineId::both(session).any(|line| self.queue.has_waiting(line))
+        let is_waiting = |line| self.requests.queue.has_waiting(line) || self.uploads.queue.has_waiting(line);
+        self.budgets.due_at(device) > now && LineId::both(session).any(is_waiting)
     }
 
     /// Drops a session's waiting messages. Its device sends them again.
     pub fn close(&mut self, session: SessionId) {
-        self.queue.close(session);
+        self.requests.queue.close(session);
+        self.uploads.queue.close(session);
     }
 }
 

@@ -1,8 +1,8 @@
 //! Where bulk waits for credit: start-time fair queueing (Goyal, Vin and Cheng, 1996).
 //!
-//! Each session has two *lines*, one for uploads and one for all else. The queue's clock counts the price of the work
+//! Each session has two *lines*, one for uploads and one for all else, in two such queues. A queue's clock counts the price of the work
 //! that a line which always waits would have had. The line that is furthest behind that clock goes next. So lines share
-//! the credit by price, and one that has asked for little goes to the front: a greeting does not wait for 450 backlogs.
+//! the credit by price, and one that has asked for little goes to the front: a burst of sales does not wait for 450 backlogs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -155,10 +155,10 @@ impl FairQueue {
         self.backlogs
     }
 
-    /// The sessions with messages in either line, in order.
+    /// The sessions that have messages waiting.
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
         let waiting = self.lines.iter().filter(|(_, line)| !line.messages.is_empty());
-        waiting.map(|(id, _)| id.session).collect::<BTreeSet<_>>().into_iter()
+        waiting.map(|(id, _)| id.session)
     }
 
     pub fn groups(&self, session: SessionId) -> usize {

@@ -1,5 +1,5 @@
 use seamline_core::limits::{GROUP_EDITS_MAX, SEATS_MAX, VALUE_BYTES_MAX};
-use seamline_core::protocol::ShapeId;
+use seamline_core::protocol::{Read, RequestId, ShapeId};
 use seamline_core::rights::{Claim, ClaimId, Want};
 use seamline_core::{Edit, Op, RunId, WriterId};
 use seamline_store::Surcharge;
@@ -60,7 +60,7 @@ fn bulk_goes_in_only_as_earlier_bulk_is_merged() {
     let mut credit = with_backlogs();
     let first = take_all(&mut credit, START);
     let price: Duration = first.iter().map(|admitted| admitted.work.bulk).sum();
-    assert!((credit.limit.price()..credit.limit.price() + TURN_TIME).contains(&price));
+    assert!((credit.uploads.limit.price()..credit.uploads.limit.price() + TURN_TIME).contains(&price));
 
     let later = START + Duration::from_secs(60);
     assert_eq!(credit.end_turn(START), None);
@@ -76,6 +76,31 @@ fn a_sale_passes_other_tills_backlogs_and_a_request_passes_its_own() {
     assert!(is_live(&mut credit, 999, sales(1)));
     assert!(is_live(&mut credit, 400, ToServer::Unwatch(ShapeId(1))));
     assert!(!is_live(&mut credit, 400, sales(1)), "a till's groups must keep their order");
+}
+
+#[test]
+fn a_large_request_does_not_wait_for_uploads_to_be_merged() {
+    let mut credit = with_backlogs();
+    take_all(&mut credit, START);
+    let read = Read {
+        scope: "north".parse().unwrap(),
+        keys: vec![String::new(); 500],
+        prefixes: Vec::new(),
+        after: None,
+    };
+    assert!(!is_live(&mut credit, 999, ToServer::Read(RequestId(1), read)));
+    assert_eq!(credit.take_bulk(START).unwrap().session, SessionId(999));
+}
+
+#[test]
+fn quick_turns_that_merge_nothing_do_not_raise_the_credit() {
+    let mut credit = with_backlogs();
+    take_all(&mut credit, START);
+    for _ in 0..100 {
+        credit.spend(Cost::of_reading(100));
+        credit.end_turn(START);
+    }
+    assert!(credit.take_bulk(START).is_none());
 }
 
 #[test]
