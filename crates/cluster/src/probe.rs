@@ -28,7 +28,7 @@ pub enum Phase {
     Merge,
     /// Noting who watches what was merged, and making cuts and receipts.
     Cuts,
-    /// Desks, decisions and Raft.
+    /// Claim routers, decisions and Raft.
     Seams,
     /// Timeouts, copying, pruning and scrubbing.
     Upkeep,

@@ -18,7 +18,7 @@ use seamline_core::rights::{
 use seamline_core::{Group, HolderId, Moment, Row, Scope, ServerId};
 use seamline_escrow::{Availability, Book, Claimant, Draft, Outcome, Rows};
 
-use super::message::{Answer, Answers, Docket, Request};
+use super::message::{Answer, Answers, Request, RequestNumber};
 use super::publisher::{News, Publisher};
 use super::queue::{Asked, Queue, Sender};
 use super::recall_waits::RecallWaits;
@@ -72,7 +72,7 @@ struct Requests {
     /// Answers, each with the decision that it waits for.
     held: VecDeque<(u64, Sender, Answer)>,
     publisher: Publisher,
-    outbox: BTreeMap<ServerId, Vec<(Docket, Answer)>>,
+    outbox: BTreeMap<ServerId, Vec<(RequestNumber, Answer)>>,
 }
 
 impl Leader {

@@ -226,11 +226,11 @@ impl Seams {
 
     /// Submits a decree to a scope's seam. It may be lost: watch the rows, and submit it again.
     pub fn decree(&mut self, scope: Scope, decree: &Decree, cluster_map: &ClusterMap) {
-        let Some(docket) = self.routers.open(scope, cluster_map.topology()).map(Router::take_docket) else {
+        let Some(number) = self.routers.open(scope, cluster_map.topology()).map(Router::take_number) else {
             return;
         };
         for &voter in cluster_map.voters(scope) {
-            self.post.send(voter, scope, Body::Requests(vec![(docket, Request::Decree(decree.clone()))]));
+            self.post.send(voter, scope, Body::Requests(vec![(number, Request::Decree(decree.clone()))]));
         }
     }
 
@@ -244,8 +244,8 @@ impl Seams {
             }
             Body::Requests(requests) => {
                 if let Some(leader) = voter.and_then(|voter| voter.leader.as_mut()) {
-                    for (docket, request) in requests {
-                        leader.take_request(context.now, (from, docket), request);
+                    for (number, request) in requests {
+                        leader.take_request(context.now, (from, number), request);
                     }
                 }
             }

@@ -28,7 +28,7 @@ pub(super) enum Body {
     /// Between voters.
     Voter(Epoch, VoterMessage),
     /// From a router. Only a leader that is ready takes notice.
-    Requests(Vec<(Docket, Request)>),
+    Requests(Vec<(RequestNumber, Request)>),
     /// From a leader to a router. A new leader sends every router one with no answers, to say where it is.
     Answers(Answers),
     /// From a leader to the hosts of some tills' homes. Whichever has a till's connection passes its trims on.
@@ -46,7 +46,7 @@ pub(super) enum VoterMessage {
 
 /// A router's number for a request. Each start of a server counts on from a random one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Docket(pub u64);
+pub(super) struct RequestNumber(pub u64);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Request {
@@ -78,7 +78,7 @@ pub(super) struct Answers {
     pub reign: (Epoch, u64),
     /// Every answer but a refusal rests on committed decisions up to this one.
     pub settled: u64,
-    pub answers: Vec<(Docket, Answer)>,
+    pub answers: Vec<(RequestNumber, Answer)>,
     /// How many messages with updates this leader has sent this router, this one included. A gap shows a loss.
     pub version: u64,
     pub updates: Vec<Update>,
@@ -96,7 +96,7 @@ pub(super) struct Update {
     /// Whether the last recall is so recent that a customer may still wait for it.
     pub is_recall_recent: bool,
     /// The last of this router's customers' claims that the availability allows for.
-    pub decided_through: Option<Docket>,
+    pub decided_through: Option<RequestNumber>,
     /// Whether the subscription ends with this.
     pub is_last: bool,
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use seamline_core::{Moment, ServerId};
 use seamline_escrow::{Availability, Seating};
 
-use super::message::{Docket, Update};
+use super::message::{RequestNumber, Update};
 
 /// How often a router with subscriptions hears from the leader at least, so that it notices a lost update.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,7 +54,7 @@ struct Stream {
     updates: Vec<Update>,
     /// When it last heard from this leader, if it was ever sent an update.
     sent_at: Option<Moment>,
-    decided_through: Option<Docket>,
+    decided_through: Option<RequestNumber>,
 }
 
 /// An item as a decision leaves it.
@@ -86,8 +86,8 @@ impl Publisher {
     }
 
     /// Notes that a customer's claim has been looked at, so that its router need no longer allow for it.
-    pub fn note_decided(&mut self, router: ServerId, docket: Docket) {
-        self.streams.entry(router).or_default().decided_through = Some(docket);
+    pub fn note_decided(&mut self, router: ServerId, number: RequestNumber) {
+        self.streams.entry(router).or_default().decided_through = Some(number);
     }
 
     /// The items that must be published with the decision being drafted, even if it leaves them alone.

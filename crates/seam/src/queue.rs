@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use seamline_core::{Moment, ServerId, codec};
 
-use super::message::{Docket, Request};
+use super::message::{Request, RequestNumber};
 
 /// Requests beyond this are dropped. Their routers send them again.
 const BYTES_MAX: usize = 16 << 20;
 /// The leader is behind once a claim has waited this long.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// The router that a request came from, and its docket there.
-pub(super) type Sender = (ServerId, Docket);
+/// The router that a request came from, and its number there.
+pub(super) type Sender = (ServerId, RequestNumber);
 
 /// A request that is being decided.
 pub(super) struct Asked {

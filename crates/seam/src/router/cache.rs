@@ -12,7 +12,7 @@ use seamline_core::Moment;
 use seamline_core::rights::{Claim, Refusal, Want};
 use seamline_escrow::{Availability, Seating, Verdict};
 
-use crate::message::{Docket, Update};
+use crate::message::{RequestNumber, Update};
 
 pub(super) struct AvailabilityCache {
     /// How long other routers have the first turn at free units. Customers who come closer together are a crowd.
@@ -24,7 +24,7 @@ pub(super) struct Entry {
     availability: Availability,
     seating: Option<Seating>,
     is_recall_recent: bool,
-    decided_through: Option<Docket>,
+    decided_through: Option<RequestNumber>,
     is_current: bool,
     /// From when this router has credit for the units that are free.
     credit_at: Moment,
@@ -102,7 +102,7 @@ impl Entry {
     }
 
     /// The last claim from this router that the entry allows for.
-    pub fn decided_through(&self) -> Option<Docket> {
+    pub fn decided_through(&self) -> Option<RequestNumber> {
         self.decided_through
     }
 

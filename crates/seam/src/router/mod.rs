@@ -25,7 +25,7 @@ use self::cache::{AvailabilityCache, Entry};
 use self::in_flight::InFlight;
 use self::requests::Requests;
 use self::waitlist::Waitlist;
-use super::message::{Answer, Answers, Docket, Request, Update};
+use super::message::{Answer, Answers, Request, RequestNumber, Update};
 use super::publisher::HEARTBEAT_INTERVAL;
 
 /// How often every request is looked at, to send it again or give it up.
@@ -74,7 +74,7 @@ impl<Client> Router<Client> {
 
     /// Whether an earlier copy of a claim is with the seam.
     pub fn has_claim(&self, holder: HolderId, claim: ClaimId) -> bool {
-        self.in_flight.docket(holder, claim).is_some()
+        self.in_flight.number(holder, claim).is_some()
     }
 
     /// What the cache says of a claim that is not with the seam yet. None if only the leader can tell.
@@ -85,10 +85,10 @@ impl<Client> Router<Client> {
 
     /// Sends the seam a claim that has passed [`seamline_escrow::check_claim`].
     pub fn forward(&mut self, now: Moment, client: Client, claimant: Claimant, claim: Claim) {
-        if let Some(docket) =
+        if let Some(number) =
             self.pursue(now, client, claimant, claim.id, Request::Claim(claimant, claim.clone()))
         {
-            self.in_flight.add_units(docket, claimant, &claim);
+            self.in_flight.add_units(number, claimant, &claim);
         }
     }
 
@@ -119,8 +119,8 @@ impl<Client> Router<Client> {
     }
 
     /// A number for a request that will not be followed up.
-    pub fn take_docket(&mut self) -> Docket {
-        self.requests.take_docket()
+    pub fn take_number(&mut self) -> RequestNumber {
+        self.requests.take_number()
     }
 
     pub fn receive(&mut self, now: Moment, from: ServerId, answers: Answers) {
@@ -128,8 +128,8 @@ impl<Client> Router<Client> {
             self.version = 0;
             self.doubt_all(now);
         }
-        for (docket, answer) in answers.answers {
-            match self.release(docket) {
+        for (number, answer) in answers.answers {
+            match self.release(number) {
                 Some((Some(client), Request::Stock(..))) => {
                     self.settling.push((answers.settled, client, answer))
                 }
@@ -180,7 +180,7 @@ impl<Client> Router<Client> {
     }
 
     /// Whom to send to, and the requests of each message. With no leader named, they go to every voter.
-    pub fn take_requests(&mut self, now: Moment) -> (Option<ServerId>, Vec<Vec<(Docket, Request)>>) {
+    pub fn take_requests(&mut self, now: Moment) -> (Option<ServerId>, Vec<Vec<(RequestNumber, Request)>>) {
         self.requests.take_messages(now)
     }
 
@@ -202,9 +202,9 @@ impl<Client> Router<Client> {
         claimant: Claimant,
         id: ClaimId,
         request: Request,
-    ) -> Option<Docket> {
-        let earlier = self.in_flight.docket(claimant.holder, id);
-        if let Some(known) = earlier.and_then(|docket| self.requests.client_mut(docket)) {
+    ) -> Option<RequestNumber> {
+        let earlier = self.in_flight.number(claimant.holder, id);
+        if let Some(known) = earlier.and_then(|number| self.requests.client_mut(number)) {
             // A retry, perhaps on a new connection.
             *known = Some(client);
             return None;
@@ -213,9 +213,9 @@ impl<Client> Router<Client> {
             self.replies.push((client, None));
             return None;
         }
-        let docket = self.requests.insert(now, Some(client), request);
-        self.in_flight.add(docket, claimant, id);
-        Some(docket)
+        let number = self.requests.insert(now, Some(client), request);
+        self.in_flight.add(number, claimant, id);
+        Some(number)
     }
 
     fn apply(&mut self, now: Moment, update: Update) {
@@ -261,8 +261,8 @@ impl<Client> Router<Client> {
     /// Gives up what is past its deadline, and sends again what is overdue.
     fn sweep(&mut self, now: Moment) {
         self.swept_at = now;
-        for docket in self.requests.expired(now) {
-            match self.release(docket) {
+        for number in self.requests.expired(now) {
+            match self.release(number) {
                 Some((Some(client), _)) => self.replies.push((client, None)),
                 Some((None, Request::Watch(item, _))) if self.waitlist.has(&item) => self.watch(now, &item),
                 Some((None, _)) | None => {}
@@ -275,12 +275,12 @@ impl<Client> Router<Client> {
         }
     }
 
-    fn release(&mut self, docket: Docket) -> Option<(Option<Client>, Request)> {
-        let (client, request) = self.requests.remove(docket)?;
+    fn release(&mut self, number: RequestNumber) -> Option<(Option<Client>, Request)> {
+        let (client, request) = self.requests.remove(number)?;
         match &request {
             Request::Claim(claimant, claim) => {
                 self.in_flight.remove(*claimant, claim.id);
-                self.in_flight.remove_units(docket, *claimant, claim);
+                self.in_flight.remove_units(number, *claimant, claim);
             }
             Request::TopUp(claimant, top_up) => self.in_flight.remove(*claimant, top_up.id),
             Request::Watch(item, _) => drop(self.watching.remove(item)),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use seamline_cluster::Epoch;
 use seamline_core::{Moment, ServerId, codec};
 
-use crate::message::{Docket, Request};
+use crate::message::{Request, RequestNumber};
 
 /// Before a request is first sent again. Each further wait is longer by all the waiting so far, because a leader
 /// that is merely behind must not get every claim a dozen times. A new leader is sent everything at once.
@@ -27,11 +27,11 @@ pub(super) struct Requests<Client> {
     leader_heard_at: Moment,
     /// Whether the leader has left something unanswered, so that it may be the wrong one.
     is_leader_in_doubt: bool,
-    next_docket: u64,
-    pending: BTreeMap<Docket, Pending<Client>>,
+    next_number: u64,
+    pending: BTreeMap<RequestNumber, Pending<Client>>,
     bytes: usize,
     /// Those that are due to be sent, for the first time or again.
-    unsent: Vec<Docket>,
+    unsent: Vec<RequestNumber>,
 }
 
 struct Pending<Client> {
@@ -47,7 +47,7 @@ impl<Client> Requests<Client> {
             leader: None,
             leader_heard_at: Moment::default(),
             is_leader_in_doubt: false,
-            next_docket: seed >> 1,
+            next_number: seed >> 1,
             pending: BTreeMap::new(),
             bytes: 0,
             unsent: Vec::new(),
@@ -71,27 +71,27 @@ impl<Client> Requests<Client> {
     }
 
     /// Keeps a request until it is [removed](Self::remove).
-    pub fn insert(&mut self, now: Moment, client: Client, request: Request) -> Docket {
-        let docket = self.take_docket();
-        self.unsent.push(docket);
+    pub fn insert(&mut self, now: Moment, client: Client, request: Request) -> RequestNumber {
+        let number = self.take_number();
+        self.unsent.push(number);
         self.bytes += OVERHEAD_BYTES + codec::encoded_len(&request);
-        self.pending.insert(docket, Pending { client, request, taken_at: now, sent_at: now });
-        docket
+        self.pending.insert(number, Pending { client, request, taken_at: now, sent_at: now });
+        number
     }
 
-    pub fn client_mut(&mut self, docket: Docket) -> Option<&mut Client> {
-        self.pending.get_mut(&docket).map(|pending| &mut pending.client)
+    pub fn client_mut(&mut self, number: RequestNumber) -> Option<&mut Client> {
+        self.pending.get_mut(&number).map(|pending| &mut pending.client)
     }
 
-    pub fn remove(&mut self, docket: Docket) -> Option<(Client, Request)> {
-        let Pending { client, request, .. } = self.pending.remove(&docket)?;
+    pub fn remove(&mut self, number: RequestNumber) -> Option<(Client, Request)> {
+        let Pending { client, request, .. } = self.pending.remove(&number)?;
         self.bytes -= OVERHEAD_BYTES + codec::encoded_len(&request);
         Some((client, request))
     }
 
-    pub fn take_docket(&mut self) -> Docket {
-        self.next_docket += 1;
-        Docket(self.next_docket - 1)
+    pub fn take_number(&mut self) -> RequestNumber {
+        self.next_number += 1;
+        RequestNumber(self.next_number - 1)
     }
 
     /// Notes a message from a leader, and says whether that one is new. It knows nothing of what the last was asked.
@@ -112,9 +112,9 @@ impl<Client> Requests<Client> {
     }
 
     /// The requests that are past their deadlines.
-    pub fn expired(&self, now: Moment) -> Vec<Docket> {
+    pub fn expired(&self, now: Moment) -> Vec<RequestNumber> {
         let expired = self.pending.iter().filter(|(_, pending)| pending.time_left(now).is_zero());
-        expired.map(|(&docket, _)| docket).collect()
+        expired.map(|(&number, _)| number).collect()
     }
 
     pub fn resend_overdue(&mut self, now: Moment) {
@@ -126,12 +126,12 @@ impl<Client> Requests<Client> {
     }
 
     /// Whom to send to, and the requests of each message. With no leader named, they go to every voter.
-    pub fn take_messages(&mut self, now: Moment) -> (Option<ServerId>, Vec<Vec<(Docket, Request)>>) {
+    pub fn take_messages(&mut self, now: Moment) -> (Option<ServerId>, Vec<Vec<(RequestNumber, Request)>>) {
         let (mut messages, mut bytes) = (Vec::<Vec<_>>::new(), 0);
         self.unsent.sort_unstable();
         self.unsent.dedup();
-        for docket in self.unsent.drain(..) {
-            let Some(pending) = self.pending.get(&docket) else { continue };
+        for number in self.unsent.drain(..) {
+            let Some(pending) = self.pending.get(&number) else { continue };
             let mut request = pending.request.clone();
             if let Request::Claim(_, claim) = &mut request {
                 claim.time_left = pending.time_left(now);
@@ -141,7 +141,7 @@ impl<Client> Requests<Client> {
                 bytes = 0;
             }
             bytes += codec::encoded_len(&request);
-            messages.last_mut().expect("one was just made if there was none").push((docket, request));
+            messages.last_mut().expect("one was just made if there was none").push((number, request));
         }
         let is_in_doubt = std::mem::take(&mut self.is_leader_in_doubt);
         (self.leader.filter(|_| !is_in_doubt).map(|(leader, _)| leader), messages)
@@ -150,10 +150,10 @@ impl<Client> Requests<Client> {
     /// Sends again whatever has been unanswered for so long, and says whether there was anything.
     fn resend(&mut self, now: Moment, interval: impl Fn(&Pending<Client>) -> Duration) -> bool {
         let before = self.unsent.len();
-        for (&docket, pending) in &mut self.pending {
+        for (&number, pending) in &mut self.pending {
             if now - pending.sent_at >= interval(pending) {
                 pending.sent_at = now;
-                self.unsent.push(docket);
+                self.unsent.push(number);
             }
         }
         self.unsent.len() > before

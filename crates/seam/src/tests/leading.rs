@@ -31,7 +31,11 @@ fn a_leader_with_twice_the_claims_that_it_can_decide_still_grants_only_to_custom
 fn a_leader_that_can_commit_nothing_does_not_deny_an_item_and_says_that_it_is_stalled() {
     let mut fleet = Fleet::with_seats(1);
     let claim = Claim { item: "created by a successor".into(), ..claim_of(0, Want::Count(1)) };
-    fleet.leader.take_request(fleet.now(), (ServerId(0), Docket(0)), Request::Claim(claimant(0), claim));
+    fleet.leader.take_request(
+        fleet.now(),
+        (ServerId(0), RequestNumber(0)),
+        Request::Claim(claimant(0), claim),
+    );
     let decision = fleet.leader.decide(fleet.now(), &fleet.rows);
     fleet.run(2000);
     assert!(decision.is_some() && fleet.leader.take_answers(fleet.now()).is_empty());
@@ -39,7 +43,7 @@ fn a_leader_that_can_commit_nothing_does_not_deny_an_item_and_says_that_it_is_st
 
     fleet.leader.settle(fleet.now(), fleet.mark + 1);
     let (_, answers) = fleet.leader.take_answers(fleet.now()).remove(0);
-    assert_eq!(answers.answers, [(Docket(0), Answer::Refused(Refusal::UnknownItem))]);
+    assert_eq!(answers.answers, [(RequestNumber(0), Answer::Refused(Refusal::UnknownItem))]);
     assert_eq!(fleet.leader.stalled_for(fleet.now()), Duration::ZERO);
 }
 
@@ -50,7 +54,7 @@ fn returns_that_fill_a_decision_leave_room_for_claims() {
     fleet.run(300);
     fleet.post_return(0, |units| units.iter().step_by(2).collect(), false);
     let request = Request::Claim(claimant(1), claim_of(1, Want::Count(1)));
-    fleet.leader.take_request(fleet.now(), (ServerId(0), Docket(0)), request);
+    fleet.leader.take_request(fleet.now(), (ServerId(0), RequestNumber(0)), request);
     fleet.leader.decide(fleet.now(), &fleet.rows).unwrap();
     assert_eq!(fleet.leader.due_at(), None);
 }

@@ -14,7 +14,7 @@ use seamline_core::*;
 use seamline_escrow::{Claimant, Verdict};
 
 use super::leader::Leader;
-use super::message::{Answer, Answers, Docket, Request};
+use super::message::{Answer, Answers, Request, RequestNumber};
 use super::router::Router;
 
 const ROUTERS: usize = 6;
@@ -24,7 +24,7 @@ const ONE_WAY_MS: u64 = 40;
 /// From a decision to every cut: a Raft round, a batch's way to a second disk, and its way to the others.
 const SETTLE_MS: u64 = 3 * ONE_WAY_MS + 10;
 
-type Batch = Vec<(Docket, Request)>;
+type Batch = Vec<(RequestNumber, Request)>;
 
 /// Each queue holds what is on its way, with the millisecond at which it arrives.
 struct Fleet {
@@ -107,7 +107,7 @@ impl Fleet {
         let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
         fleet.leader.take_request(
             fleet.now(),
-            (ServerId(0), Docket(u64::MAX)),
+            (ServerId(0), RequestNumber(u64::MAX)),
             Request::Stock(DeviceId(0), request),
         );
         fleet.announce_leader();
@@ -213,8 +213,8 @@ impl Fleet {
             self.mark = group.dot.sequence;
         }
         while let Some((_, router, batch)) = due(&mut self.requests, |first| first.0 <= ms) {
-            for (docket, request) in batch {
-                self.leader.take_request(now, (ServerId(router as u16), docket), request);
+            for (number, request) in batch {
+                self.leader.take_request(now, (ServerId(router as u16), number), request);
             }
         }
         self.leader.settle(now, self.mark);
