@@ -26,6 +26,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [The grant policy](grant-policy.md)
 - [Dealing the root's stock out to sites](dealing-stock.md)
 - [Saying "sold out" of a best-seller, truthfully](selling-out.md)
+- [Three answers, given at once](three-answers.md)
 - [Rationing the root's stock to the end, and how much offline fill can be had](rations.md)
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Claims that outlive their customers](claims-that-outlive.md)

@@ -29,7 +29,7 @@ Even in the small rush, on an idle machine, losers' p99 was 107 to 111 ms. Each 
 - *Refuse at once, and claim on behalf of the next customer.* Rights belong to a device, and the desk cannot know which comes next. Not built.
 - *Back off after losing.* Each desk's next probe is itself more than one loser in a hundred, at 60 requests a second. Not built.
 - *Every desk with a crowd lets a seat stay free for its own round trip.* Losers 30 and 34 ms, but resales were slower near the seam too, and false refusals were 0 and 2.3%.
-- **[Only far desks do.](../crates/seam/src/desk/crowd.rs)** Losers 32 to 35 ms, and false refusals 0, 0, 0 and 0.7%, where they had been 0.3 and 1.2%.
+- **Only far desks do.** (Since [replaced by credit](three-answers.md).) Losers 32 to 35 ms, and false refusals 0, 0, 0 and 0.7%, where they had been 0.3 and 1.2%.
 
 The price is fairness: while there is a crowd near the seam, far customers get no refunded seats. They seldom won that race before.
 

@@ -1,5 +1,7 @@
 # Saying "sold out" of a best-seller, truthfully
 
+*The last units have since been [removed](three-answers.md).*
+
 **Problem.** A best-seller's refunds are resold at once, so one of its loans is always open, and its books never show every unit sold. The seam said
 "held by others" for ever, and tills went on offering it. In `peak.toml` one item of the root takes 60% of all lines and lasts 10 s. For the next 30 s, seven sales in ten were refused.
 
@@ -10,7 +12,7 @@
 3. *Answer from the recent past:* "it was sold out a second ago". Reasoned about. True once, but perhaps not while this customer waited.
 4. *Put the open loans on trial.* Built. When nothing is out but loans to waiting customers, and all of those close with nothing handed back, the item was sold out until the next refund.
    That cured `peak.toml`. But with 18,000 devices some 40 refunded units are always in flight, and one of them always came back, from a basket whose other line was refused. The best-seller was held by others for 45 s.
-5. *Follow the [last units](../crates/core/src/rights/last_units.rs) by age.* A unit that is handed back keeps its age. A customer waits at its own server's desk until a cut shows that every
+5. *Follow the last units by age.* A unit that is handed back keeps its age. A customer waits at its own server's desk until a cut shows that every
    unit which was on sale when it asked has a sale. It costs the seam no message.
 
 **Choice: 5.** "Sold out" then means what it says of every unit that the customer could have had. Only a refund made since can bring one back, as it always could. Two more changes keep the end short:
