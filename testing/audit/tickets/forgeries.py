@@ -149,6 +149,14 @@ def flag_no_scan(record):
             scan["flagged"] = False
 
 
+@breaks("nobody gets a second place")
+def give_an_upgrade_new_places(record):
+    for parts in streamed(record):
+        upgrades = {line["line"] for line in parts["order"]["lines"] if "replaces" in line}
+        for line in (line for book in ("order", "gate") for line in parts[book]["lines"] if line["line"] in upgrades):
+            line["places"] = [[first + 100, count] for first, count in line["places"]]
+
+
 @breaks("a gate's verdict is true")
 def admit_again(record):
     for _, entry in answers(record, verdict="duplicate"):

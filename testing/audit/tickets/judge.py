@@ -8,7 +8,7 @@ import re
 from ..verdict import Verdict
 from . import limits
 from .history import BULK_ROWS, History
-from .views import FOUR, View, books_agree, one_admission, people
+from .views import FOUR, View, books_agree, has_a_place_each, one_admission, people
 
 STAMP = re.compile(r"~[0-9A-Za-z]{13,28}|~(?=/note/)")
 STORAGE_ERRORS = ("failed", "Storage", "Stopped")
@@ -85,6 +85,7 @@ class Judge(Verdict):
             if any(parts[book] for book in FOUR - {"order"}):
                 self.expect("the books agree, and the ledger has each payment", books_agree(parts), parts)
             if parts["gate"]:
+                self.expect("nobody gets a second place", has_a_place_each((parts["order"] or {}).get("lines", [])), parts)
                 self.expect("a second scan is flagged", one_admission(parts["gate"]), parts["gate"])
                 self.verdicts |= {scan["scan"]: scan["verdict"] for scan in parts["gate"]["scans"]}
                 self.places |= {scan["scan"]: scan["places"] for scan in parts["gate"]["scans"]}
@@ -226,7 +227,9 @@ class Judge(Verdict):
             self.expect("an order is what its customer was told", is_same and act.answer["total"] == (-total if act.op == "refund" else total), act, order)
             if self.history.clients[act.who]["kind"] not in ("python", "kotlin"):
                 paid = [payment["amount"] for payment in self.payments.get(act.sale, []) if payment["group"] == act.answer["group"]]
-                self.expect("the ledger has what a till was told to take or pay", paid == [total], act, self.payments.get(act.sale))
+                # A refund has no fact of its own, so one that died with its disk seems to show if another till ended the line too.
+                may_be_lost = act.op == "refund" and not act.is_received and act.lost_at < float("inf")
+                self.expect("the ledger has what a till was told to take or pay", paid == [total] or (may_be_lost and not paid), act, self.payments.get(act.sale))
         if act.op == "scan":
             self.expect("a scan is kept with its verdict", self.verdicts.get(act.request["scan"]) == act.answer["verdict"], act)
 

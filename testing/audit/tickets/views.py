@@ -80,6 +80,13 @@ def people(runs):
     return {place for first, count in runs for place in range(first, first + count)}
 
 
+def has_a_place_each(lines):
+    """Admissions are judged by place, so a sale must have no more places than people. An upgrade keeps those that it replaces."""
+    places = {line["line"]: people(line["places"]) for line in lines}
+    kept = [(places[line["line"]], places[line["replaces"]]) for line in lines if "replaces" in line]
+    return all(len(places[line["line"]]) == line["count"] for line in lines) and all(new <= old or old <= new for new, old in kept)
+
+
 def one_admission(ticket):
     """All scans of a person but the first admission are flagged, and that too if the person has no valid line left."""
     valid = set().union(*(people(line["places"]) - people(line["ended_places"]) for line in ticket["lines"]))
