@@ -29,3 +29,6 @@ One device with many lives was expected to fill a desk and have every claim refu
   Checking that a spend's holder is the order's author would not close it, since the till can copy its own orders. It is [a ticket with no spend](create-only-roles.md#a-ticket-with-no-spend) by another way, and needs the same audit, which [came later](ticket-audit.md).
 - **Scattered slices.** By reading, what a site gives back to the root is remembered as one set, which only grows. A `member` that has a plentiful item gathered again and again can scatter that without limit.
   Postponing returns would not help, since no grant shrinks that set.
+  It was reproduced later: one refund of every other unit left 20,001 runs there. Now `given_back` and `dealt` take only long runs once they have 16,384. The short ones stay where they are, and a gathered site
+  reports them as out, so the root says "none now" and not "sold out". Refusing the refunds instead would have lost honest customers' units for good. The price is that such units do not sell while the slice is gathered,
+  which gives a `member` no more than selling them to nobody does.

@@ -11,6 +11,7 @@ use seamline_core::{Moment, Scope, fail_point, invariant};
 use super::Draft;
 use super::level::{self, Child};
 use super::recalls::Recall;
+use super::scatter::fit_for_slice;
 use super::sharing::Who;
 
 /// A site that has owed a trim for so many intervals is left out. Both seams must decide, and may be far apart.
@@ -200,6 +201,7 @@ impl Draft<'_> {
         // What the site has given back it will never lend again, so that would be lost to both seams.
         let fresh = &item.free - &slice.dealt;
         let units = if fail_point!("dealt-again-to-a-site") { &item.free } else { &fresh }.lowest(count);
+        let units = fit_for_slice(units, &slice.dealt, item.stock);
         if !units.is_empty() {
             invariant!((&units & &slice.dealt).is_empty(), "no unit is dealt to one site twice");
             let item = self.item_mut(name);

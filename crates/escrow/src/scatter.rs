@@ -5,6 +5,9 @@
 //!
 //! So while an item's free units are in very many runs, its returns are *postponed*. Their rows stay, and are taken up
 //! once grants have used up half of those runs. Nobody goes short meanwhile, since each run is a free unit.
+//!
+//! What a slice was dealt and has given back only grows, so no wait would help there. Once such a set is in very many
+//! runs it takes only long ones, and the short ones stay with the seam that has them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +19,8 @@ use super::Draft;
 pub(super) const FREE_RUNS_MAX: usize = 1 << 15;
 /// No return may free more runs than this, or leave more on its loan. It takes a grant of twice as many units.
 const LOAN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
+/// A slice's sets take runs of any length until they have this many.
+const SLICE_RUNS_MAX: usize = 1 << 14;
 
 /// The keys of the returns that are postponed, by item. A new leader finds them again, as it does all returns.
 pub(super) type Postponed = BTreeMap<String, BTreeSet<String>>;
@@ -23,6 +28,16 @@ pub(super) type Postponed = BTreeMap<String, BTreeSet<String>>;
 /// Whether some of one grant's units are in too many runs to be written down. They then stay sold.
 pub(super) fn is_too_scattered(units: &Units) -> bool {
     units.ranges().len() > LOAN_RUNS_MAX
+}
+
+/// Those of some units that may join one of a slice's sets, which will have at most `units_max` in all.
+///
+/// Only about [`SLICE_RUNS_MAX`] runs of the length that this asks for fit in so many units.
+pub(super) fn fit_for_slice(units: Units, set: &Units, units_max: u64) -> Units {
+    if set.ranges().len() + units.ranges().len() <= SLICE_RUNS_MAX {
+        return units;
+    }
+    units.ranges().filter(|run| run.end - run.start >= units_max / SLICE_RUNS_MAX as u64).collect()
 }
 
 impl Draft<'_> {

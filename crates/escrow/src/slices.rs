@@ -9,6 +9,7 @@ use seamline_core::{Scope, Units, codec, fail_point};
 use super::book::decided_value;
 use super::dealing::take_back;
 use super::recalls::Recall;
+use super::scatter::fit_for_slice;
 use super::{Booked, Draft, level};
 
 /// A site that is low reports again once it has used this fraction of its stock.
@@ -50,14 +51,16 @@ fn is_news(slice: &Slice, report: Report, stock: u64) -> bool {
     report.used.abs_diff(last.used) > stock / REPORT_DIVISOR || demand.is_news_after(last.demand)
 }
 
-/// Gives free units of a slice back. The owner has them once it hears of that.
-fn hand_over(item: &mut Item, units: &Units) {
+/// Gives free units of a slice back. The owner has them once it hears of that. Says whether there were any.
+fn hand_over(item: &mut Item, units: Units) -> bool {
     let slice = item.slice.get_or_insert_default();
+    let units = &fit_for_slice(units, &slice.given_back, slice.dealt.len());
     slice.given_back = &slice.given_back | units;
     if !fail_point!("given-back-stays-free") {
         item.free = &item.free - units;
     }
     item.stock = slice.units().len();
+    !units.is_empty()
 }
 
 impl Draft<'_> {
@@ -94,7 +97,7 @@ impl Draft<'_> {
             let item = self.item_mut(name);
             // The highest were dealt last, so what stays keeps to few runs.
             let units = &item.free - &item.free.lowest(item.free.len().saturating_sub(repaid));
-            hand_over(item, &units);
+            hand_over(item, units);
             self.reply(name, totals, report);
         } else if is_news {
             self.reply(name, totals, report);
@@ -104,12 +107,13 @@ impl Draft<'_> {
     /// Gives the root what is free of a gathered slice, and tells it what is still out.
     pub(super) fn give_back(&mut self, name: &str) {
         let item = self.item_mut(name);
-        let totals = item.totals();
         let Some(slice) = item.slice.as_ref().filter(|slice| slice.is_gathered()) else { return };
-        if !item.free.is_empty() || !slice.has_reply() || slice.reply.totals != totals {
-            let demand = slice.reply.report.demand;
-            hand_over(item, &item.free.clone());
-            let report = Report { demand, used: item.stock };
+        let (last, has_replied) = (slice.reply, slice.has_reply());
+        let has_given = !item.free.is_empty() && hand_over(item, item.free.clone());
+        // What is too scattered to give back counts as out, so that the owner does not say "sold out".
+        let totals = Totals { open: item.open.count + item.free.len(), ..item.totals() };
+        if has_given || !has_replied || last.totals != totals {
+            let report = Report { demand: last.report.demand, used: item.stock };
             self.reply(name, totals, report);
         }
     }

@@ -2,8 +2,8 @@
 
 use seamline_core::limits::SCATTER_MAX;
 use seamline_core::protocol::ToServer;
-use seamline_core::rights::{Claim, ClaimId, Grant, Return, Right, Want};
-use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId};
+use seamline_core::rights::{Claim, ClaimId, Grant, Item, Return, Right, Slice, Want};
+use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId, codec};
 use seamline_device::{Device, Supply};
 
 use crate::harness::*;
@@ -17,6 +17,10 @@ async fn right_to_all(
     count: u64,
 ) -> Right {
     in_time("an item", office.create_item(scope, "pass", Supply::Count(count))).await.unwrap();
+    right_to(cluster, office, raw, scope, count).await
+}
+
+async fn right_to(cluster: &Cluster, office: &Device, raw: &RawDevice, scope: Scope, count: u64) -> Right {
     let want = Want::Count(count);
     let claim = Claim::new(ClaimId(1), scope, "pass", want);
     let (mut session, mut right) = (raw.welcomed(cluster, 1).await, None);
@@ -114,4 +118,30 @@ async fn a_return_goes_only_to_its_lender_and_replaces_no_other() {
         assert!(reason.contains("cannot be edited that way"), "{reason}");
     }
     raw.upload(&cluster, 1, vec![refund(grant)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn scattered_refunds_do_not_pile_up_in_what_a_site_has_given_back() {
+    const REFUNDS: u64 = 20_000;
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    in_time("an item", office.create_item(tour(), "pass", Supply::Count(400_000))).await.unwrap();
+    let Right { grant, units, .. } = right_to(&cluster, &office, &raw, tour(), 2 * REFUNDS).await;
+    assert_eq!(grant.lender, north());
+    let refund = Return::new(grant.clone(), units.iter().step_by(2).collect(), false);
+    raw.upload(&cluster, 1, vec![using(&grant.right_key(), Op::Spend(units))]).await.unwrap();
+    raw.upload_at(&cluster, 1, 2, vec![refund.refund_edit()]).await.unwrap();
+    let free = async || office.item_report(tour(), "pass").await.unwrap().unwrap().free;
+    eventually("the refunds", async || free().await == 400_000 - REFUNDS).await;
+
+    // This takes all the long runs, so the root must gather the slices.
+    let buyer = RawDevice::join(&cluster, north()).await;
+    right_to(&cluster, &office, &buyer, tour(), 400_000 - 2 * REFUNDS).await;
+    let key = Item::key(&Slice::name(tour(), "pass"));
+    let row = office.fetch(north(), &[&key], &[]).await.unwrap().entries.remove(0);
+    let slice = codec::decode::<Item>(row.value().unwrap()).unwrap().slice.unwrap();
+    let runs = slice.given_back.ranges().len();
+    assert!((1..SCATTER_MAX).contains(&runs), "{runs} runs were given back");
+    assert_eq!(slice.reply.totals.open, 2 * REFUNDS, "the root must not take the rest for sold");
+    assert_eq!(free().await, REFUNDS);
 }
