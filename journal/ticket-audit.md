@@ -23,6 +23,10 @@ A unit of one *grant* is sold only once, whatever is refunded. So a repeat needs
 
 Honest devices can break the chain in one way, by a sale of units that were released, or spent before a rollback. That raises `DoubleSpend`, so the audit passes over the units that have.
 
+## What it was tried on
+`forged_books.rs` has a forger for each link, and the copied order now raises two alarms. For false alarms, `seamline status alarms` was run by hand within one 40 s run of `scripts/audit tickets`: 564 sales, 167 refunds and 53 upgrades,
+under faults of servers and devices. It found no ticket without stock, before that run's restore or after it, and took 0.3 s. The restore's planned second ticket raised only `DoubleSpend`.
+
 ## What else reading found
 A gate compared a code's item and place with its list, but not its seat. So a till could sell a cheap seat, and sign a code for a dear one. The gate now refuses that, and a scan on trust records the seat.
 
