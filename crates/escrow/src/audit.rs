@@ -123,7 +123,9 @@ impl Draft<'_> {
         }
         for key in keys.iter().chain(loans.keys()) {
             let value = loans.get(key).map(|(loan, _)| codec::encode(loan).into());
-            if self.value(key) != value || self.cut.row(key).versions.len() > 1 {
+            // An edit that is not in the cut yet does not replace an overruled version that has come since.
+            let is_outrun = self.pending(key).is_some() && !self.overruled_values::<Loan>(key).is_empty();
+            if self.value(key) != value || self.cut.row(key).versions.len() > 1 || is_outrun {
                 self.put(self.scope(), key.clone(), value);
             }
         }

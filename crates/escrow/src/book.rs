@@ -290,7 +290,7 @@ impl Draft<'_> {
     }
 
     /// This seam's last edit of a row, if the cut lacks it.
-    fn pending(&self, key: &str) -> Option<&Op> {
+    pub(super) fn pending(&self, key: &str) -> Option<&Op> {
         let drafted = self.edits.get(&(self.book.scope, key.to_owned()));
         drafted.or_else(|| self.book.overlay.get(key).map(|(_, op)| op))
     }

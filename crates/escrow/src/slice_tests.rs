@@ -226,6 +226,26 @@ fn a_claim_that_both_epochs_answered_keeps_the_units_of_both_out() {
 }
 
 #[test]
+fn a_loan_that_a_forced_site_is_removing_is_not_brought_back_by_its_old_voters() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    let all = seams.free(north);
+    seams.claim(north, north, 5);
+    let (Right { grant, units, .. }, _) =
+        Right::from_row(&seams.rows[&north].scan(RIGHT_PREFIX)[0].1).unwrap();
+    let part = Return::new(grant.clone(), units.lowest(2), false);
+    let (_, overruled) = seams.draft(north, |draft| draft.take_return(&part));
+
+    let sequence = 1 << 36;
+    seams.books.insert(north, Book::new(north, sequence).kept_by(WriterId::of_forced_seam(north, sequence)));
+    let (_, removal) = seams.draft(north, |draft| draft.take_return(&Return::new(grant, units, true)));
+    seams.merge(overruled);
+    let (_, audit) = seams.draft(north, |draft| draft.item(&name_at(north)).is_some());
+    [removal, audit].into_iter().for_each(|decision| seams.merge(decision));
+    assert_eq!(seams.rows[&north].scan(OPEN_PREFIX), []);
+    assert_eq!(seams.free(north), all);
+}
+
+#[test]
 fn a_slow_slice_grants_nothing_for_a_shift_that_has_ended_on_the_roots_grant() {
     let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
     let free = seams.free(north);
