@@ -84,11 +84,15 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Counts a customer's claim as demand. Call it once for each, however long the claim waits.
+    /// Counts a customer's claim as demand. Call it once for each, just before it is first decided.
     pub fn note_customer(&mut self, now: Moment, claimant: Claimant, claim: &Claim) {
         let (name, count) = (&claim.item, claim.want.count());
         let is_from_a_site = claimant.home != self.scope() && self.cut.sites().contains(&claimant.home);
         let Some(item) = self.item(name).filter(|item| !item.seated && claim.is_live()) else { return };
+        if count > item.free.len() {
+            // A claim that fails costs its device nothing, so it could name any amount.
+            return;
+        }
         if is_from_a_site {
             self.tally(name).sites.entry(claimant.home).or_default().customers.note(now, count);
         } else if item.slice.is_some() || item.idle.count > 0 {

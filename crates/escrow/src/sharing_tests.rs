@@ -206,6 +206,18 @@ fn a_vast_demand_that_holds_nothing_takes_nobodys_share() {
 }
 
 #[test]
+fn vast_claims_that_fail_trim_nobody() {
+    let mut site = Site::with(1000);
+    site.ask(1, 100, 500);
+    for _ in 0..2 {
+        let (claim, now) = (Claim::new(site.next_id(), scope(), ITEM, Want::Count(5000)), site.now);
+        site.decide(|draft| draft.note_customer(now, claimant(2), &claim));
+    }
+    site.run(2);
+    assert_eq!(site.trims, []);
+}
+
+#[test]
 fn an_item_that_is_only_claimed_by_customers_is_never_shared() {
     let mut site = Site::with(1000);
     let (claim, now) = (Claim::new(ClaimId(1), scope(), ITEM, Want::Count(1)), site.now);

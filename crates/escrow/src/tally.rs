@@ -233,7 +233,7 @@ impl Till {
     }
 
     pub fn stock(&self) -> u64 {
-        let counted = self.loans.values().sum();
+        let counted = self.loans.values().copied().fold(0, u64::saturating_add);
         self.asking.map_or(counted, |asking| asking.stock.min(counted))
     }
 
