@@ -28,3 +28,8 @@ Each cluster takes a random loopback address, so the scenarios run side by side 
 
 The SDKs' tests and the browser tests already used the product's own `seamline up`, and the `hostile` benchmark the process tests' harness. One test of the lab had a starter of its own, and now uses `seamline up`.
 The harness stays in `crates/cli`, since only that crate uses it and Cargo tells only that crate where the binary is. The lab and the audit each keep their own: one spans machines, and the other must share no code with what it judges.
+
+## What it was tried on
+
+At `3850003`, on a machine that was overloaded with builds. `scripts/audit short` passed on two cores in 199 s, with 83 s of CPU. `tickets` passed 75 s of faults with both SDKs and full disks, and `power` 8 real cuts.
+All 63 forgeries were caught: those of `tickets` in that run's record, and the others in the records of a short run a few commits earlier.

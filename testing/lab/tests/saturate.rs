@@ -2,7 +2,7 @@
 //! How fast anything was is not judged.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
@@ -48,32 +48,14 @@ fn both_stores_keep_every_sale_and_have_their_cpu_measured() {
 #[test]
 fn two_shares_load_a_running_cluster() {
     let directory = tempfile::tempdir().unwrap();
-    let seamline = |arguments: &str| {
-        let mut command = Command::new(Path::new(LAB).with_file_name("seamline"));
-        command
-            .current_dir(&directory)
-            .args(arguments.split(' '))
-            .stdout(Stdio::null())
-            .stderr(Stdio::null());
-        command
-    };
-    let (host, mut config) =
-        (format!("127.0.{}.4", rand::random_range(1..255)), "root = 'tour'\n".to_owned());
-    let listeners = [1, 2, 3].map(|id| (id, TcpListener::bind((host.as_str(), 0)).unwrap()));
-    for (id, listener) in listeners {
-        config += &format!("[[server]]\nid = {id}\naddress = '{}'\n", listener.local_addr().unwrap());
-    }
-    for scope in ["tour", "leeds", "york"] {
-        config += &format!("[[scope]]\nname = '{scope}'\nhosts = [1, 2, 3]\n");
-    }
-    fs::write(directory.path().join("layout.toml"), config).unwrap();
-    assert!(seamline("init . --config layout.toml").status().unwrap().success());
     let nursery = Nursery::new().unwrap();
-    let servers = [1, 2, 3].map(|id| {
-        let arguments =
-            format!("server --config cluster.toml --identity server-{id}.pem --data data{id} --found");
-        nursery.spawn(&mut seamline(&arguments)).unwrap()
-    });
+    let mut command = Command::new(Path::new(LAB).with_file_name("seamline"));
+    command.args(["up", "--sites", "leeds,york", "--dir"]).arg(directory.path()).stdout(Stdio::piped());
+    let mut up = nursery.spawn(&mut command).unwrap();
+    let mut announcements = BufReader::new(up.stdout.take().unwrap()).lines();
+    assert_eq!(announcements.next().unwrap().unwrap(), "Seamline is up.");
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", up.id())).unwrap();
+    let servers: Vec<_> = children.split_whitespace().collect();
 
     let shares = [0, 1].map(|share| {
         // Each host has its own copy of the cluster's directory.
@@ -82,12 +64,13 @@ fn two_shares_load_a_running_cluster() {
         for file in ["cluster.toml", "authority.pem"] {
             fs::copy(directory.path().join(file), copy.join(file)).unwrap();
         }
-        let arguments =
-            format!("--cluster . --share {share}/2 --rate 200 --server-pids {}", servers[share].id());
+        let arguments = format!("--cluster . --share {share}/2 --rate 200 --server-pids {}", servers[share]);
         (saturate(&copy, "out.json", &arguments).spawn().unwrap(), copy.join("out.json"))
     });
     for (share, path) in shares {
         let step = &report(&share.wait_with_output().unwrap(), &path)["seamline"]["steps"][0];
         assert!(has_sold(step) && step["offered_per_s"] == 100.0 && step["clients"] == 2, "{step}");
     }
+    nursery.kill_all();
+    up.wait().unwrap();
 }
