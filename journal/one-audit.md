@@ -33,3 +33,8 @@ The harness stays in `crates/cli`, since only that crate uses it and Cargo tells
 
 At `3850003`, on a machine that was overloaded with builds. `scripts/audit short` passed on two cores in 199 s, with 83 s of CPU. `tickets` passed 75 s of faults with both SDKs and full disks, and `power` 8 real cuts.
 All 63 forgeries were caught: those of `tickets` in that run's record, and the others in the records of a short run a few commits earlier.
+
+## What it found at once
+
+Three short runs side by side starved the devices' disks, and two failed `cut_is_no_restore`. A device announced its first holder id before its first witness was durable, so a kill in that gap gave it another id, with `restored` false.
+No right was at stake, since a device does not connect before that sync. The rule stayed as it was: an open that finds no witness now writes one before it returns.

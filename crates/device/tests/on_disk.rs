@@ -110,6 +110,19 @@ async fn a_database_that_is_restored_after_a_kill_is_a_copy_too() {
 }
 
 #[tokio::test]
+async fn a_kill_just_after_the_first_open_keeps_the_holder() {
+    let (directory, killed) = (tempdir().unwrap(), tempdir().unwrap());
+    let device = enrolled(directory.path()).await;
+    // The runtime has one thread, so the device has done nothing since it opened.
+    for file in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), killed.path().join(file.file_name())).unwrap();
+    }
+
+    let options = Options::new(killed.path()).witness(killed.path().join("witness"));
+    assert_eq!(Device::open(options).await.unwrap().holder(), device.holder());
+}
+
+#[tokio::test]
 async fn a_directory_that_cannot_be_used_gets_a_clear_error() {
     let directory = tempdir().unwrap();
     let open = || Device::open(Options::new(directory.path()));

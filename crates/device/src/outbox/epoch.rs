@@ -25,7 +25,7 @@ const CLAIM_BITS_PER_RUN: u32 = 36;
 pub(crate) struct HolderEpoch {
     pub id: LifeId,
     /// What the witness will say once it has caught up with the database.
-    pub(super) witness: Witness,
+    pub witness: Witness,
     /// What it said when this run began, and still does if the run crashed before replacing it.
     inherited: Option<Witness>,
     earlier_runs: u64,

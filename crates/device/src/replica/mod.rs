@@ -125,6 +125,11 @@ impl<S: Storage> Replica<S> {
         Ok(replica)
     }
 
+    /// What the witness must say once all that has been written is durable.
+    pub(crate) fn witness(&self) -> Witness {
+        self.outbox.epoch().witness
+    }
+
     /// Does what is due, and returns what the driver must do, in order.
     pub fn poll(&mut self, now: Moment) -> Vec<Output> {
         if !self.io.is_stopped() {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use seamline_core::{Bytes, Moment};
-use seamline_device_store::{Disk, Store};
+use seamline_device_store::{Disk, Store, Witness};
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Notary, Proxy, Token, enrol};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -116,7 +116,15 @@ impl Device {
             unix_time,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };
-        let replica = unblocked(move || Replica::open(Moment::default(), store, setup)).await?;
+        let (replica, disk) = unblocked(move || {
+            let replica = Replica::open(Moment::default(), store, setup)?;
+            // With no witness the holder id is new, and a crash would change it again after the app had been told it.
+            if witness.is_none() {
+                sync(&disk, Some(replica.witness()))?;
+            }
+            Ok((replica, disk))
+        })
+        .await?;
         Ok(Self::start(replica, started, dialer, notary, disk))
     }
 
@@ -149,7 +157,11 @@ impl Membership {
 
 fn save(store: &mut Store, disk: &Disk, membership: &Membership) -> Result<(), StorageError> {
     store.write(&membership.batch())?;
-    disk.sync(None)
+    sync(disk, None)
+}
+
+fn sync(disk: &Disk, witness: Option<Witness>) -> Result<(), StorageError> {
+    disk.sync(witness)
         .map_err(|(SyncFailure::Database(error) | SyncFailure::Witness(error))| StorageError::Failed(error))
 }
 
