@@ -55,6 +55,7 @@ One region of `offline.toml`: 3 servers, 1,000 devices, 1,000 actions a second, 
 | and a head start in the queue for tills with no backlog | 44 | 226; 13,900 | 19 | 174 |
 
 **The goals were missed:** 20 s and 250 ms with enough cores, and 500 ms with a third of one. On one core the median fell more than tenfold, but a quarter of sales still took over 500 ms, and we have not found why.
+In the last run, 85% of the returning site's slow sales had waited longest for the gate, and the other site's for rights or receipts. The returning devices also took 19 s to be all connected.
 The returning gates did not keep up in any run, here or in the baseline. They shared ten cores with everything else, and took 13 to 29 s to catch up.
 
 With 2,100 devices and a core for each server, one server was killed. Then 1,000 devices restarted as 700 came back with a backlog. Outside the fault's window p99 was 120 ms, and in its worst 5 s it was 2.9 s.
