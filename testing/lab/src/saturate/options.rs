@@ -34,8 +34,8 @@ pub struct Options {
     /// How long each rate is held. A short step leaves flushes and compactions unpaid for
     #[arg(long, default_value_t = 30.0, value_name = "SECONDS")]
     pub step_s: f64,
-    /// Hold this one rate instead of searching, to compare two builds' CPU per sale
-    #[arg(long, value_name = "SALES_PER_S", conflicts_with = "against")]
+    /// Hold this one rate instead of searching, to compare the CPU per sale of two builds or two stores
+    #[arg(long, value_name = "SALES_PER_S")]
     pub rate: Option<f64>,
     /// Make this many past sales first, of about 1 kB each
     #[arg(long, default_value_t = 0, value_name = "N")]

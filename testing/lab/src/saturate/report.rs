@@ -73,7 +73,8 @@ impl fmt::Display for Report {
         if let Some(postgres::Findings { version, fastest, cheapest, .. }) = &self.postgres {
             writeln!(f, "PostgreSQL {version}\n  at its fastest: {fastest}\n  at its cheapest: {cheapest}")?;
             let cores = self.options.cores.as_ref().map_or(0, Cores::count) as f64;
-            if fastest.server_cores_used.is_some_and(|used| used < cores * BUSY_SHARE_MIN) {
+            let is_idle = fastest.server_cores_used.is_some_and(|used| used < cores * BUSY_SHARE_MIN);
+            if is_idle && self.options.rate.is_none() {
                 writeln!(
                     f,
                     "  It left cores idle, waiting for locks or the disk, so rate_ratio flatters Seamline."

@@ -1,4 +1,4 @@
-//! Selling on PostgreSQL: a pool of connections, each of which sells as fast as it is answered.
+//! Selling on PostgreSQL: a pool of connections, each of which sells as fast as it is answered, or at its share of a rate.
 
 use std::mem;
 use std::sync::Arc;
@@ -37,6 +37,7 @@ struct Connection {
 struct Shift {
     day: Name,
     counters: Vec<Counter>,
+    clients: usize,
     start: Instant,
     until: Until,
 }
@@ -45,6 +46,8 @@ struct Shift {
 #[derive(Clone, Copy)]
 pub enum Until {
     Elapsed(Duration),
+    /// The same, with sales due at random moments, so many a second in all.
+    ElapsedAtRate(Duration, f64),
     /// Each connection has made so many sales of a past day.
     Preloaded(u64),
 }
@@ -72,7 +75,7 @@ impl<'a> Shop<'a> {
 
         let cpu_before = Cpu::now(Some(self.instances.cpu_time()?));
         let (day, counters) = (self.market.day(self.steps), self.market.counters.clone());
-        let shift = Arc::new(Shift { day, counters, start: Instant::now(), until });
+        let shift = Arc::new(Shift { day, counters, clients, start: Instant::now(), until });
         let sellers = self.pool.drain(..).enumerate().map(|(seller, connection)| {
             AbortOnDropHandle::new(tokio::spawn(connection.work(seller, shift.clone())))
         });
@@ -120,12 +123,24 @@ impl Connection {
 
     /// Serves the tills in no order, as a pooled connection does, so the mix does not depend on the pool's size.
     async fn work(mut self, seller: usize, shift: Arc<Shift>) -> Result<(Self, Vec<Lag>)> {
-        let mut lags = Vec::new();
+        let (mut lags, mut due) = (Vec::new(), Duration::ZERO);
         loop {
-            let (number, due) = (lags.len() as u64, shift.start.elapsed());
+            let number = lags.len() as u64;
+            due = match shift.until {
+                Until::ElapsedAtRate(_, rate) => {
+                    let gaps = -(1.0 - rand::random::<f64>()).ln();
+                    due + Duration::from_secs_f64(gaps * shift.clients as f64 / rate)
+                }
+                Until::Elapsed(_) | Until::Preloaded(_) => shift.start.elapsed(),
+            };
             match shift.until {
-                Until::Elapsed(length) if due >= length => return Ok((self, lags)),
+                Until::Elapsed(length) | Until::ElapsedAtRate(length, _)
+                    if due.max(shift.start.elapsed()) >= length =>
+                {
+                    return Ok((self, lags));
+                }
                 Until::Preloaded(quota) if number >= quota => return Ok((self, lags)),
+                Until::ElapsedAtRate(..) => tokio::time::sleep_until(shift.start + due).await,
                 _ => {}
             }
             let counter = shift.counters.choose(&mut rand::rng()).expect("a market has tills");

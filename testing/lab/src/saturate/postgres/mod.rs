@@ -20,6 +20,7 @@ const CLIENT_COUNTS: [usize; 7] = [8, 16, 32, 64, 128, 256, 512];
 /// The sweep's steps are this many times shorter than one that counts.
 const SWEEP_BREVITY: u32 = 5;
 const WARM_UP_CLIENTS: usize = 32;
+const KEPT_UP_SHARE: f64 = 0.95;
 
 /// What was found of PostgreSQL. Its best rate and its least CPU per sale may need different client counts.
 #[derive(Debug, Serialize)]
@@ -44,7 +45,8 @@ pub async fn measure(bench: &Bench, programs: PathBuf, market: &Market) -> Resul
         .await?;
 
     let mut step = async |purpose: &str, clients, length| {
-        let step = shop.step(clients, Until::Elapsed(length)).await?;
+        let until = options.rate.map_or(Until::Elapsed(length), |rate| Until::ElapsedAtRate(length, rate));
+        let step = shop.step(clients, until).await?;
         eprintln!("postgres: {purpose}{step}");
         anyhow::Ok(step)
     };
@@ -57,6 +59,9 @@ pub async fn measure(bench: &Bench, programs: PathBuf, market: &Market) -> Resul
             break;
         }
     }
+    // At a given rate, a pool that is too small to keep up is not in the running.
+    let least_per_s = options.rate.map_or(0.0, |_| fastest(&sweep).sales_per_s * KEPT_UP_SHARE);
+    sweep.retain(|step| step.sales_per_s >= least_per_s);
     let mut held = vec![step("", fastest(&sweep).clients, options.step()).await?];
     if cheapest(&sweep).clients != fastest(&sweep).clients {
         held.push(step("", cheapest(&sweep).clients, options.step()).await?);
