@@ -9,6 +9,8 @@ use std::ops::ControlFlow;
 use seamline_core::Scope;
 use seamline_core::codec::Malformed;
 
+pub use crate::changes::Changes;
+
 /// A reason to drop the server. Its memory may no longer match its disk, so it must be started afresh.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
@@ -99,8 +101,8 @@ pub trait Snapshot {
 ///
 /// After a crash it holds the changes up to some call, each call whole, and at least those before the last sync.
 pub trait Store: Snapshot {
-    /// Sets or deletes keys, all at once. Of two changes to one key, the later counts.
-    fn write(&mut self, changes: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> Result<()>;
+    /// Sets or deletes keys, all at once.
+    fn write(&mut self, changes: Changes) -> Result<()>;
     /// Deletes the keys in `from..to`, all at once.
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
     /// The map as it is now, unaffected by later changes.

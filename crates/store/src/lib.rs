@@ -9,6 +9,7 @@
     reason = "only the server uses this crate, so an item that explains itself needs no comment"
 )]
 
+mod changes;
 pub mod disk;
 mod frontier;
 mod records;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use atomic_refcell::AtomicRefCell;
 use seamline_device::{Record, Storage, StorageError, WriteBatch};
-use seamline_store::disk::{Disk, Files, Result, Snapshot, Store, Visit};
+use seamline_store::disk::{Changes, Disk, Files, Result, Snapshot, Store, Visit};
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 pub type Log = BTreeMap<u64, Vec<u8>>;
@@ -82,8 +82,8 @@ impl Snapshot for Memory<Rows> {
 }
 
 impl Store for Memory<Rows> {
-    fn write(&mut self, changes: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> Result<()> {
-        apply(&mut self.0.borrow_mut(), changes);
+    fn write(&mut self, changes: Changes) -> Result<()> {
+        apply(&mut self.0.borrow_mut(), changes.to_vec());
         Ok(())
     }
 

@@ -179,7 +179,7 @@ impl State {
         self.scopes.remove(&scope);
         self.spares.remove(&scope);
         self.cached_marks.clear();
-        self.store.write(vec![(layout::kept(scope), None)])?;
+        self.store.write(Changes::from_iter([(layout::kept(scope), None)]))?;
         let (from, to) = layout::everything_in(scope);
         self.store.clear(&from, &to)
     }
@@ -188,7 +188,7 @@ impl State {
     pub fn start_scope(&mut self, scope: Scope, readiness: Readiness) -> Result<()> {
         self.drop_scope(scope)?;
         self.scopes.insert(scope, Kept::empty(readiness));
-        self.store.write(vec![self.kept_change(scope)])
+        self.store.write(Changes::from_iter([self.kept_change(scope)]))
     }
 
     /// Stores a page of a copy, and moves on to `readiness`.

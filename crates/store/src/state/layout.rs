@@ -16,6 +16,7 @@
 use seamline_core::{Scope, WriterId, codec};
 use serde::de::DeserializeOwned;
 
+pub(super) use crate::disk::Changes;
 use crate::disk::{Result, Snapshot, Volume};
 
 pub(super) const VERSION: &[u8] = b"version";
@@ -24,11 +25,14 @@ pub(super) const EARLIER: &[u8] = b"earlier";
 pub(super) const CLUSTER_MAP: &[u8] = b"atlas";
 pub(super) const KEPT: &[u8] = b"kept/";
 
-/// Changes to write all at once.
-pub(super) type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
-
 fn in_scope(scope: Scope, kind: u8, rest: &[u8]) -> Vec<u8> {
     [b"/", scope.as_bytes(), &[b'/', kind], rest].concat()
+}
+
+/// The same as [`row`], in a buffer that is used again.
+pub(super) fn put_row(buffer: &mut Vec<u8>, scope: Scope, key: &str) {
+    buffer.clear();
+    [b"/", scope.as_bytes(), b"/r", key.as_bytes()].iter().for_each(|part| buffer.extend_from_slice(part));
 }
 
 pub(super) fn row(scope: Scope, key: &str) -> Vec<u8> {

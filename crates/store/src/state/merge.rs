@@ -20,8 +20,6 @@ use crate::disk::Result;
 /// What a [note](super::orphans) is charged as. It is dear because one group may have to remove all that have piled
 /// up, and an honest device leaves few.
 const NOTE_ENTRIES: usize = 256;
-/// Room for what most stored rows have besides their values.
-const ROW_OVERHEAD_BYTES: usize = 40;
 const CACHED_MARKS_MAX: usize = 1 << 18;
 
 /// What some groups changed.
@@ -96,7 +94,7 @@ impl State {
                 applied.mended.push(rows[0].0);
             }
         }
-        changes.extend(spilled);
+        spilled.iter().for_each(|(key, value)| changes.set(key, value));
         self.change_marks(marks, &mut changes);
         Ok((applied, changes))
     }
@@ -200,13 +198,13 @@ impl State {
 
     /// Reads a row that is about to change, and takes it out of its scope's digest.
     fn take_out_row(&mut self, scope: Scope, key: &str) -> Result<Row> {
-        let stored_key = layout::row(scope, key);
-        let Some(value) = self.store.get(&stored_key)? else { return Ok(Row::default()) };
+        layout::put_row(&mut self.key_buffer, scope, key);
+        let Some(value) = self.store.get(&self.key_buffer)? else { return Ok(Row::default()) };
         let stored = StoredRow::parse(&*self.store, scope, key.as_bytes(), &value)?;
         let (row, tally) = stored.head()?;
         if !row.is_empty() || tally.is_some() {
             let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
-            kept.digest.rows.subtract(&stored_key, stored.encoded);
+            kept.digest.rows.subtract(&self.key_buffer, stored.encoded);
         }
         if let Some(tally) = tally {
             self.open_spill(scope, key, tally);
@@ -225,15 +223,15 @@ impl State {
         let removed: Vec<&str> = removed.map(|(_, keyed)| keyed.0.as_str()).collect();
         kept.graveyard.bury(&*self.store, (scope, stamp), &removed, self.tombstones, changes)?;
 
+        let (stored_key, mut value) = (&mut self.key_buffer, Vec::new());
         for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
-            let stored_key = layout::row(scope, key);
-            let bytes =
-                row.versions.iter().map(|version| version.value.len()).sum::<usize>() + ROW_OVERHEAD_BYTES;
-            let value = codec::encode_onto(Vec::with_capacity(bytes), &(stamp, row));
+            layout::put_row(stored_key, scope, key);
+            value.clear();
+            value = codec::encode_onto(value, &(stamp, row));
             if !row.is_empty() {
-                kept.digest.rows.add(&stored_key, &value[codec::encoded_len(&stamp)..]);
+                kept.digest.rows.add(stored_key, &value[codec::encoded_len(&stamp)..]);
             }
-            changes.push((stored_key, (!row.is_empty() || needs_tombstone(key)).then_some(value)));
+            changes.set(stored_key, (!row.is_empty() || needs_tombstone(key)).then_some(&value));
         }
         Ok(())
     }

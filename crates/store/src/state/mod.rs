@@ -41,7 +41,7 @@ use self::history::History;
 use self::kept::Kept;
 use self::large::Spills;
 use self::namesakes::Namesakes;
-use crate::disk::{DiskError, Result, Store, Volume};
+use crate::disk::{Changes, DiskError, Result, Store, Volume};
 use crate::frontier::Frontier;
 
 /// The seam's own books and a restore's notes come and go all the time. Nobody may watch them, so they leave no tombstones.
@@ -79,6 +79,7 @@ pub struct State {
     namesakes: Namesakes,
     /// Empty between merges.
     spills: Spills,
+    key_buffer: Vec<u8>,
     tombstones: u64,
     incarnation: Incarnation,
 }
@@ -92,10 +93,10 @@ impl State {
         let mut history: History = layout::load(&*store, layout::CUT)?.unwrap_or_default();
         let mut frontier: Frontier = layout::load(&*store, layout::EARLIER)?.unwrap_or_default();
         frontier.extend(std::mem::take(&mut history.advanced).positions());
-        store.write(vec![
+        store.write(Changes::from_iter([
             (layout::VERSION.into(), Some(codec::encode(&version))),
             (layout::EARLIER.into(), Some(codec::encode(&frontier))),
-        ])?;
+        ]))?;
         let mut stored = Vec::new();
         store.scan(layout::KEPT, &[layout::KEPT, &[0xff]].concat(), &mut |key, value| {
             stored.push((String::from_utf8_lossy(&key[layout::KEPT.len()..]).parse(), codec::decode(value)));
@@ -116,6 +117,7 @@ impl State {
             cached_marks: HashMap::default(),
             namesakes: Namesakes::default(),
             spills: Spills::new(),
+            key_buffer: Vec::new(),
             tombstones,
             incarnation: Incarnation::FIRST,
         };
@@ -148,7 +150,7 @@ impl State {
     }
 
     pub fn store_cluster_map(&mut self, cluster_map: &impl serde::Serialize) -> Result<()> {
-        self.store.write(vec![(layout::CLUSTER_MAP.into(), Some(codec::encode(cluster_map)))])
+        self.store.write(Changes::from_iter([(layout::CLUSTER_MAP.into(), Some(codec::encode(cluster_map)))]))
     }
 
     /// The name of this cut. None until the server has applied a batch of its new lane.

@@ -12,7 +12,7 @@ use seamline_core::Scope;
 
 use super::kept::Kept;
 use super::{Digest, Entries, Readiness, State, layout};
-use crate::disk::Result;
+use crate::disk::{Changes, Result};
 use crate::frontier::Frontier;
 
 impl State {
@@ -73,7 +73,7 @@ impl State {
         self.spares.remove(&scope);
         self.cached_marks.clear();
         self.scopes.insert(scope, Kept::empty(Readiness::Installing { through: Bytes::new(), frontier }));
-        self.store.write(vec![self.kept_change(scope)])
+        self.store.write(Changes::from_iter([self.kept_change(scope)]))
     }
 
     /// Installs about `bytes_max` of a spare, if the scope is at that stage. Returns whether it was.

@@ -15,7 +15,7 @@ use std::thread::{self, JoinHandle};
 use super::layer::{self, Layer, Layered};
 use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
-use crate::disk::{DiskError, Result, Snapshot, Store, Visit};
+use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit};
 
 pub struct Database {
     shared: Arc<Shared>,
@@ -94,13 +94,13 @@ impl Shared {
 }
 
 impl Store for Database {
-    fn write(&mut self, changes: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> Result<()> {
+    fn write(&mut self, changes: Changes) -> Result<()> {
         let mut layers = self.shared.layers();
         if layers.last_mut().and_then(Arc::get_mut).is_none() {
             layers.push(Arc::default());
         }
         let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
-        changes.iter().for_each(|(key, value)| top.set(key, value.as_deref()));
+        changes.iter().for_each(|(key, value)| top.set(key, value));
         let is_full = top.is_full();
         drop(layers);
         if is_full { self.start_filing() } else { Ok(()) }
@@ -162,7 +162,7 @@ mod tests {
 
     use super::*;
 
-    fn set(keys: &str) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+    fn set(keys: &str) -> Changes {
         keys.bytes().map(|key| (vec![key], Some(vec![key]))).collect()
     }
 
@@ -274,7 +274,7 @@ mod tests {
         database.write(set("abcdy"))?;
         let before = database.snapshot();
         database.clear(b"b", b"d")?;
-        database.write([set("ef"), vec![(b"e".to_vec(), None)]].concat())?;
+        database.write(set("ef").to_vec().into_iter().chain([(b"e".to_vec(), None)]).collect())?;
 
         assert_eq!((keys(&*before)?, keys(&database)?), ("bcd".into(), "df".into()));
         assert_eq!((before.get(b"b")?, database.get(b"b")?), (Some(b"b".to_vec()), None));

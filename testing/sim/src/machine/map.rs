@@ -113,12 +113,12 @@ impl Snapshot for OpenMap {
 }
 
 impl Store for OpenMap {
-    fn write(&mut self, changes: Changes) -> disk::Result<()> {
+    fn write(&mut self, changes: disk::Changes) -> disk::Result<()> {
         let mut map = self.0.borrow_mut();
         if map.is_full {
             return Err(DiskError::Io("no space left".into()));
         }
-        map.write(changes);
+        map.write(changes.to_vec());
         Ok(())
     }
 

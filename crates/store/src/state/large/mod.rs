@@ -68,15 +68,15 @@ impl State {
 
     /// Ends the merge for the rows that have spilled. Those that are still too large are taken out of `rows`.
     pub(super) fn settle_spills(&mut self, rows: &mut Rows, applied: &mut Applied) -> Result<Changes> {
-        let mut changes = Changes::new();
+        let mut changes = Changes::default();
         for (place, (spill, writer)) in std::mem::take(&mut self.spills) {
             let row = rows.get_mut(&place).expect("only a row that is changing spills");
             let sum = &mut self.scopes.get_mut(&place.0).expect("only kept scopes change").digest.rows;
             let shelf = Shelf { store: &*self.store, scope: place.0, key: &place.1 };
-            let (added_bytes, earlier_changes) = (spill.added_bytes(), changes.len());
+            let (added_bytes, earlier_changes) = (spill.added_bytes(), changes.count());
             let tally = spill.settle(row, shelf, sum, &mut changes)?;
             let bytes = tally.map_or(0, |tally| tally.shown_bytes().saturating_sub(added_bytes));
-            let entries = changes.len() - earlier_changes;
+            let entries = changes.count() - earlier_changes;
             applied.surcharges.extend(writer.map(|writer| Surcharge { writer, entries, bytes }));
             let Some(tally) = tally else { continue };
 

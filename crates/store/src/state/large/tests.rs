@@ -36,7 +36,7 @@ impl Snapshot for Metered {
 
 impl Store for Metered {
     fn write(&mut self, changes: Changes) -> Result<()> {
-        changes.iter().for_each(|(key, value)| self.count(key, value.as_deref()));
+        changes.iter().for_each(|(key, value)| self.count(key, value));
         self.0.write(changes)
     }
 
