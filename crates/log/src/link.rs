@@ -87,19 +87,6 @@ impl LogLink {
         !self.unread.is_empty()
     }
 
-    /// The last parcel that the next step would have, if there is one.
-    pub fn next_parcel(&self, bytes_max: usize) -> Option<ParcelNumber> {
-        let (mut parcel, mut bytes) = (None, 0);
-        let mut unread = self.unread.iter();
-        while bytes < bytes_max
-            && let Some(FromLog::Safe(safe)) = unread.next()
-        {
-            parcel = Some(safe.parcel);
-            bytes += safe.bytes;
-        }
-        parcel
-    }
-
     /// The next step to apply, if any batch has become safe.
     ///
     /// It takes all of them that it can. If a busy store applied one at each turn, a queue that had once formed would

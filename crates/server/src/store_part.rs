@@ -37,8 +37,6 @@ pub(crate) struct StorePart {
     /// What the log was last told is awaited.
     told_awaited: Frontier,
     root_leader: Option<ServerId>,
-    /// Whether the last turn put off a step, to admit what is to follow it.
-    has_admitted_ahead: bool,
     sessions: Sessions,
     seams: Seams,
     retention: Retention,
@@ -94,7 +92,6 @@ impl StorePart {
             log: LogLink::default(),
             told_awaited: Frontier::default(),
             root_leader: None,
-            has_admitted_ahead: false,
             sessions: Sessions::new(lane, &tuning),
             seams,
             actions: Vec::new(),
@@ -205,7 +202,7 @@ impl StorePart {
     pub fn poll(&mut self, now: Moment) -> Result<StoreTurn> {
         self.output.probe.enter(Phase::Upkeep);
         let retention_at = self.keep(now)?;
-        let stepped = !self.admits_ahead() && self.apply_step(now)?;
+        let stepped = self.apply_step(now)?;
         let is_tick = self.tick_at <= now;
         if is_tick {
             self.output.probe.enter(Phase::Upkeep);
@@ -321,14 +318,6 @@ impl StorePart {
         }
         let copy_at = self.retention.poll(&self.log, &mut context!(self, now));
         Ok(if progress.has_more { Some(now) } else { copy_at })
-    }
-
-    /// Whether to spend one turn on admitting work before the next step. The log then seals that work while the step
-    /// is being merged. Otherwise an overloaded store would stand idle for a seal and an acknowledgement at every step.
-    fn admits_ahead(&mut self) -> bool {
-        let next = self.log.next_parcel(self.tuning.causes_bytes).filter(|_| !self.has_admitted_ahead);
-        self.has_admitted_ahead = next.is_some_and(|next| self.sessions.repay_ahead(next));
-        self.has_admitted_ahead
     }
 
     /// Moves to the next cut, if a batch has become safe.

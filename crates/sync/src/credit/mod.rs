@@ -4,7 +4,7 @@
 //! greeting, a large request, and anything from a device that is over its [budget](budgets). Bulk waits here, unchecked,
 //! in a [fair queue](queue), and goes in only while the bulk that is under way costs less than the server's [credit](limit).
 //!
-//! A group is under way until its merge, and other work until the end of its turn. So a live sale waits for
+//! A group is under way until it has been merged, and other work until the end of its turn. So a live sale waits for
 //! one credit's worth of bulk at most, however much is queued, and a backlog drains as fast as this machine merges it.
 //! No rate is set anywhere. Live work has a bound too, past which it queues like bulk, so the same holds in an overload.
 //!
@@ -212,10 +212,6 @@ impl Credit {
     /// Takes back what an upload was lent.
     pub fn repay(&mut self, work: Work) {
         self.uploads.repay(work);
-    }
-
-    pub fn is_holding_back(&self) -> bool {
-        self.queue.has_turns()
     }
 
     pub fn has_bulk_under_way(&self) -> bool {

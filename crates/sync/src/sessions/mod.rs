@@ -341,11 +341,6 @@ impl Sessions {
         self.uploads.on_handed_over(parcel);
     }
 
-    /// If work is waiting for credit, repays that of the parcels which are about to be merged, and returns true.
-    pub fn repay_ahead(&mut self, next: ParcelNumber) -> bool {
-        self.credit.is_holding_back() && self.uploads.repay(next, &mut self.credit)
-    }
-
     pub fn on_cut(
         &mut self,
         applied: &Applied,

@@ -55,19 +55,7 @@ struct Owed {
     groups: usize,
     bytes: usize,
     work: Work,
-    is_repaid: bool,
     arrived_at: Moment,
-}
-
-impl Owed {
-    /// Returns whether it had not been repaid before.
-    fn repay(&mut self, credit: &mut Credit) -> bool {
-        let is_due = !std::mem::replace(&mut self.is_repaid, true);
-        if is_due {
-            credit.repay(self.work);
-        }
-        is_due
-    }
 }
 
 impl Uploads {
@@ -165,10 +153,8 @@ impl Uploads {
             groups.extend((!is_merged).then_some(group));
         }
         let dot = Dot { writer, sequence: *admitted };
-        self.unsealed.push_back((
-            Owed { session, dot, groups: count, bytes: upload_bytes, work, is_repaid: false, arrived_at },
-            groups,
-        ));
+        self.unsealed
+            .push_back((Owed { session, dot, groups: count, bytes: upload_bytes, work, arrived_at }, groups));
         Ok(())
     }
 
@@ -218,18 +204,12 @@ impl Uploads {
         self.handed.push_back((parcel, std::mem::take(&mut self.taken)));
     }
 
-    /// Repays the credit of the parcels up to `next`. Returns whether there was any.
-    pub fn repay(&mut self, next: ParcelNumber, credit: &mut Credit) -> bool {
-        let parcels = self.handed.iter_mut().take_while(|(parcel, _)| *parcel <= next);
-        parcels.flat_map(|(_, owed)| owed).fold(false, |has_repaid, owed| owed.repay(credit) | has_repaid)
-    }
-
     /// Gives receipts for the parcels up to `merged`, which are on two disks, and repays their credit.
     pub fn on_cut(&mut self, merged: ParcelNumber, credit: &mut Credit, context: &mut Context) {
         let mut receipts = BTreeMap::new();
         while self.handed.front().is_some_and(|(parcel, _)| *parcel <= merged) {
-            for mut owed in self.handed.pop_front().into_iter().flat_map(|(_, owed)| owed) {
-                owed.repay(credit);
+            for owed in self.handed.pop_front().into_iter().flat_map(|(_, owed)| owed) {
+                credit.repay(owed.work);
                 let Some(uploader) = self.uploaders.get_mut(&owed.session) else { continue };
                 let window = credit.upload_window();
                 let could_use_more = uploader.unreceived_groups > LIVE_GROUPS_MAX;
