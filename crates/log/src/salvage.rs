@@ -75,8 +75,9 @@ impl Lanes {
 
     /// Whether a peer's state can stand in for this server's, which would go if its log skipped batches that it lacks.
     pub(super) fn can_stand_in(&self, peer: ServerId, its_state: &Frontier, context: &Context) -> bool {
-        // What this log lacks may be in no state but this one.
-        self.log.held().covers(context.state.frontier())
+        // What this log lacks may be in no state but this one. If the peer's has it, waiting for the log would be in vain:
+        // a peer that has skipped a batch claims to hold it, and supplies nothing.
+        context.state.frontier().beyond(self.log.held()).all(|last| its_state.includes(last))
             && its_state.covers(&self.forgotten())
             && context.state.scopes().all(|scope| self.peers.hosts_of(scope, context.now).contains(&peer))
     }
