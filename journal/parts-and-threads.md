@@ -24,3 +24,51 @@ So most comparisons ran their builds at the same time on the same cores. They ar
 
 `Context` is gone from the log. Seams, sessions and control still share one, inside the store's part.
 
+## What it bought
+
+The baseline is `04e259e`. The later builds also have [credit](bulk-by-credit.md), and the last has the new sharing rule and a lead host for each site too. So no row shows the parts alone. All are single runs, without LTO.
+
+| | baseline | later build | |
+| --- | ---: | ---: | --- |
+| `saturate --sites 1 --rate 4000`, CPU for a sale, side by side | 405 us | 420 us; 403 us | the log and feeds; then bulk and the layer's bins too |
+| the same runs, context switches a second in all three servers | 10,500 | 7,400; 7,000 | |
+| `saturate --sites 1 --rate 20000` on six cores, one after another | 12,609/s at 276 us | 15,630/s at 241 us | the parts, credit and the sharing rule |
+| the same, on another seed | 14,662/s at 229 us | 17,069/s at 193 us | with the lead host |
+| half of `peak.toml`, CPU for a sale, one after the other | 1,008 us | 799 us | with the lead host. Both runs' servers were starved for a tenth of the time. |
+
+`saturate --against postgres` on four cores, with the last of those builds:
+
+| | Seamline | PostgreSQL 15 | sales for each CPU-second |
+| --- | ---: | ---: | ---: |
+| saturated, `--step-s 10` | 16,345/s at 214 us | 10,435/s at 292 us | **1.36 times** |
+| `--rate 2000 --step-s 15` | 642 us | 577 us | **0.90 times** |
+
+We had aimed at 0.7 of the baseline's CPU, 30,000 sales a second at one site, and 2.2 times PostgreSQL, and met none. **Threads bought isolation, and no CPU.** The wakes that the feeds save
+are partly spent again: a log that is never late syncs twice as often. And a feed's cost turned out to follow its writes, each of which the kernel delivers at once on loopback, and not its wakes.
+
+One site is still bound by the store's thread. A profile of it at a seam's leader, under overload:
+
+| | share |
+| --- | ---: |
+| merging | 41% |
+| of that, reading the rows that are about to change, most of which are new | 21% |
+| of that, writing to the layer | 7% |
+| the seam's decisions | 22% |
+| noting who watches what | 6% |
+| opening other lanes' batches | 5% |
+| the allocator, mostly waiting for memory, within all of those | 13% |
+
+Twice the rate needs the seams on a thread of their own, and a merge that does not read new rows. That a ticket's key carries its writer's stamp is no proof that the row is new, since
+a dishonest device may write it first, and every host must then merge the same.
+
+## What did not help
+
+- **Admitting the next work before a merge**, so that the log would seal it meanwhile. One overloaded run had left the store half idle, but its servers were short of cores. With cores, it gave 16,122 sales a second against 17,069 without.
+  It is the commit "Admit the next work before a merge", and a later one takes it back.
+- **Huge pages for the allocator:** 276 us against 285, side by side. Not worth unsafe code.
+- **Keeping a layer's order in bins, and writing a step from one buffer,** are in, but neither shows above the noise. The profile is flat, and most of it is cache misses.
+
+## What we broke
+
+The new timing exposed a deadlock after damage to every log. Once one server had skipped a lost batch, it claimed to hold it. A server whose own log had that gap, and whose state was behind too, then
+waited for it for ever, and would not copy either. A peer's state may now [stand in](../crates/log/src/salvage.rs) whenever it has what the gap hides.
