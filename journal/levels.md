@@ -9,7 +9,7 @@
 
 One run each, on 16 cores of a machine that other work kept full, with disks in memory. **Every run was starved** (`server_starved_share` of 0.11 to 0.47), so we give no latencies, and CPU is rough.
 The worlds are those of `scripts/draw-workload`, with half the devices, actions and duration, three tenths of the stock, at most 60,000 items, and no rush or server fault.
-*Before* is `04e259e`. *After* also has the three answers, and the first step of the server's split into threads; world 7103 has all of that split.
+*Before* is `04e259e`. *After* also has [the three answers](three-answers.md), and the first step of the server's split into threads; world 7103 has all of that split.
 
 | before → after | world 3 | world 7101 | world 7103 | world 7104 |
 | --- | ---: | ---: | ---: | ---: |
@@ -22,7 +22,7 @@ The worlds are those of `scripts/draw-workload`, with half the devices, actions 
 | the servers' cores | 1.87 → 1.99 | 2.73 → 2.44 | 2.20 → 2.13 | 2.68 → 2.46 |
 | their CPU for a sale, ms | 5.9 → 7.8 | 11.3 → 11.9 | 3.2 → 3.3 | 3.3 → 3.1 |
 
-**`due_refused` in world 7101, and the CPU for a sale in every world, are misses.** With the three answers alone and the old policy, worlds 3 and 7101 had a `due_refused` of 3.13 and 5.15%, and 6.3 and 11.0 ms for a sale.
+**`due_refused` in world 7101, and the CPU for a sale in three worlds of four, are misses.** With the three answers alone and the old policy, worlds 3 and 7101 had a `due_refused` of 3.13 and 5.15%, and 6.3 and 11.0 ms for a sale.
 
 | `offline.toml`, whole, with all 324,720 sales of its backlog made | seed 21084 | 18881 | 7301 |
 | --- | ---: | ---: | ---: |

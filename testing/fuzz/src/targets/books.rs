@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use seamline_core::codec::{decode, encode};
 use seamline_core::protocol::{Read, RequestId};
 use seamline_core::rights::{
-    Claim, ClaimId, Demand, TopUp, NOTICE_PREFIX, RETURN_PREFIX, Return, Right, Slice, StockChange, StockRequest, Supply,
-    Want,
+    Claim, ClaimId, Demand, NOTICE_PREFIX, RETURN_PREFIX, Return, Right, Slice, StockChange, StockRequest,
+    Supply, TopUp, Want,
 };
 use seamline_core::{HolderId, LifeId, Moment, Row, Scope, WriterId};
 use seamline_escrow::{Book, Claimant, Draft, MemoryCut, Rows};
