@@ -7,9 +7,9 @@
 
 ## On real processes
 
-One run each, on 16 cores of a machine that other work kept full, with disks in memory. **Every run was starved** (`server_starved_share` of 0.11 to 0.47), so we give no latencies, and CPU is rough.
+One run each, on 16 cores of a machine that other work kept full, with disks in memory. **Every run was starved** (`server_starved_share` of 0.11 to 0.47), so latencies say little, and CPU is rough.
 The worlds are those of `scripts/draw-workload`, with half the devices, actions and duration, three tenths of the stock, at most 60,000 items, and no rush or server fault.
-*Before* is `04e259e`. *After* also has [the three answers](three-answers.md), and the first step of the server's split into threads; world 7103 has all of that split.
+*Before* is `04e259e`. *After* also has [the three answers](three-answers.md), and the first step of the server's split into threads; worlds 7103 and 7104 have all of that split.
 
 | before → after | world 3 | world 7101 | world 7103 | world 7104 |
 | --- | ---: | ---: | ---: | ---: |
@@ -27,9 +27,10 @@ The worlds are those of `scripts/draw-workload`, with half the devices, actions 
 | `offline.toml`, whole, with all 324,720 sales of its backlog made | seed 21084 | 18881 | 7301 |
 | --- | ---: | ---: | ---: |
 | `due_fill` | 99.5% | 100% | 100% |
-| `idle_refusals` | 0.04% | 6.4% | 0.02% |
+| `idle_refusals` | 0.04% | 0.04% | 0.02% |
 
-The run of seed 18881 was starved for 47% of its time: receipts took tens of seconds, and sales stayed pending.
+An earlier run of seed 18881 had the same fill, but `idle_refusals` of 6.4%. It was starved for 47% of its time: receipts took tens of seconds, and sales stayed pending.
+All three runs in the table missed `tap_to_gate_p99_ms`, at 0.7 to 1.8 s against 0.5.
 
 ## What was tried
 
