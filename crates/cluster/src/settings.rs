@@ -29,6 +29,14 @@ pub struct Tuning {
     /// The least time between two batches of a lane.
     #[serde(rename = "seal_interval_ms", deserialize_with = "milliseconds")]
     pub seal_interval: Duration,
+    /// A server whose batches mostly wait this long for their second disk is degraded, and hands its seams to one whose
+    /// batches wait under half as long. It is far above a sync, and well below what a sale may take.
+    #[serde(rename = "degraded_wait_ms", deserialize_with = "milliseconds")]
+    pub degraded_wait: Duration,
+    /// How long a server that has started, or been in trouble, waits before it takes back the lead of its seams. That
+    /// outlasts the failover, so that devices make one move at a time.
+    #[serde(rename = "probation_ms", deserialize_with = "milliseconds")]
+    pub probation: Duration,
     /// A batch takes no more groups once it is this large.
     pub batch_bytes: usize,
     /// How much of the batches that a server had missed may be on their way into its store. A live sale waits for that much.
@@ -90,6 +98,8 @@ impl Tuning {
     pub fn check(&self) -> Result<(), InvalidTuning> {
         let bounds = [
             ("seal_interval_ms", self.seal_interval.as_millis() as u64, 250),
+            ("degraded_wait_ms", self.degraded_wait.as_millis() as u64, 60_000),
+            ("probation_ms", self.probation.as_millis() as u64, 600_000),
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
             ("recall_timeout_ms", self.recall_timeout.as_millis() as u64, 4000),
             ("offer_interval_ms", self.offer_interval.as_millis() as u64, 1000),
@@ -118,6 +128,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             seal_interval: Duration::from_millis(10),
+            degraded_wait: Duration::from_millis(100),
+            probation: Duration::from_secs(2),
             batch_bytes: 256 << 10,
             causes_bytes: 256 << 10,
             bulk_turn: Duration::from_millis(12),

@@ -23,7 +23,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::id::RequestId;
 use crate::rights::{Claim, ClaimId, Refusal, Shortage, StockError, StockRequest, TopUp, Trim};
-use crate::{Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, Shape, Topology};
+use crate::{
+    Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, ServerId, Shape, Topology,
+};
 
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,8 @@ pub enum ToDevice {
     OfferAgain(Vec<Shortage>),
     /// Items of which others need units more than this device does.
     Trims(Vec<Trim>),
+    /// The host that would serve the device best. If it is another, the device should move there once it can connect.
+    Lead(ServerId),
 }
 
 /// Why a device may only deliver its outbox.
@@ -271,6 +275,4 @@ pub enum Goodbye {
     Replaced,
     #[error("this device was revoked for good, and its uploads are discarded: enrol it afresh")]
     Discarded,
-    #[error("the server is much slower than its neighbours")]
-    Limping,
 }

@@ -88,6 +88,24 @@ impl Topology {
         self.scopes.get(&scope).map_or(&[], Vec::as_slice)
     }
 
+    /// A seam's voters, in the order in which they should lead it. Its devices try them in the same order.
+    ///
+    /// Scopes that share their voters take turns at who is first, and then at who is second. So the leads are spread
+    /// evenly over those servers, and a failed server's over the rest.
+    pub fn succession(&self, scope: Scope, voters: &[ServerId]) -> Vec<ServerId> {
+        let is_shared = |others: &Vec<ServerId>| voters.iter().all(|voter| others.contains(voter));
+        let turn = self.scopes.range(..scope).filter(|(_, others)| is_shared(others)).count();
+        let mut order = voters.to_vec();
+        order.sort();
+        if !order.is_empty() {
+            order.rotate_right(turn % voters.len());
+            if (turn / voters.len()) % 2 == 1 {
+                order[1..].reverse();
+            }
+        }
+        order
+    }
+
     /// The servers that keep a scope's rows.
     pub fn hosts(&self, scope: Scope) -> Vec<ServerId> {
         if scope == self.root { self.servers.keys().copied().collect() } else { self.voters(scope).to_vec() }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gossip::Gossip;
 use super::peers::PullId;
-use super::{Batch, Lanes, is_news};
+use super::{Batch, Lanes, NEAR_ACK_PATIENCE, is_news};
 use crate::Context;
 use crate::status::Condition;
 
@@ -81,11 +81,15 @@ impl Lanes {
                 self.receive(from, batch, true, context)?;
             }
             LaneMessage::Ack(position) if position.lane == self.own.id => {
-                self.own.on_acknowledged(position.number)
+                self.own.on_acknowledged(position.number, self.spread.is_neighbour(from))
             }
             LaneMessage::Ack(_) => {}
             LaneMessage::Gossip(gossip) => {
-                self.own.on_acknowledged(gossip.held.number(self.own.id));
+                let is_neighbour = self.spread.is_neighbour(from);
+                self.own.on_acknowledged(gossip.held.number(self.own.id), is_neighbour);
+                if is_neighbour {
+                    self.own.on_neighbour_heard(NEAR_ACK_PATIENCE, context.now);
+                }
                 self.peers.on_gossip(from, gossip, self.log.held(), context);
             }
             LaneMessage::Pull { pull, held, lacking } => {

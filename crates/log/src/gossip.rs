@@ -8,7 +8,7 @@ use seamline_core::Scope;
 use seamline_store::{Digest, Frontier};
 use serde::{Deserialize, Serialize};
 
-use super::{Slowdown, StoreSummary};
+use super::{StoreSummary, TimeoutScale};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Gossip {
@@ -17,10 +17,10 @@ pub struct Gossip {
     /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
     pub(super) held: Frontier,
     /// How slow the sender has been lately.
-    pub(super) slowdown: Slowdown,
+    pub(super) timeout_scale: TimeoutScale,
     pub(super) is_serving: bool,
-    /// Whether it is serving, and would do better by a limping neighbour's devices.
-    pub(super) is_brisk: bool,
+    /// Whether it may be handed the lead of a seam. See [`super::health`].
+    pub(super) is_healthy: bool,
     /// Sent only now and then, being larger and less urgent.
     pub(super) report: Option<Report>,
 }

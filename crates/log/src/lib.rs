@@ -17,7 +17,7 @@ mod cause_credit;
 mod early;
 mod exchange;
 mod gossip;
-mod limp;
+mod health;
 mod link;
 mod log;
 mod mail;
@@ -26,10 +26,10 @@ mod part;
 mod peers;
 mod repair;
 mod salvage;
-mod slowdown;
 mod spread;
 mod status;
 mod stranded;
+mod timeout_scale;
 mod upkeep;
 
 use std::collections::BTreeSet;
@@ -38,7 +38,7 @@ use std::time::Duration;
 
 pub use batch::{Batch, Contents};
 pub use exchange::LaneMessage;
-pub use limp::Shedding;
+pub use health::Health;
 pub use link::LogLink;
 pub use mail::{Counts, FromLog, ParcelNumber, StoreSummary, ToLog};
 pub use part::{LogEvent, LogPart, LogTurn};
@@ -46,13 +46,13 @@ use seamline_cluster::{Action, Checkpoint, Floor, Tuning};
 use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point, invariant};
 use seamline_store::Frontier;
 use seamline_store::disk::{Files, Result};
-pub use slowdown::Slowdown;
 pub use status::{Condition, PeerStatus};
+pub use timeout_scale::TimeoutScale;
 
 use self::batch::Packer;
 use self::early::Early;
 use self::gossip::{Gossip, Report};
-use self::limp::{Limp, Tick};
+use self::health::{Monitor, Sample, TIMEOUT};
 use self::log::{Entry, LaneLog};
 use self::mail::Safe;
 use self::own::OwnLane;
@@ -60,15 +60,11 @@ use self::part::Context;
 use self::peers::Peers;
 use self::repair::Repair;
 use self::salvage::Refill;
-use self::slowdown::Lag;
 use self::spread::Spread;
+use self::timeout_scale::Lag;
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
-/// A server whose batches go unacknowledged for this long sends its devices elsewhere.
-const STALL_MAX: Duration = Duration::from_millis(1000);
-/// A busy one waits this many times as long, since an acknowledgement takes several of its turns.
-const BUSY_STALL_FACTOR: u32 = 3;
 /// How long a starting server waits to hear from every peer before it makes do with those it has heard.
 const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
@@ -82,7 +78,7 @@ struct Lanes {
     repair: Repair,
     refill: Refill,
     lag: Lag,
-    limp: Limp,
+    monitor: Monitor,
     spread: Spread,
     packer: Packer,
     /// Lanes whose servers wait for an acknowledgement.
@@ -132,7 +128,7 @@ impl Lanes {
             repair: Repair::default(),
             refill: (Frontier::default(), now),
             lag: Lag::new(now),
-            limp: Limp::default(),
+            monitor: Monitor::new(&tuning, now),
             spread: Spread::default(),
             packer: Packer::default(),
             acks_owed: BTreeSet::new(),
@@ -166,7 +162,7 @@ impl Lanes {
 
         if context.topology.servers.keys().all(|&server| server == context.me) {
             // A cluster of one has no second disk. It is for trying things out.
-            self.own.on_acknowledged(position.number);
+            self.own.on_acknowledged(position.number, true);
         }
         let now = context.now;
         let is_moving = self.own.stalled_for(now) < NEAR_ACK_PATIENCE;
@@ -240,13 +236,13 @@ impl Lanes {
         self.floor.clone_from(&floor.frontier);
         self.skip_lost_batches(context)?;
         let held = self.log.durable().beyond(&floor.frontier).collect();
-        let slowdown = self.lag.tick(context.now);
-        self.peers.judge_slowdown(slowdown, context);
-        self.limp.tick(Tick { wait: self.own.oldest_wait(context.now), delay });
+        let timeout_scale = self.lag.tick(context.now);
+        self.peers.scale_timeouts(timeout_scale, context);
         let is_serving = self.condition == Condition::Serving;
-        let is_brisk = is_serving && self.limp.is_brisk();
+        self.monitor.tick(Sample { wait: self.own.oldest_wait(context.now), delay, is_serving }, context.now);
+        let is_healthy = self.monitor.is_healthy(context.now);
         let mut gossip =
-            Gossip { start: self.own.id.nonce, held, slowdown, is_serving, is_brisk, report: None };
+            Gossip { start: self.own.id.nonce, held, timeout_scale, is_serving, is_healthy, report: None };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
             gossip.report = Some(Report::new(context.state, checkpoint, floor));
@@ -264,6 +260,7 @@ impl Lanes {
         if condition == Condition::Isolated {
             self.away_until = context.now;
             self.peers.forget_goals();
+            self.own.on_isolated();
         }
         if condition != self.condition {
             tracing::info!(?condition, "condition changed");
@@ -283,8 +280,7 @@ impl Lanes {
         let (now, peers) = (context.now, context.peers());
         let present: Vec<_> =
             peers.iter().copied().filter(|&peer| self.peers.is_present(peer, now)).collect();
-        let factor = self.slowdown().factor().max(if self.is_busy() { BUSY_STALL_FACTOR } else { 1 });
-        let is_stalled = self.own.stalled_for(now) > STALL_MAX * factor;
+        let is_stalled = self.own.stalled_for(now) > TIMEOUT * self.timeout_scale().factor();
         if (present.is_empty() && !peers.is_empty()) || is_stalled {
             return Condition::Isolated;
         }
@@ -303,26 +299,18 @@ impl Lanes {
         if heard_enough && caught_up && replayed { Condition::Serving } else { Condition::CatchingUp }
     }
 
-    /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
-    pub fn shed(&mut self, context: &mut Context) -> Option<(BTreeSet<Scope>, Shedding)> {
-        let homes = self.peers.briskly_hosted(context);
-        let shedding = if homes.is_empty() { None } else { self.limp.shed(context.now) };
-        Some(homes).zip(shedding)
-    }
-
-    /// Whether it has lately had more work than time.
-    pub fn is_busy(&self) -> bool {
-        self.limp.is_busy()
-    }
-
-    /// Whether it has just stood aside, and so leads no seam.
-    pub fn is_aside(&self, now: Moment) -> bool {
-        self.limp.is_aside(now)
+    /// How this server and its peers were at the last tick.
+    pub fn health(&self, now: Moment) -> Health {
+        Health {
+            is_degraded: self.monitor.is_degraded(),
+            healthy_hosts: self.peers.healthy_hosts(now),
+            timeout_scale: self.timeout_scale(),
+        }
     }
 
     /// How far to stretch any timeout that gives up on a server.
-    pub fn slowdown(&self) -> Slowdown {
-        self.peers.slowdown
+    pub fn timeout_scale(&self) -> TimeoutScale {
+        self.peers.timeout_scale
     }
 
     /// Whether this server's disk has all that a peer held at some moment since this server started.

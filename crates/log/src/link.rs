@@ -11,7 +11,7 @@ use seamline_store::{Digest, Frontier, State, Step};
 
 use crate::batch::Packer;
 use crate::mail::{Counts, FromLog, LogSummary, Parcel, ParcelNumber, Replayed, StoreSummary, ToLog};
-use crate::{Condition, PeerStatus, Shedding, Slowdown};
+use crate::{Condition, Health, PeerStatus};
 
 /// A second's worth, from a store that makes one at every turn. Beyond it groups stay where they are, and are dropped
 /// if their devices leave.
@@ -46,8 +46,7 @@ impl Default for LogLink {
             peers: Default::default(),
             held: Frontier::default(),
             caught_up_with: BTreeSet::new(),
-            is_aside: false,
-            shed: None,
+            health: Health::default(),
             log_bytes: 0,
             counts: Default::default(),
         };
@@ -58,8 +57,7 @@ impl Default for LogLink {
 
 impl LogLink {
     pub fn on_mail(&mut self, mail: FromLog) {
-        let FromLog::Summary(mut summary) = mail else { return self.unread.push_back(mail) };
-        summary.shed = summary.shed.or(self.log.shed.take());
+        let FromLog::Summary(summary) = mail else { return self.unread.push_back(mail) };
         self.log = *summary;
         self.replays.retain(|_, replay| !matches!(replay, Request::Fruitless));
     }
@@ -194,19 +192,8 @@ impl LogLink {
             && !fail_point!("doubting-server-takes-devices")
     }
 
-    /// If this server is late and it is time to act, the homes whose devices would do better elsewhere, and how many.
-    pub fn take_shed(&mut self) -> Option<(BTreeSet<Scope>, Shedding)> {
-        self.log.shed.take()
-    }
-
-    /// Whether it has just stood aside, and so leads no seam.
-    pub fn is_aside(&self) -> bool {
-        self.log.is_aside
-    }
-
-    /// How far to stretch any timeout that gives up on a server.
-    pub fn slowdown(&self) -> Slowdown {
-        self.log.peers.slowdown
+    pub fn health(&self) -> &Health {
+        &self.log.health
     }
 
     /// Whether a peer has been heard from lately.

@@ -11,7 +11,7 @@ use seamline_core::{Group, Position, Scope, ServerId};
 use seamline_store::{Digest, Frontier, State};
 
 use crate::peers::Peers;
-use crate::{Batch, Condition, Shedding};
+use crate::{Batch, Condition, Health};
 
 /// From the store to the log.
 #[derive(Debug)]
@@ -94,8 +94,7 @@ pub struct LogSummary {
     pub(crate) peers: Peers,
     pub(crate) held: Frontier,
     pub(crate) caught_up_with: BTreeSet<ServerId>,
-    pub(crate) is_aside: bool,
-    pub(crate) shed: Option<(BTreeSet<Scope>, Shedding)>,
+    pub(crate) health: Health,
     pub(crate) log_bytes: u64,
     pub(crate) counts: Counts,
 }

@@ -3,6 +3,10 @@
 //! Other lanes' batches are never applied on their own. They queue here in log order until an own batch names
 //! them as causes, and are applied with it once a peer has acknowledged it. So every cut is some own batch and
 //! exactly its past, all of it on two disks.
+//!
+//! Any peer's disk makes a batch safe. But a device that has been shown a cut can go on only at a host that has that
+//! cut. So while its neighbours are silent, a server does not go by other peers' acknowledgements until it has been
+//! isolated, and has sent its devices away. If the neighbours are only split off, they can then take the whole site.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,6 +50,10 @@ pub(super) struct OwnLane {
     /// The number of the last batch sealed, and of the last that a peer has acknowledged.
     sealed_number: u64,
     acknowledged: u64,
+    /// The last that a peer other than a neighbour has acknowledged. It counts only as the header says.
+    far_acknowledged: u64,
+    /// Whether no neighbour has been heard since this server started, or was last isolated.
+    is_alone: bool,
     sealed_at: Moment,
     progress_at: Moment,
     sealed: VecDeque<Sealed>,
@@ -66,6 +74,8 @@ impl OwnLane {
             id,
             sealed_number: 0,
             acknowledged: 0,
+            far_acknowledged: 0,
+            is_alone: true,
             sealed_at: now,
             progress_at: now,
             sealed: VecDeque::new(),
@@ -190,8 +200,25 @@ impl OwnLane {
     }
 
     /// A peer holds this much of the lane on disk, with all its causes.
-    pub fn on_acknowledged(&mut self, number: u64) {
-        self.acknowledged = self.acknowledged.max(number);
+    pub fn on_acknowledged(&mut self, number: u64, is_neighbour: bool) {
+        if is_neighbour || self.is_alone || fail_point!("minority-shows-cuts") {
+            self.acknowledged = self.acknowledged.max(number);
+        } else {
+            self.far_acknowledged = self.far_acknowledged.max(number);
+        }
+    }
+
+    /// A neighbour has gossiped. So it is only slow to acknowledge, and not split off, as far as concerns the batches
+    /// that were sealed more than `margin` ago.
+    pub fn on_neighbour_heard(&mut self, margin: Duration, now: Moment) {
+        self.is_alone = false;
+        if let Some(last) = self.sealed.iter().rfind(|sealed| now - sealed.at >= margin) {
+            self.acknowledged = self.acknowledged.max(self.far_acknowledged.min(last.position.number));
+        }
+    }
+
+    pub fn on_isolated(&mut self) {
+        self.is_alone = true;
     }
 
     /// The next batch to apply: one that is on a peer's disk and on this server's.

@@ -11,7 +11,7 @@ use seamline_store::disk::{DiskError, Files, Result};
 use seamline_store::{Frontier, Unchecked};
 
 use crate::mail::{Counts, FromLog, LogSummary, Parcel, ParcelNumber, Replayed, StoreSummary, ToLog};
-use crate::{Condition, LaneMessage, Lanes};
+use crate::{LaneMessage, Lanes};
 
 /// Something that happened to the log.
 #[derive(Debug)]
@@ -254,12 +254,11 @@ impl LogPart {
         lanes.tick(delay, &store.checkpoint, &store.floor, &mut context)?;
         lanes.follow(store.root_leader, &mut context);
         let summary = LogSummary {
-            shed: if lanes.condition == Condition::Serving { lanes.shed(&mut context) } else { None },
             condition: lanes.condition,
             peers: lanes.peers.clone(),
             held: lanes.log.held().clone(),
             caught_up_with: context.peers().into_iter().filter(|&it| lanes.has_caught_up_with(it)).collect(),
-            is_aside: lanes.is_aside(now),
+            health: lanes.health(now),
             log_bytes: lanes.log.bytes(),
             counts: context.output.counters,
         };

@@ -11,14 +11,11 @@ use seamline_store::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
-use super::{LaneMessage, Slowdown};
+use super::health::TIMEOUT;
+use super::{LaneMessage, TimeoutScale};
 use crate::Context;
 use crate::status::PeerStatus;
 
-/// A peer that has not gossiped for this long is taken to be away.
-const SILENCE_MAX: Duration = Duration::from_millis(1000);
-/// How long a peer's word that it is brisk holds. A limp takes longer to notice, so being cut off is never taken for one.
-const BRISK_NEWS_MAX: Duration = Duration::from_millis(500);
 const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The least time between starting two pulls from near peers, and two from far ones. One late batch holds up every
 /// lane, and each peer would answer with all the same batches.
@@ -35,8 +32,8 @@ pub struct PullId {
 #[derive(Clone, Default)]
 pub(super) struct Peers {
     known: BTreeMap<ServerId, Peer>,
-    /// How slow the neighbours were at the last tick. See [`super::slowdown`].
-    pub slowdown: Slowdown,
+    /// How slow the neighbours were at the last tick. See [`super::timeout_scale`].
+    pub timeout_scale: TimeoutScale,
     /// When a far peer may next be asked, and when a near one.
     may_pull_at: [Moment; 2],
 }
@@ -45,9 +42,9 @@ pub(super) struct Peers {
 struct Peer {
     heard_at: Option<Moment>,
     start: u64,
-    slowdown: Slowdown,
+    timeout_scale: TimeoutScale,
     is_serving: bool,
-    is_brisk: bool,
+    is_healthy: bool,
     /// What it last said that it holds.
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
@@ -73,8 +70,9 @@ impl Peers {
         let lacking = (!held.covers(overdue) && !held.covers(&gossip.held)).then(|| overdue.clone());
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
-        (peer.held, peer.slowdown) = (gossip.held, gossip.slowdown);
-        (peer.is_serving, peer.is_brisk) = (gossip.is_serving, gossip.is_brisk);
+        (peer.held, peer.timeout_scale) = (gossip.held, gossip.timeout_scale);
+        peer.is_serving = gossip.is_serving;
+        peer.is_healthy = gossip.is_healthy;
         if let Some(report) = gossip.report {
             compare_digests(from, &report, context);
             peer.report = report;
@@ -137,32 +135,32 @@ impl Peers {
     }
 
     pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
-        self.known.get(&peer).is_some_and(|peer| peer.is_present(self.slowdown, now))
+        self.known.get(&peer).is_some_and(|peer| peer.is_present(self.timeout_scale, now))
     }
 
     /// Whether a peer is present, and its gossip does not include a batch that is beyond the floor.
     pub fn is_seen_to_lack(&self, peer: ServerId, batch: Position, now: Moment) -> bool {
         self.known
             .get(&peer)
-            .is_some_and(|peer| peer.is_present(self.slowdown, now) && !peer.held.includes(batch))
+            .is_some_and(|peer| peer.is_present(self.timeout_scale, now) && !peer.held.includes(batch))
     }
 
     /// Whether any peer has been heard from within the usual time, however slow they all were before.
     pub fn is_any_prompt(&self, now: Moment) -> bool {
-        self.known.values().any(|peer| peer.is_present(Slowdown::default(), now))
+        self.known.values().any(|peer| peer.is_present(TimeoutScale::default(), now))
     }
 
     /// Goes by the quickest peer that devices might turn to: one of this region, if that has a scope's worth.
-    pub fn judge_slowdown(&mut self, own: Slowdown, context: &Context) {
-        let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(Slowdown::MAX, context.now));
+    pub fn scale_timeouts(&mut self, own: TimeoutScale, context: &Context) {
+        let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(TimeoutScale::MAX, context.now));
         let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
         let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
         let rivals = || heard().filter(|(id, _)| !has_neighbours || is_near(id)).map(|(_, peer)| peer);
-        let serving = rivals().filter(|peer| peer.is_serving).map(|peer| peer.slowdown).min();
+        let serving = rivals().filter(|peer| peer.is_serving).map(|peer| peer.timeout_scale).min();
         // With nowhere for devices to go, it waits both for itself and for whoever must acknowledge it.
-        let patient = rivals().map(|peer| peer.slowdown).min().map_or(own, |quickest| quickest.max(own));
-        self.slowdown = if fail_point!("timeouts-never-stretch") {
-            Slowdown::default()
+        let patient = rivals().map(|peer| peer.timeout_scale).min().map_or(own, |quickest| quickest.max(own));
+        self.timeout_scale = if fail_point!("timeouts-never-stretch") {
+            TimeoutScale::default()
         } else {
             serving.unwrap_or(patient)
         };
@@ -191,15 +189,16 @@ impl Peers {
         self.known.get(&peer).map(|peer| &peer.report)
     }
 
-    /// The scopes that this server shares with some brisk peer of its region.
-    pub fn briskly_hosted(&self, context: &Context) -> BTreeSet<Scope> {
-        let is_better = |(id, peer): &(&ServerId, &Peer)| {
-            peer.is_brisk
-                && peer.heard_at.is_some_and(|at| context.now - at < BRISK_NEWS_MAX)
-                && context.topology.are_near(context.me, **id)
-        };
-        let theirs = self.known.iter().filter(is_better).flat_map(|(_, peer)| &peer.report.digests);
-        theirs.map(|(scope, _)| *scope).filter(|&scope| context.state.hosts(scope)).collect()
+    /// Each scope's hosts that have just said that they are healthy.
+    ///
+    /// Their word lapses sooner than this server can become degraded, so one that is cut off hands nothing over.
+    pub fn healthy_hosts(&self, now: Moment) -> BTreeSet<(Scope, ServerId)> {
+        let is_healthy =
+            |peer: &Peer| peer.is_healthy && peer.heard_at.is_some_and(|at| now - at < TIMEOUT / 2);
+        let healthy = self.known.iter().filter(|(_, peer)| is_healthy(peer));
+        healthy
+            .flat_map(|(&id, peer)| peer.report.digests.iter().map(move |(scope, _)| (*scope, id)))
+            .collect()
     }
 
     pub fn forget_goals(&mut self) {
@@ -219,8 +218,8 @@ impl Peers {
 }
 
 impl Peer {
-    fn is_present(&self, slowdown: Slowdown, now: Moment) -> bool {
-        self.heard_at.is_some_and(|at| now - at < SILENCE_MAX * slowdown.factor())
+    fn is_present(&self, timeout_scale: TimeoutScale, now: Moment) -> bool {
+        self.heard_at.is_some_and(|at| now - at < TIMEOUT * timeout_scale.factor())
     }
 }
 

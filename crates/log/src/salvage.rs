@@ -51,7 +51,7 @@ impl Lanes {
         if self.refill.0 != reached {
             self.refill = (reached, now);
         }
-        if now - self.refill.1 < LOSS_PATIENCE * self.slowdown().factor() {
+        if now - self.refill.1 < LOSS_PATIENCE * self.timeout_scale().factor() {
             return Ok(());
         }
         let is_of_no_help = |peer: ServerId| {

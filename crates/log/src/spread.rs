@@ -91,6 +91,12 @@ impl Spread {
         self.due_at
     }
 
+    /// Whether a peer is near and in this server's circle. If none is, any peer will do for a neighbour.
+    pub fn is_neighbour(&self, peer: ServerId) -> bool {
+        let has_neighbours = self.near.first().is_some_and(|first| self.circle.contains(first));
+        !has_neighbours || (self.circle.contains(&peer) && self.near.contains(&peer))
+    }
+
     /// How long to wait for the causes of a batch from a peer. An outsider's may be in its neighbours' bundles.
     pub fn grace_for(&self, sender: ServerId) -> Duration {
         if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + BUNDLE_DELAY }

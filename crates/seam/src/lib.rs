@@ -43,7 +43,7 @@ use seamline_core::rights::{
 };
 use seamline_core::{DeviceId, Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 use seamline_escrow::{Claimant, Decree};
-use seamline_log::Slowdown;
+use seamline_log::Health;
 use seamline_store::Applied;
 use seamline_store::disk::{DiskError, Files, Result};
 pub use status::{SeamCondition, SeamStatus, Unsound};
@@ -74,8 +74,8 @@ pub struct Seams {
     tuning: Tuning,
     seed: u64,
     tick_at: Moment,
-    /// Stretches the timeouts of elections.
-    pub slowdown: Slowdown,
+    /// Says who should lead, and stretches the timeouts of elections.
+    pub health: Health,
     /// For tills that may be connected here. The server takes them in every turn.
     trims: BTreeMap<DeviceId, Vec<Trim>>,
     post: Post,
@@ -117,7 +117,7 @@ impl Seams {
             tuning: settings.tuning.clone(),
             seed,
             tick_at: now,
-            slowdown: Slowdown::default(),
+            health: Health::default(),
             trims: BTreeMap::new(),
             post: Post::default(),
         };
@@ -307,7 +307,7 @@ impl Seams {
             self.tick_at = context.now + TICK;
             for (&scope, voter) in &mut self.voters {
                 let may_lead = is_fit && context.state.hosts(scope);
-                voter.tick(may_lead, self.slowdown, &mut self.post, context)?;
+                voter.tick(may_lead, &self.health, &mut self.post, context)?;
             }
         }
         let mut due_at = self
@@ -334,6 +334,11 @@ impl Seams {
     /// Whether this server leads a scope's seam.
     pub fn leads(&self, scope: Scope) -> bool {
         self.voters.get(&scope).is_some_and(|voter| voter.leader.is_some())
+    }
+
+    /// The leader of each seam in which this server votes, if it has just been heard from.
+    pub fn leaders(&self) -> BTreeMap<Scope, ServerId> {
+        self.voters.iter().filter_map(|(&scope, voter)| Some((scope, voter.heard_leader()?))).collect()
     }
 
     /// Whether its disk has again all that this server may have promised as a voter.

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use seamline_cluster::{Charter, Epoch, Tuning};
 use seamline_core::{Group, Moment, Position, Scope, ServerId, Topology, codec, fail_point};
-use seamline_log::Slowdown;
+use seamline_log::Health;
 use seamline_store::disk::{Result, Volume};
 
 use super::leader::Leader;
@@ -141,7 +141,7 @@ impl Voter {
     pub fn tick(
         &mut self,
         may_lead: bool,
-        slowdown: Slowdown,
+        health: &Health,
         post: &mut Post,
         context: &Context,
     ) -> Result<()> {
@@ -165,7 +165,15 @@ impl Voter {
             }
             Phase::Running(node) => {
                 node.set_may_lead(may_lead);
-                node.tick(slowdown.factor());
+                node.tick(health.timeout_scale.factor());
+                if self.leader.is_some() {
+                    let succession = context.topology.succession(self.scope, &self.charter.voters);
+                    if let Some(host) = health.better_host(context.me, self.scope, &succession)
+                        && node.transfer_lead(host)
+                    {
+                        tracing::info!(scope = %self.scope, to = %host, health.is_degraded, "handing over the lead");
+                    }
+                }
                 node.compact(context.state.mark(self.scope, self.charter.writer)?);
                 self.founding &= !node.has_leader();
             }
@@ -195,6 +203,13 @@ impl Voter {
     /// Whether the seam has a leader, as far as this voter knows.
     pub fn has_leader(&self) -> bool {
         matches!(&self.phase, Phase::Running(node) if node.has_leader())
+    }
+
+    pub fn heard_leader(&self) -> Option<ServerId> {
+        match &self.phase {
+            Phase::Starting { .. } => None,
+            Phase::Running(node) => node.heard_leader(),
+        }
     }
 
     pub fn has_rejoined(&self) -> bool {
@@ -253,15 +268,12 @@ impl Voter {
         Ok(())
     }
 
-    /// No two voters of a seam are equally patient, so they seldom split a vote. The least patient usually
-    /// wins, and that is a different one for each of the scopes that they share.
+    /// No two voters of a seam are equally patient, so they seldom split a vote. The first in the order of
+    /// succession is the least patient, and usually wins.
     fn patience_ticks(&self, context: &Context) -> usize {
-        let place = self.charter.voters.iter().filter(|&&voter| voter < context.me).count();
-        let is_shared =
-            |voters: &Vec<ServerId>| self.charter.voters.iter().all(|voter| voters.contains(voter));
-        let turn =
-            context.topology.scopes.range(..self.scope).filter(|(_, voters)| is_shared(voters)).count();
-        1 + 2 * ((place + turn) % self.charter.voters.len()) + usize::from(self.start.0.is_multiple_of(2))
+        let succession = context.topology.succession(self.scope, &self.charter.voters);
+        let place = succession.iter().take_while(|&&voter| voter != context.me).count();
+        1 + 2 * place + usize::from(self.start.0.is_multiple_of(2))
     }
 
     fn flush(&mut self, log: &mut SeamLog) -> Result<()> {
@@ -301,7 +313,7 @@ impl Voter {
                 post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
             }
         }
-        let Some(leader) = &mut self.leader else { return Ok(None) };
+        let Some(leader) = self.leader.as_mut().filter(|_| !node.is_transferring()) else { return Ok(None) };
 
         leader.settle(context.now, mark);
         let in_flight = &node.memory().log.entries;

@@ -213,7 +213,7 @@ impl StorePart {
         self.output.probe.enter(Phase::Cuts);
         let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &mut context!(self, now))?;
         self.output.probe.enter(Phase::Seams);
-        let is_fit = self.unfitness().is_none() && !self.log.is_aside();
+        let is_fit = self.unfitness().is_none();
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &mut context!(self, now))?;
         for (device, trims) in self.seams.take_trims() {
             self.sessions.send_trims(device, trims, &mut context!(self, now));
@@ -358,13 +358,11 @@ impl StorePart {
     fn tick(&mut self, now: Moment) -> Result<()> {
         self.tick_at = now + TICK_INTERVAL;
         self.output.awaited = Frontier::default();
-        self.seams.slowdown = self.log.slowdown();
+        self.seams.health = self.log.health().clone();
         if let Some(reason) = self.unfitness() {
             self.sessions.dismiss_all(&reason, &mut context!(self, now));
-        } else if let Some((homes, shedding)) = self.log.take_shed() {
-            tracing::warn!(?shedding, "this server is much slower than a neighbour, and sends devices away");
-            self.sessions.shed(&homes, shedding, &mut context!(self, now));
         }
+        self.sessions.follow_leaders(&self.seams.leaders(), self.log.health(), &mut context!(self, now));
         self.sessions.tick(&mut context!(self, now))?;
         self.retention.tick(
             &mut self.log,

@@ -208,6 +208,8 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     }
     tuning.seal_interval = dice.millis(1..=30);
     tuning.cut_interval = dice.millis(1..=200);
+    tuning.degraded_wait = dice.millis(20..=300);
+    tuning.probation = dice.millis(200..=4000);
     tuning.checkpoint_interval = dice.millis(100..=15_000);
     // Derived and not drawn, so that every seed goes on naming the same run.
     tuning.scrub_pause = tuning.checkpoint_interval;

@@ -28,7 +28,7 @@ const RARE_PATHS: &[&str] = &[
     "server: kept a device waiting for its causes",
     "server: lane log files deleted",
     "server: lost or tore unsynced log records",
-    "server: sent a device away, limping",
+    "server: told a device of the lead host",
     "standoffs",
     "stock: slice gathered",
     "stock: slice topped up",

@@ -181,8 +181,12 @@ impl<S: Storage> Replica<S> {
 
     /// An [`Output::Connect`] has succeeded.
     pub fn connected(&mut self, now: Moment, connection: ConnectionId) {
+        let is_moving = self.uplink.is_connected();
         if !self.uplink.connected(now, &mut self.io, connection) {
             return;
+        }
+        if is_moving {
+            self.wallet.connection_lost();
         }
         if let Err(error) = self.drop_forbidden_shapes() {
             return self.leave(now, error);
@@ -269,6 +273,7 @@ impl<S: Storage> Replica<S> {
             ToDevice::Credit(groups) => self.uplink.note_credit(now, groups),
             ToDevice::Welcome => self.uplink.note_welcome(now, io),
             ToDevice::Barred(bar) => self.uplink.note_bar(now, io, bar),
+            ToDevice::Lead(lead) => self.uplink.note_lead(io, lead),
             ToDevice::Topology(topology) => self.take_topology(now, topology)?,
             ToDevice::Certificate(certificate) => self.store_certificate(&certificate)?,
             ToDevice::Receipt(dot) => {

@@ -4,6 +4,9 @@
 //! Attempts are hedged instead: the next host is tried soon, the earlier attempt goes on, and the first to
 //! connect wins.
 //!
+//! All of a site's devices try its hosts in the order in which those lead its seam, so they gather at the leader. A host
+//! that does not lead says which one does. The device then dials that one, and keeps its session until it gets through.
+//!
 //! A device's home may have moved while it was away. So when none of its hosts will have it, it now and then calls
 //! one of the other servers that it knows of. Any of them answers with the latest topology.
 
@@ -34,6 +37,13 @@ const FAILURES_BEFORE_ASKING: u32 = 2;
 /// How long after one has answered it asks again. Asking ends the attempts on hosts, so this outlasts the longest.
 const ASK_INTERVAL: Duration = Duration::from_secs(20);
 
+/// The pause after a move to the lead host, doubled for each that has come soon after the last. The way from this device
+/// to the lead may be bad, and each move interrupts its service for a moment.
+const MOVE_PAUSE_MIN: Duration = Duration::from_secs(1);
+const MOVE_DOUBLINGS_MAX: u32 = 6;
+/// A move that comes this long after its pause has ended counts as a first one.
+const MOVES_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+
 /// Names one connection, or one attempt at it. Whatever comes from any but the current one is ignored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -48,6 +58,10 @@ pub(super) struct Dialer {
     attempts: Vec<Attempt>,
     connections_made: u64,
     hedge_at: Moment,
+    /// The host that the current server has told the device to move to.
+    lead: Option<ServerId>,
+    move_at: Moment,
+    moves: u32,
     offline_at: Moment,
     random: ChaCha8Rng,
 }
@@ -80,6 +94,9 @@ impl Dialer {
             attempts: Vec::new(),
             connections_made: 0,
             hedge_at: now,
+            lead: None,
+            move_at: now,
+            moves: 0,
             offline_at: now + FAILOVER_TIME,
             random: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -87,16 +104,19 @@ impl Dialer {
         dialer
     }
 
-    /// Each device has its own lasting order, which spreads a site evenly over its hosts, and a failed
-    /// host's devices evenly over the rest.
+    /// Puts the hosts in their order of succession. Every server hosts the root, and devices whose home that is each
+    /// have a lasting order of their own, which spreads them evenly.
     pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
         let host = |server| {
             let address = topology.servers.get(&server)?.address.clone();
             let (failures, timeouts, retry_at, is_unreachable) = Default::default();
             Some(Host { server, address, failures, timeouts, retry_at, is_unreachable })
         };
-        self.hosts = topology.hosts(identity.home).into_iter().filter_map(host).collect();
-        self.hosts.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
+        let mut order = topology.succession(identity.home, &topology.hosts(identity.home));
+        if identity.home == topology.root {
+            order.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
+        }
+        self.hosts = order.into_iter().filter_map(host).collect();
         let guides = topology.servers.iter().filter(|(server, _)| !topology.is_host(**server, identity.home));
         self.guides = guides.map(|(&server, info)| (server, info.address.clone())).collect();
         self.guides.rotate_left(identity.device.0 as usize % self.guides.len().max(1));
@@ -122,6 +142,53 @@ impl Dialer {
             self.ask_the_way(now, outputs);
         }
         silent
+    }
+
+    /// Notes where the current server says that the device should be, if that is somewhere else.
+    pub fn set_lead(&mut self, lead: Option<ServerId>, outputs: &mut Vec<Output>) {
+        self.lead = lead;
+        outputs.extend(self.attempts.drain(..).map(|attempt| Output::Close(attempt.connection)));
+    }
+
+    /// Dials the lead host if it is time. For a device that has a session, in place of [`Self::dial`].
+    pub fn dial_lead(&mut self, now: Moment, outputs: &mut Vec<Output>) {
+        if self.dial_lead_at().is_none_or(|at| now < at) {
+            return;
+        }
+        if let Some(overdue) = self.attempts.pop() {
+            return outputs.push(Output::Close(overdue.connection));
+        }
+        let Some(host) = self.lead_host() else { return };
+        let (connection, server) = (ConnectionId(self.connections_made), host.server);
+        outputs.push(Output::Connect { connection, server, address: host.address.clone() });
+        self.attempts.push(Attempt { connection, server, deadline: now + ATTEMPT_TIME });
+        self.connections_made += 1;
+        if now - self.move_at >= MOVES_FORGOTTEN_AFTER {
+            self.moves = 0;
+        }
+        self.move_at = now + MOVE_PAUSE_MIN * (1 << self.moves);
+        self.moves = MOVE_DOUBLINGS_MAX.min(self.moves + 1);
+    }
+
+    /// When [`Self::dial_lead`] next has something to do.
+    pub fn dial_lead_at(&self) -> Option<Moment> {
+        self.attempts.first().map(|attempt| attempt.deadline).or(self.lead_host().map(|_| self.move_at))
+    }
+
+    /// Forgets the attempt, if it was one at moving. Its failure says nothing of whether the device is offline.
+    pub fn move_failed(&mut self, connection: ConnectionId) {
+        self.take_attempt(connection);
+    }
+
+    /// A session has ended only because the device has got through to the lead host.
+    pub fn moved(&mut self, now: Moment) {
+        self.lead = None;
+        self.offline_at = now + FAILOVER_TIME;
+        self.hosts.iter_mut().for_each(|host| host.is_unreachable = false);
+    }
+
+    fn lead_host(&self) -> Option<&Host> {
+        self.hosts.iter().find(|host| Some(host.server) == self.lead)
     }
 
     fn next_ask_at(&self) -> Option<Moment> {
@@ -167,6 +234,7 @@ impl Dialer {
 
     /// A session has ended. `served` is how long it had been welcome, if it was.
     pub fn left(&mut self, now: Moment, server: ServerId, served: Option<Duration>) {
+        self.lead = None;
         if let Some(served) = served {
             self.offline_at = now + FAILOVER_TIME;
             for host in &mut self.hosts {

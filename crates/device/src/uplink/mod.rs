@@ -103,6 +103,8 @@ impl Uplink {
                 self.dialer.timed_out(server);
             } else if session.last_named.is_some_and(|last| last <= outbox.covered()) {
                 has_left = self.leave(now, io, "the outbox has more runs than one connection can upload");
+            } else {
+                self.dialer.dial_lead(now, io.outputs());
             }
         }
         if self.session.is_none()
@@ -131,16 +133,21 @@ impl Uplink {
             Some(session) => Some(session.deadline(self.timeout.get()).0.min(session.heartbeat_at())),
             None => self.dialer.dial_at().filter(|_| outbox.has_begun()),
         };
-        [next, offline_at, self.requests.wake_at(self.is_welcome())].into_iter().flatten().min()
+        let move_at = self.session.as_ref().and_then(|_| self.dialer.dial_lead_at());
+        [next, move_at, offline_at, self.requests.wake_at(self.is_welcome())].into_iter().flatten().min()
     }
 
     /// Begins a session, and returns true, unless the connection is no longer wanted. [`Self::greet`] must follow.
+    /// Any session that there was has then ended.
     pub fn connected(&mut self, now: Moment, io: &mut Io<impl Storage>, connection: ConnectionId) -> bool {
         let Some(server) = self.dialer.connected(connection, io.outputs()).filter(|_| !io.is_stopped())
         else {
             io.outputs().push(Output::Close(connection));
             return false;
         };
+        if self.end_session(now, io).is_some() {
+            self.dialer.moved(now);
+        }
         self.session = Some(Session::new(now, connection, server));
         true
     }
@@ -170,7 +177,9 @@ impl Uplink {
         if self.session.as_ref().is_some_and(|session| session.connection == connection) {
             return self.leave(now, io, reason);
         }
-        if let Some(server) = self.dialer.attempt_failed(now, connection) {
+        if self.session.is_some() {
+            self.dialer.move_failed(connection);
+        } else if let Some(server) = self.dialer.attempt_failed(now, connection) {
             io.note_error(format!("could not connect to server {server}: {reason}"));
         }
         false
@@ -178,16 +187,21 @@ impl Uplink {
 
     /// Ends the session, and returns whether there was one.
     pub fn leave(&mut self, now: Moment, io: &mut Io<impl Storage>, reason: impl Display) -> bool {
-        let Some(session) = self.session.take() else { return false };
+        let Some(session) = self.end_session(now, io) else { return false };
         io.note_error(format!("left server {}: {reason}", session.server));
+        let served = session.welcomed_at.filter(|_| session.is_served()).map(|at| now - at);
+        self.dialer.left(now, session.server, served);
+        true
+    }
+
+    fn end_session(&mut self, now: Moment, io: &mut Io<impl Storage>) -> Option<Session> {
+        let session = self.session.take()?;
         io.outputs().push(Output::Close(session.connection));
         if session.is_served() {
             io.outputs().push(Output::Event(Event::Server(None)));
         }
-        let served = session.welcomed_at.filter(|_| session.is_served()).map(|at| now - at);
-        self.dialer.left(now, session.server, served);
         self.requests.connection_lost(now);
-        true
+        Some(session)
     }
 
     /// Notes that a message has come. Returns false if it is not from the current session, and must be ignored.
@@ -207,6 +221,12 @@ impl Uplink {
         session.welcomed_at = Some(now);
         self.bar = None;
         io.outputs().push(Output::Event(Event::Server(Some(session.server))));
+    }
+
+    pub fn note_lead(&mut self, io: &mut Io<impl Storage>, lead: ServerId) {
+        if let Some(server) = self.server() {
+            self.dialer.set_lead(Some(lead).filter(|&lead| lead != server), io.outputs());
+        }
     }
 
     pub fn note_bar(&mut self, now: Moment, io: &mut Io<impl Storage>, bar: Bar) {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, HardState, MessageType};
-use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, StorageError};
+use raft::{GetEntriesContext, ProgressState, RaftState, RawNode, SnapshotStatus, StateRole, StorageError};
 use seamline_core::{ServerId, codec, fail_point, invariant};
 use serde::Serialize;
 
@@ -22,6 +22,8 @@ const HEARTBEAT_TICKS: usize = 2;
 const LEASE_TICKS: usize = 10;
 /// Elections that keep failing are given up to this many times as long.
 const ELECTION_STRETCH_MAX: u64 = 16;
+/// A leader decides nothing for a lease after it has offered the lead. If that fails, it works this long before it offers again.
+const TRANSFER_PAUSE_TICKS: u64 = 10 * LEASE_TICKS as u64;
 const APPEND_BYTES_MAX: u64 = 1 << 20;
 const APPENDS_IN_FLIGHT_MAX: usize = 128;
 
@@ -37,6 +39,8 @@ pub struct Node {
     /// The last term that is known to have had a leader, or the one that it started in.
     led_term: u64,
     ticks: u64,
+    /// The term in which it last offered the lead to another voter, and the tick.
+    offered: Option<(u64, u64)>,
 }
 
 /// What waits for the disk.
@@ -83,7 +87,7 @@ impl Node {
             raw.raft.election_elapsed = LEASE_TICKS;
         }
         let unsynced = [Unsynced { write, ready: 0, messages: Vec::new() }].into();
-        Self { raw, start, unsynced, covered_sequence, may_lead: false, led_term, ticks: 0 }
+        Self { raw, start, unsynced, covered_sequence, may_lead: false, led_term, ticks: 0, offered: None }
     }
 
     /// All that this voter has promised, or could have been promised for.
@@ -104,6 +108,46 @@ impl Node {
     /// Whether this voter knows of a leader.
     pub fn has_leader(&self) -> bool {
         self.raw.raft.leader_id != raft::INVALID_ID
+    }
+
+    /// The leader, if that is this voter, or if it has missed no more than one heartbeat.
+    pub fn heard_leader(&self) -> Option<ServerId> {
+        let raft = &self.raw.raft;
+        let is_heard = raft.state == StateRole::Leader || raft.election_elapsed <= 2 * HEARTBEAT_TICKS;
+        (self.has_leader() && is_heard).then(|| server_id(raft.leader_id))
+    }
+
+    /// Has another voter stand for election at once, if it is keeping up with this leader. Returns whether it was asked.
+    ///
+    /// The library would first wait until that voter has acknowledged the whole log, and over a slow link, which is when
+    /// this is needed, it would give up before. But the request follows the entries on one connection.
+    pub fn transfer_lead(&mut self, to: ServerId) -> bool {
+        let (raft, to) = (&self.raw.raft, library_id(to));
+        let Some(progress) = raft.prs().get(to).filter(|_| raft.state == StateRole::Leader) else {
+            return false;
+        };
+        let last_index = raft.raft_log.last_index();
+        let keeps_up = progress.recent_active
+            && progress.state == ProgressState::Replicate
+            && progress.next_idx > last_index;
+        let has_just_offered = self
+            .offered
+            .is_some_and(|(term, tick)| term == raft.term && self.ticks < tick + TRANSFER_PAUSE_TICKS);
+        if !keeps_up || has_just_offered {
+            return false;
+        }
+        let has_acknowledged_all = progress.matched == last_index;
+        self.offered = Some((raft.term, self.ticks));
+        self.raw.transfer_leader(to);
+        if !has_acknowledged_all {
+            self.raw.raft.send_timeout_now(to);
+        }
+        true
+    }
+
+    /// Whether this leader is waiting for another voter to take over. It must propose nothing meanwhile.
+    pub fn is_transferring(&self) -> bool {
+        self.raw.raft.lead_transferee.is_some()
     }
 
     /// The index of the last entry known to be committed.
@@ -129,8 +173,8 @@ impl Node {
     ///
     /// An election takes two syncs in a row. On disks so slow that those outlast the timeout, each election would
     /// be cut short by the next. So time passes more slowly with every term that ends without a leader,
-    /// and at least `slowdown` times more slowly. A leader's heartbeats keep their pace.
-    pub fn tick(&mut self, slowdown: u32) {
+    /// and at least `timeout_scale` times more slowly. A leader's heartbeats keep their pace.
+    pub fn tick(&mut self, timeout_scale: u32) {
         let term = self.raw.raft.term;
         self.led_term = if self.has_leader() { term } else { self.led_term };
         self.ticks += 1;
@@ -138,7 +182,7 @@ impl Node {
         // Voters that knew different topologies may be equally patient, and would then split every vote.
         let earlier_voters = self.raw.store().voters.voters.iter().filter(|&&voter| voter < self.raw.raft.id);
         let handicap = if failed_terms > 1 { earlier_voters.count() as u64 } else { 0 };
-        let stretch = failed_terms.clamp(1, ELECTION_STRETCH_MAX).max(slowdown.into()) + handicap;
+        let stretch = failed_terms.clamp(1, ELECTION_STRETCH_MAX).max(timeout_scale.into()) + handicap;
         if !self.ticks.is_multiple_of(stretch) {
             if self.leading_term().is_none() {
                 return;
@@ -166,6 +210,7 @@ impl Node {
         let raft = &self.raw.raft;
         let is_void = match message.msg_type {
             MessageType::MsgRequestVoteResponse => candidacy != Some(self.start),
+            MessageType::MsgTimeoutNow => !self.may_lead,
             // The library would panic. It takes more lost disks than the restart rule tolerates.
             MessageType::MsgHeartbeat => {
                 message.term >= raft.term && message.commit > raft.raft_log.last_index()
@@ -261,7 +306,7 @@ impl Node {
             MessageType::MsgRequestPreVote if !self.may_lead => return None,
             _ => {}
         }
-        let to = ServerId(u16::try_from(message.to - 1).expect("Raft writes only to voters"));
+        let to = server_id(message.to);
         Some((to, RaftMessage::from_library(message, self.start, self.memory().log.base)?))
     }
 }
@@ -269,6 +314,10 @@ impl Node {
 /// The library reserves zero.
 fn library_id(server: ServerId) -> u64 {
     u64::from(server.0) + 1
+}
+
+fn server_id(library_id: u64) -> ServerId {
+    ServerId(u16::try_from(library_id - 1).expect("Raft knows only of voters"))
 }
 
 /// The library's view of a [`Memory`].

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
 use seamline_core::{Bytes, codec};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub struct RaftMessage {
     entries: Vec<Entry>,
     /// In a request for a vote, and in the answer: the candidate's start.
     pub(super) candidacy: Option<StartId>,
+    /// In a request for a vote: the leader has asked the candidate to take over, so its lease is no objection.
+    is_transfer: bool,
     /// The sender's base. In a snapshot message, that is the whole snapshot.
     pub(super) base: Base,
 }
@@ -38,10 +41,11 @@ enum Kind {
     Vote,
     Voted,
     Snapshot,
+    TakeOver,
 }
 
 /// In the order of [`Kind`].
-const KINDS: [(Kind, MessageType); 9] = [
+const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Append, MessageType::MsgAppend),
     (Kind::Appended, MessageType::MsgAppendResponse),
     (Kind::Heartbeat, MessageType::MsgHeartbeat),
@@ -51,6 +55,7 @@ const KINDS: [(Kind, MessageType); 9] = [
     (Kind::Vote, MessageType::MsgRequestVote),
     (Kind::Voted, MessageType::MsgRequestVoteResponse),
     (Kind::Snapshot, MessageType::MsgSnapshot),
+    (Kind::TakeOver, MessageType::MsgTimeoutNow),
 ];
 
 impl fmt::Display for RaftMessage {
@@ -70,6 +75,7 @@ impl fmt::Display for RaftMessage {
             Kind::Vote => write!(f, "campaign for term {term}"),
             Kind::Voted => write!(f, "vote {outcome}"),
             Kind::Snapshot => write!(f, "skip to entry {}", self.base.index),
+            Kind::TakeOver => f.write_str("take-over"),
         }
     }
 }
@@ -85,6 +91,7 @@ impl RaftMessage {
         };
         Some(Self {
             candidacy,
+            is_transfer: kind == Kind::Vote && message.context == CAMPAIGN_TRANSFER,
             kind,
             term: message.term,
             log_term: message.log_term,
@@ -112,6 +119,7 @@ impl RaftMessage {
             reject_hint: self.reject_hint.unwrap_or(0),
             entries: entries.collect(),
             snapshot: (self.kind == Kind::Snapshot).then(|| library_snapshot(self.base, voters)).into(),
+            context: Bytes::from_static(if self.is_transfer { CAMPAIGN_TRANSFER } else { &[] }),
             ..Default::default()
         }
     }

@@ -26,7 +26,15 @@ impl Sessions {
         }
         self.sessions.insert(
             id,
-            Session { identity, entitlement, phase: Phase::Connected, heard_at: now, told_at: now },
+            Session {
+                identity,
+                entitlement,
+                phase: Phase::Connected,
+                lead: context.me,
+                connected_at: now,
+                heard_at: now,
+                told_at: now,
+            },
         );
         self.dismiss_if_homeless(id, context);
     }

@@ -7,6 +7,7 @@
 mod admission;
 mod contacts;
 mod forgers;
+mod lead;
 mod pacing;
 mod uploads;
 mod uses;
@@ -20,10 +21,10 @@ use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::rights::Trim;
 use seamline_core::{
-    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
+    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, ServerId, codec, fail_point,
 };
 use seamline_escrow::Claimant;
-use seamline_log::{ParcelNumber, Shedding};
+use seamline_log::ParcelNumber;
 use seamline_seam::Seams;
 use seamline_store::Applied;
 use seamline_store::disk::{self, DiskError};
@@ -54,6 +55,9 @@ struct Session {
     identity: Identity,
     entitlement: Entitlement,
     phase: Phase,
+    /// The host that the device was last told to use. At first, this one.
+    lead: ServerId,
+    connected_at: Moment,
     heard_at: Moment,
     told_at: Moment,
 }
@@ -176,18 +180,6 @@ impl Sessions {
     pub fn dismiss_all(&mut self, reason: &Goodbye, context: &mut Context) {
         while let Some((&id, _)) = self.sessions.first_key_value() {
             self.dismiss(id, reason.clone(), context);
-        }
-    }
-
-    /// Sends devices of some homes to another host.
-    pub fn shed(&mut self, homes: &BTreeSet<Scope>, shedding: Shedding, context: &mut Context) {
-        let step = match shedding {
-            Shedding::All => 1,
-            Shedding::OneInThree => 3,
-        };
-        let theirs = self.sessions.iter().filter(|(_, session)| homes.contains(&session.identity.home));
-        for id in theirs.step_by(step).map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.dismiss(id, Goodbye::Limping, context);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Every fail point, under the rule that it breaks, and what must catch it.
 
 use super::Guard;
-use crate::scenes::{bulk, catching_up, devices, disks, orders, schisms, slowness};
+use crate::scenes::{bulk, catching_up, devices, disks, leads, orders, schisms, slowness};
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
@@ -37,6 +37,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
     // A server that hears from nobody takes no new devices, however patient it is.
     Guard::scene("doubting-server-takes-devices", slowness::a_patient_server_that_is_cut_off_takes_no_new_devices, &[Progress]),
+    // A degraded server hands its seams to a healthy voter.
+    Guard::scene("degraded-server-keeps-the-lead", leads::a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well, &[Progress]),
+    // A host tells its devices which host leads.
+    Guard::scene("devices-ignore-the-lead", leads::a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well, &[Progress]),
+    // A server whose neighbours are silent sends its devices away before it shows a cut that only far servers have.
+    Guard::scene("minority-shows-cuts", leads::a_site_ends_up_with_its_quorum_when_its_leader_is_split_off_with_far_servers, &[Progress]),
 
     // == The log and the store ==
     // A receipt waits for the batch that has its parcel, however many more parcels the log has been handed.

@@ -9,6 +9,7 @@ pub(crate) mod bulk;
 pub(crate) mod catching_up;
 pub(crate) mod devices;
 pub(crate) mod disks;
+pub(crate) mod leads;
 pub(crate) mod orders;
 pub(crate) mod schisms;
 pub(crate) mod slowness;

@@ -294,7 +294,7 @@ impl World {
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
             }
-            ToDevice::Goodbye(Goodbye::Limping) => "server: sent a device away, limping",
+            ToDevice::Lead(_) => "server: told a device of the lead host",
             ToDevice::Goodbye(Goodbye::Isolated) => "server: sent a device away, being isolated",
             ToDevice::Goodbye(Goodbye::CatchingUp) => "server: sent a device away, being behind",
             ToDevice::Waiting => "server: kept a device waiting for its causes",

@@ -17,9 +17,9 @@ const MEMORY_FACTOR: u32 = 8;
 
 /// How many times as long as usual things take.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Slowdown(u8);
+pub struct TimeoutScale(u8);
 
-impl Slowdown {
+impl TimeoutScale {
     pub const MAX: Self = Self(16);
 
     pub fn factor(self) -> u32 {
@@ -27,7 +27,7 @@ impl Slowdown {
     }
 }
 
-impl Default for Slowdown {
+impl Default for TimeoutScale {
     fn default() -> Self {
         Self(1)
     }
@@ -60,13 +60,13 @@ impl Lag {
     }
 
     /// Returns how slow this server is.
-    pub fn tick(&mut self, now: Moment) -> Slowdown {
+    pub fn tick(&mut self, now: Moment) -> TimeoutScale {
         let gap = now - std::mem::replace(&mut self.ticked_at, now);
         let waits = [self.syncing_since, self.store_heard_at].into_iter().flatten().map(|since| now - since);
         let wait = waits.fold(gap, Duration::max);
         let remembered = self.longest.saturating_sub(gap / MEMORY_FACTOR);
-        self.longest = remembered.max(wait).min(LAG_USUAL_MAX * Slowdown::MAX.factor());
-        Slowdown(self.longest.as_micros().div_ceil(LAG_USUAL_MAX.as_micros()).max(1) as u8)
+        self.longest = remembered.max(wait).min(LAG_USUAL_MAX * TimeoutScale::MAX.factor());
+        TimeoutScale(self.longest.as_micros().div_ceil(LAG_USUAL_MAX.as_micros()).max(1) as u8)
     }
 }
 
@@ -81,12 +81,12 @@ mod tests {
     #[test]
     fn a_long_sync_or_pause_counts_for_a_while() {
         let mut lag = Lag::new(at(0));
-        assert_eq!(lag.tick(at(100)), Slowdown(1));
+        assert_eq!(lag.tick(at(100)), TimeoutScale(1));
         lag.on_sync_started(at(100));
-        assert_eq!((2..=11).map(|tick| lag.tick(at(100 * tick))).last(), Some(Slowdown(4)));
+        assert_eq!((2..=11).map(|tick| lag.tick(at(100 * tick))).last(), Some(TimeoutScale(4)));
         lag.on_synced();
-        assert_eq!(lag.tick(at(1200)), Slowdown(4));
-        assert_eq!((13..=80).map(|tick| lag.tick(at(100 * tick))).last(), Some(Slowdown(1)));
-        assert_eq!(lag.tick(at(600_000)), Slowdown::MAX);
+        assert_eq!(lag.tick(at(1200)), TimeoutScale(4));
+        assert_eq!((13..=80).map(|tick| lag.tick(at(100 * tick))).last(), Some(TimeoutScale(1)));
+        assert_eq!(lag.tick(at(600_000)), TimeoutScale::MAX);
     }
 }

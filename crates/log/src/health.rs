@@ -1,0 +1,162 @@
+//! The one rule for a server's health: how long do its own batches wait to become safe?
+//!
+//! That wait covers the server's disk, its links and its neighbours' answer, which is all that a sale needs of it.
+//!
+//! | the oldest batch waits | the server is | and so |
+//! | --- | --- | --- |
+//! | briefly, and has for a while | *healthy* | it may be handed the lead of a seam |
+//! | long, at most ticks | *degraded* | it hands its seams to a healthy voter, and their devices follow |
+//! | for the whole timeout | *isolated* | it leads nothing, and sends all its devices away |
+//!
+//! A server that is neither healthy nor degraded keeps what it has. So load alone moves no lead: hosts of one site
+//! merge the same groups, and none of them is healthy while another is overloaded by those. A server that has been in
+//! trouble counts as healthy only after a probation, which doubles with each relapse. None of this bears on safety.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seamline_cluster::Tuning;
+use seamline_core::{Moment, Scope, ServerId, fail_point};
+
+use crate::TimeoutScale;
+
+/// The timeout, before it is scaled. It is also a device's, which would leave a server about now in any case.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
+/// Health is judged over this many ticks, so that one slow sync changes nothing.
+const TICKS: usize = 10;
+const LATE_TICKS_MIN: usize = 7;
+/// A batch passes through this many of its server's turns. Their length is load, which would follow the lead.
+const TURNS_PER_BATCH: u32 = 5;
+const PROBATION_DOUBLINGS_MAX: u32 = 5;
+
+/// What the log tells the other parts at each tick.
+#[derive(Debug, Clone, Default)]
+pub struct Health {
+    /// Whether this server is degraded.
+    pub is_degraded: bool,
+    /// Each scope's other hosts that have just said that they are healthy.
+    pub healthy_hosts: BTreeSet<(Scope, ServerId)>,
+    /// How far to stretch any timeout that gives up on a server.
+    pub timeout_scale: TimeoutScale,
+}
+
+impl Health {
+    /// Who should lead a scope in place of `me`: the first healthy host in its order of succession, unless `me` comes
+    /// before that one and is not degraded.
+    pub fn better_host(&self, me: ServerId, scope: Scope, succession: &[ServerId]) -> Option<ServerId> {
+        let yields = self.is_degraded && !fail_point!("degraded-server-keeps-the-lead");
+        let mut candidates = succession.iter().copied().take_while(|&host| host != me || yields);
+        candidates.find(|&host| self.healthy_hosts.contains(&(scope, host)))
+    }
+}
+
+/// What a server sees of itself at one tick.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sample {
+    /// How long the oldest own batch that was not yet safe had waited.
+    pub wait: Duration,
+    /// How long the tick itself had waited for a turn.
+    pub delay: Duration,
+    pub is_serving: bool,
+}
+
+/// Judges this server by its latest samples.
+pub(super) struct Monitor {
+    /// The latest first.
+    samples: [Sample; TICKS],
+    degraded_wait: Duration,
+    first_probation: Duration,
+    /// When it was last in trouble, and how often trouble has come back soon after a probation.
+    troubled_at: Moment,
+    relapses: u32,
+}
+
+impl Monitor {
+    pub fn new(tuning: &Tuning, now: Moment) -> Self {
+        Self {
+            samples: Default::default(),
+            degraded_wait: tuning.degraded_wait,
+            first_probation: tuning.probation,
+            troubled_at: now,
+            relapses: 0,
+        }
+    }
+
+    pub fn tick(&mut self, sample: Sample, now: Moment) {
+        self.samples.rotate_right(1);
+        self.samples[0] = sample;
+        // A server that stood still for this long may have lost its seams, and must not take them straight back.
+        let was_paused = sample.delay >= TIMEOUT / 3;
+        if sample.is_serving && !was_paused && !self.is_degraded() {
+            return;
+        }
+        let calm = (now - self.troubled_at).saturating_sub(sample.delay);
+        self.troubled_at = now;
+        if calm >= 4 * self.probation() {
+            self.relapses = 0;
+        } else if calm >= self.probation() {
+            self.relapses = PROBATION_DOUBLINGS_MAX.min(self.relapses + 1);
+        }
+    }
+
+    pub fn is_degraded(&self) -> bool {
+        let is_late = |sample: &&Sample| sample.wait >= self.degraded_wait + TURNS_PER_BATCH * sample.delay;
+        self.samples.iter().filter(is_late).count() >= LATE_TICKS_MIN
+    }
+
+    /// The gap between this and being degraded keeps two servers that are much alike from trading a lead.
+    pub fn is_healthy(&self, now: Moment) -> bool {
+        let is_slow = |sample: &&Sample| sample.wait.max(sample.delay) > self.degraded_wait / 2;
+        self.samples.iter().filter(is_slow).count() <= 1 && now - self.troubled_at >= self.probation()
+    }
+
+    fn probation(&self) -> Duration {
+        self.first_probation * (1 << self.relapses)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ticks of two minutes at which a server becomes degraded, and those at which it becomes healthy. Its wait is
+    /// given whether it has the lead, which it takes when it is healthy and gives up when it is degraded.
+    fn changes(delay_ms: u64, wait_ms: impl Fn(u64, bool) -> u64) -> (Vec<u64>, Vec<u64>) {
+        let ms = Duration::from_millis;
+        let mut monitor = Monitor::new(&Tuning::default(), Moment::default());
+        let (mut given_up, mut taken) = (Vec::new(), Vec::new());
+        for tick in 0..1200 {
+            let (now, leads) = (Moment(ms(100 * tick)), given_up.len() == taken.len());
+            monitor
+                .tick(Sample { wait: ms(wait_ms(tick, leads)), delay: ms(delay_ms), is_serving: true }, now);
+            if leads && monitor.is_degraded() {
+                given_up.push(tick);
+            } else if !leads && monitor.is_healthy(now) {
+                taken.push(tick);
+            }
+        }
+        (given_up, taken)
+    }
+
+    #[test]
+    fn a_hiccup_moves_no_lead() {
+        assert_eq!(changes(0, |tick, _| if tick % 50 < 6 { 600 } else { 3 }), (vec![], vec![]));
+    }
+
+    #[test]
+    fn a_slow_server_gives_up_the_lead_once_and_takes_it_back_when_it_is_well() {
+        assert_eq!(changes(0, |tick, _| if tick < 500 { 200 } else { 3 }), (vec![6], vec![522]));
+    }
+
+    #[test]
+    fn one_that_is_slow_only_while_it_leads_takes_the_lead_ever_less_often() {
+        let (_, taken) = changes(0, |_, leads| if leads { 200 } else { 3 });
+        assert_eq!(taken, [29, 79, 169, 339, 669]);
+    }
+
+    #[test]
+    fn long_turns_move_no_lead_but_do_not_excuse_a_slow_disk() {
+        assert_eq!(changes(70, |_, _| 300).0, [0; 0]);
+        assert_eq!(changes(70, |_, _| 900).0, [6]);
+    }
+}

@@ -1,0 +1,74 @@
+//! A site's devices, and the host that leads its seam. The oracle judges none of this, since it costs only time.
+
+use seamline_core::ServerId;
+
+use super::{all_but, catch_moment, machine, ms, one_site, server_of, show, stage, trade};
+use crate::plan::scope;
+use crate::steps::FOR_GOOD;
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const FIRST: ServerId = ServerId(1);
+const SECOND: ServerId = ServerId(2);
+
+/// The one server that serves all the devices, if there is one.
+fn host_of_all(world: &World) -> Option<ServerId> {
+    let first = server_of(world, 0);
+    first.filter(|_| (0..world.handhelds.len()).all(|device| server_of(world, device) == first))
+}
+
+/// A site that has been trading at the first of its hosts.
+fn gathered(servers: u16, seed: u64) -> Verdict<World> {
+    let mut world = stage(one_site(servers, 12), seed)?;
+    trade(&mut world, 5, |_| Ok(()))?;
+    catch_moment(&mut world, "the site is at its first host", |world| host_of_all(world) == Some(FIRST))?;
+    Ok(world)
+}
+
+fn require_elsewhere(world: &mut World) -> Verdict {
+    let leader = show(world, SECOND).leader(scope("north"));
+    let is_whole = leader.is_some_and(|leader| leader != FIRST) && host_of_all(world) == leader;
+    Rule::Progress
+        .require(is_whole, || format!("the site is not together at a new leader: that is {leader:?}"))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well() -> Verdict {
+    let mut world = gathered(3, 0)?;
+    machine(&mut world, FIRST).slow_until = FOR_GOOD;
+    trade(&mut world, 4, |_| Ok(()))?;
+    require_elsewhere(&mut world)?;
+    trade(&mut world, 20, require_elsewhere)?;
+
+    machine(&mut world, FIRST).slow_until = world.now;
+    let longest = trade(&mut world, 15, |_| Ok(()))?;
+    Rule::Progress.require(host_of_all(&world) == Some(FIRST), || "the site has not come back".into())?;
+    Rule::Progress.require(longest < ms(300), || format!("coming back kept a receipt for {longest:?}"))
+}
+
+/// The far servers could acknowledge the old leader's batches. A device that was shown one would be stuck with it.
+#[cfg_attr(test, test)]
+pub(crate) fn a_site_ends_up_with_its_quorum_when_its_leader_is_split_off_with_far_servers() -> Verdict {
+    for seed in 0..4 {
+        let mut world = gathered(6, seed)?;
+        let (quorum, rest): (Vec<_>, Vec<_>) =
+            world.servers().into_iter().partition(|id| matches!(id.0, 2 | 3));
+        world.links.divide(&quorum, &rest, false, FOR_GOOD);
+        trade(&mut world, 2, |_| Ok(()))?;
+        require_elsewhere(&mut world)?;
+        trade(&mut world, 10, require_elsewhere)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_host_of_a_site_gives_receipts_with_no_leader() -> Verdict {
+    let mut world = gathered(6, 0)?;
+    for host in all_but(&world, FIRST).into_iter().take(2) {
+        machine(&mut world, host).paused_until = FOR_GOOD;
+    }
+    trade(&mut world, 8, |_| Ok(()))?;
+    assert!(trade(&mut world, 10, |_| Ok(()))? < ms(500));
+    assert_eq!(host_of_all(&world), Some(FIRST));
+    Ok(())
+}
