@@ -88,7 +88,7 @@ impl Topology {
         self.scopes.get(&scope).map_or(&[], Vec::as_slice)
     }
 
-    /// A seam's voters, in the order in which they should lead it. Its devices try them in the same order.
+    /// A seam's voters, in the order in which they should lead it. Its devices try the first one first.
     ///
     /// Scopes that share their voters take turns at who is first, and then at who is second. So the leads are spread
     /// evenly over those servers, and a failed server's over the rest.

@@ -4,7 +4,7 @@
 //! Attempts are hedged instead: the next host is tried soon, the earlier attempt goes on, and the first to
 //! connect wins.
 //!
-//! All of a site's devices try its hosts in the order in which those lead its seam, so they gather at the leader. A host
+//! All of a site's devices first try the host that usually leads its seam, so they gather there. A host
 //! that does not lead says which one does. The device then dials that one, and keeps its session until it gets through.
 //!
 //! A device's home may have moved while it was away. So when none of its hosts will have it, it now and then calls
@@ -104,8 +104,8 @@ impl Dialer {
         dialer
     }
 
-    /// Puts the hosts in their order of succession. Every server hosts the root, and devices whose home that is each
-    /// have a lasting order of their own, which spreads them evenly.
+    /// After the usual leader, each device has a lasting order of its own. So when that one fails, the other hosts share
+    /// the handshakes, which are most of a failover. Devices whose home is the root have no usual leader.
     pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
         let host = |server| {
             let address = topology.servers.get(&server)?.address.clone();
@@ -113,9 +113,8 @@ impl Dialer {
             Some(Host { server, address, failures, timeouts, retry_at, is_unreachable })
         };
         let mut order = topology.succession(identity.home, &topology.hosts(identity.home));
-        if identity.home == topology.root {
-            order.shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
-        }
+        let leaders = order.len().min(usize::from(identity.home != topology.root));
+        order[leaders..].shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
         self.hosts = order.into_iter().filter_map(host).collect();
         let guides = topology.servers.iter().filter(|(server, _)| !topology.is_host(**server, identity.home));
         self.guides = guides.map(|(&server, info)| (server, info.address.clone())).collect();

@@ -129,20 +129,24 @@ fn attempts_back_off_but_never_stop() {
 }
 
 #[test]
-fn devices_spread_over_their_hosts() {
+fn devices_gather_at_one_host_and_spread_over_the_others_when_it_fails() {
     let mut counts = BTreeMap::<_, u32>::new();
     for device in 0..900 {
         let now = Moment::default();
         let mut replica = Replica::open(now, Disk::default(), setup(device, device, None, now)).unwrap();
         replica.poll(now);
         replica.synced(now, Ok(()));
-        for output in replica.poll(now) {
-            if let Output::Connect { server, .. } = output {
-                *counts.entry(server).or_default() += 1;
+        for attempt in 0..2 {
+            for output in replica.poll(now) {
+                if let Output::Connect { connection, server, .. } = output {
+                    *counts.entry((attempt, server.0)).or_default() += 1;
+                    replica.disconnected(now, connection, "refused");
+                }
             }
         }
     }
-    assert!(counts.len() == 3 && counts.values().all(|count| (255..345).contains(count)), "{counts:?}");
+    assert_eq!(counts.remove(&(0, 1)), Some(900));
+    assert!(counts.len() == 2 && counts.values().all(|count| (400..500).contains(count)), "{counts:?}");
 }
 
 #[test]

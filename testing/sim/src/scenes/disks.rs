@@ -25,8 +25,13 @@ pub(crate) fn a_receipt_outlasts_its_server_its_device_and_a_power_cut_to_the_re
         let server = server_of(&world, 0).expect("the device is served");
         all_but(&world, server).into_iter().for_each(|peer| machine(&mut world, peer).slow_until = FOR_GOOD);
         (world.has_faults, world.is_ambush_set) = (true, true);
-        for _ in 0..5 {
-            edit(&mut world, 0)?;
+        // A device that changes host may find its edits in a cut, and get no receipt for them. It then makes more.
+        for step in 0..10_000 {
+            if !world.is_ambush_set {
+                break;
+            } else if step % 2500 < 5 {
+                edit(&mut world, 0)?;
+            }
             world.run_for(ms(4))?;
         }
         catch_moment(&mut world, "a receipt is given", |world| !world.is_ambush_set)?;

@@ -2,7 +2,7 @@
 
 use seamline_core::ServerId;
 
-use super::{all_but, catch_moment, machine, ms, one_site, server_of, show, stage, trade};
+use super::{catch_moment, machine, ms, one_site, server_of, show, stage, trade};
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
@@ -64,7 +64,7 @@ pub(crate) fn a_site_ends_up_with_its_quorum_when_its_leader_is_split_off_with_f
 #[test]
 fn the_last_host_of_a_site_gives_receipts_with_no_leader() -> Verdict {
     let mut world = gathered(6, 0)?;
-    for host in all_but(&world, FIRST).into_iter().take(2) {
+    for host in [SECOND, ServerId(3)] {
         machine(&mut world, host).paused_until = FOR_GOOD;
     }
     trade(&mut world, 8, |_| Ok(()))?;
