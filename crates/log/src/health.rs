@@ -8,8 +8,8 @@
 //! | long, at most ticks | *degraded* | it hands its seams to a healthy voter, and their devices follow |
 //! | for the whole timeout | *isolated* | it leads nothing, and sends all its devices away |
 //!
-//! A server that is neither healthy nor degraded keeps what it has. So load alone moves no lead: hosts of one site
-//! merge the same groups, and none of them is healthy while another is overloaded by those. A server that has been in
+//! A server that is neither healthy nor degraded keeps what it has. Load alone moves no lead, since the log does not
+//! wait for the store's merging. A server that has been in
 //! trouble counts as healthy only after a probation, which doubles with each relapse. None of this bears on safety.
 
 use std::collections::BTreeSet;
@@ -25,7 +25,7 @@ pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 /// Health is judged over this many ticks, so that one slow sync changes nothing.
 const TICKS: usize = 10;
 const LATE_TICKS_MIN: usize = 7;
-/// A batch passes through this many of its server's turns. Their length is load, which would follow the lead.
+/// A batch passes through this many turns of the log. A lack of CPU for those is load, which would follow the lead.
 const TURNS_PER_BATCH: u32 = 5;
 const PROBATION_DOUBLINGS_MAX: u32 = 5;
 
@@ -57,7 +57,8 @@ pub(super) struct Sample {
     pub wait: Duration,
     /// How long the tick itself had waited for a turn.
     pub delay: Duration,
-    pub is_serving: bool,
+    /// Whether it was serving, and no part of it had lately stood still. One that did may have lost its seams for that.
+    pub is_fit: bool,
 }
 
 /// Judges this server by its latest samples.
@@ -85,9 +86,7 @@ impl Monitor {
     pub fn tick(&mut self, sample: Sample, now: Moment) {
         self.samples.rotate_right(1);
         self.samples[0] = sample;
-        // A server that stood still for this long may have lost its seams, and must not take them straight back.
-        let was_paused = sample.delay >= TIMEOUT / 3;
-        if sample.is_serving && !was_paused && !self.is_degraded() {
+        if sample.is_fit && !self.is_degraded() {
             return;
         }
         let calm = (now - self.troubled_at).saturating_sub(sample.delay);
@@ -127,8 +126,7 @@ mod tests {
         let (mut given_up, mut taken) = (Vec::new(), Vec::new());
         for tick in 0..1200 {
             let (now, leads) = (Moment(ms(100 * tick)), given_up.len() == taken.len());
-            monitor
-                .tick(Sample { wait: ms(wait_ms(tick, leads)), delay: ms(delay_ms), is_serving: true }, now);
+            monitor.tick(Sample { wait: ms(wait_ms(tick, leads)), delay: ms(delay_ms), is_fit: true }, now);
             if leads && monitor.is_degraded() {
                 given_up.push(tick);
             } else if !leads && monitor.is_healthy(now) {

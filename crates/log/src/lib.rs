@@ -239,7 +239,8 @@ impl Lanes {
         let timeout_scale = self.lag.tick(context.now);
         self.peers.scale_timeouts(timeout_scale, context);
         let is_serving = self.condition == Condition::Serving;
-        self.monitor.tick(Sample { wait: self.own.oldest_wait(context.now), delay, is_serving }, context.now);
+        let is_fit = is_serving && timeout_scale == TimeoutScale::default();
+        self.monitor.tick(Sample { wait: self.own.oldest_wait(context.now), delay, is_fit }, context.now);
         let is_healthy = self.monitor.is_healthy(context.now);
         let mut gossip =
             Gossip { start: self.own.id.nonce, held, timeout_scale, is_serving, is_healthy, report: None };
