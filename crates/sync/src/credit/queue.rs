@@ -18,6 +18,9 @@ use super::Cost;
 const LINE_BYTES_MAX: usize = 8 << 20;
 /// What a message counts for at least, so that tiny ones are bounded too.
 const MESSAGE_BYTES_MIN: usize = 256;
+/// A line that still has messages after its turn pays this many times over. In an overload, a till that is keeping up
+/// then goes on keeping up, although an equal share among all of a site's devices would be too little for it.
+const BACKLOG_WEIGHT: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LineId {
@@ -128,7 +131,7 @@ impl FairQueue {
             line.messages.push_front(Waiting { message, bytes: rest_bytes, arrived_at });
         }
         line.bytes -= bytes - rest_bytes;
-        line.start += cost.time;
+        line.start += cost.time * if line.messages.is_empty() { 1 } else { BACKLOG_WEIGHT };
         self.backlogs -= usize::from(id.traffic == Traffic::Uploads && line.messages.is_empty());
         self.rejoin(id);
         (message, cost, arrived_at)
