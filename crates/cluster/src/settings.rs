@@ -29,6 +29,9 @@ pub struct Tuning {
     /// The least time between two batches of a lane.
     #[serde(rename = "seal_interval_ms", deserialize_with = "milliseconds")]
     pub seal_interval: Duration,
+    /// How long a batch waits for one neighbour's acknowledgement before the other is asked too. A few syncs' time.
+    #[serde(rename = "ack_timeout_ms", deserialize_with = "milliseconds")]
+    pub ack_timeout: Duration,
     /// A server whose batches mostly wait this long for their second disk is degraded, and hands its seams to one whose
     /// batches wait under half as long. It is far above a sync, and well below what a sale may take.
     #[serde(rename = "degraded_wait_ms", deserialize_with = "milliseconds")]
@@ -48,7 +51,8 @@ pub struct Tuning {
     pub device_time_ms_per_s: u32,
     /// The same for the bytes that it uploads and fetches.
     pub device_bytes_per_s: u64,
-    /// The least time between two cuts to one device, unless the second brings a right.
+    /// The longest that news waits after a device's last cut. It leaves with the last step before then, so two and a half
+    /// seal intervals give a busy gate every second step. A right leaves at once.
     #[serde(rename = "cut_interval_ms", deserialize_with = "milliseconds")]
     pub cut_interval: Duration,
     /// How long after a recall a customer may be kept waiting for it: one round trip to a holder that answers promptly.
@@ -98,6 +102,7 @@ impl Tuning {
     pub fn check(&self) -> Result<(), InvalidTuning> {
         let bounds = [
             ("seal_interval_ms", self.seal_interval.as_millis() as u64, 250),
+            ("ack_timeout_ms", self.ack_timeout.as_millis() as u64, 250),
             ("degraded_wait_ms", self.degraded_wait.as_millis() as u64, 60_000),
             ("probation_ms", self.probation.as_millis() as u64, 600_000),
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
@@ -128,6 +133,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             seal_interval: Duration::from_millis(10),
+            ack_timeout: Duration::from_millis(8),
             degraded_wait: Duration::from_millis(100),
             probation: Duration::from_secs(2),
             batch_bytes: 256 << 10,

@@ -11,6 +11,7 @@ use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
+use super::acknowledger::Acknowledger;
 use super::gossip::Gossip;
 use super::peers::PullId;
 use super::{Batch, Lanes, NEAR_ACK_PATIENCE, is_news};
@@ -23,10 +24,12 @@ const SEQUEL_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LaneMessage {
-    /// A new batch of the sender's lane.
+    /// A new batch of the sender's lane, or one of another lane that the next such batch comes after.
     Batch { batch: Arc<Batch>, wants_ack: bool },
-    /// The sender has this batch and all its causes on disk.
-    Ack(Position),
+    /// The sender has this batch and all its causes on disk. `held` is what its log has beyond its floor, synced or not.
+    Ack { position: Position, held: Frontier },
+    /// Asks for an acknowledgement of this lane's batches, since the neighbour that was asked first is late.
+    WantAck(LaneId),
     /// Sent to every peer at every tick.
     Gossip(Gossip),
     /// Asks for the batches beyond `held`, as far as `lacking`. Any later ones are most likely on their way.
@@ -47,7 +50,8 @@ impl fmt::Display for LaneMessage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Batch { batch, .. } => write!(f, "batch {batch}"),
-            Self::Ack(position) => write!(f, "ack {position}"),
+            Self::Ack { position, .. } => write!(f, "ack {position}"),
+            Self::WantAck(_) => f.write_str("want-ack"),
             Self::Gossip(_) => f.write_str("gossip"),
             Self::Pull { .. } => f.write_str("pull"),
             Self::Supply { batches, .. } => match &batches[..] {
@@ -80,10 +84,20 @@ impl Lanes {
                 }
                 self.receive(from, batch, true, context)?;
             }
-            LaneMessage::Ack(position) if position.lane == self.own.id => {
-                self.own.on_acknowledged(position.number, self.spread.is_neighbour(from))
+            LaneMessage::Ack { position, held } if position.lane == self.own.id => {
+                if self.own.on_acknowledged(position.number, self.spread.is_neighbour(from)) {
+                    self.acknowledger = Some(Acknowledger { server: from, number: position.number, held });
+                }
             }
-            LaneMessage::Ack(_) => {}
+            LaneMessage::Ack { .. } => {}
+            LaneMessage::WantAck(lane) => {
+                self.acks_owed.insert(lane);
+                if self.log.held().number(lane) == self.log.durable().number(lane) {
+                    self.send_acks(context);
+                } else {
+                    self.needs_sync = true;
+                }
+            }
             LaneMessage::Gossip(gossip) => {
                 let is_neighbour = self.spread.is_neighbour(from);
                 self.own.on_acknowledged(gossip.held.number(self.own.id), is_neighbour);

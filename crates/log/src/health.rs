@@ -57,7 +57,7 @@ pub(super) struct Sample {
     pub wait: Duration,
     /// How long the tick itself had waited for a turn.
     pub delay: Duration,
-    /// Whether it was serving, and no part of it had lately stood still. One that did may have lost its seams for that.
+    /// Whether it was serving, and no part of it was standing still. One that did may have lost its seams for that.
     pub is_fit: bool,
 }
 

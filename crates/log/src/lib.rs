@@ -12,6 +12,7 @@
     reason = "only the server uses this crate, so an item that explains itself needs no comment"
 )]
 
+mod acknowledger;
 mod batch;
 mod cause_credit;
 mod early;
@@ -43,19 +44,20 @@ pub use link::LogLink;
 pub use mail::{Counts, FromLog, ParcelNumber, StoreSummary, ToLog};
 pub use part::{LogEvent, LogPart, LogTurn};
 use seamline_cluster::{Action, Checkpoint, Floor, Tuning};
-use seamline_core::{Group, LaneId, Moment, Position, Scope, ServerId, fail_point, invariant};
+use seamline_core::{Group, LaneId, Moment, Position, ServerId, fail_point, invariant};
 use seamline_store::Frontier;
 use seamline_store::disk::{Files, Result};
 pub use status::{Condition, PeerStatus};
 pub use timeout_scale::TimeoutScale;
 
+use self::acknowledger::Acknowledger;
 use self::batch::Packer;
 use self::early::Early;
 use self::gossip::{Gossip, Report};
 use self::health::{Monitor, Sample, TIMEOUT};
 use self::log::{Entry, LaneLog};
 use self::mail::Safe;
-use self::own::OwnLane;
+use self::own::{Cause, OwnLane};
 use self::part::Context;
 use self::peers::Peers;
 use self::repair::Repair;
@@ -80,6 +82,9 @@ struct Lanes {
     lag: Lag,
     monitor: Monitor,
     spread: Spread,
+    acknowledger: Option<Acknowledger>,
+    /// The last own batch that a second neighbour has been asked to acknowledge.
+    asked_twice: u64,
     packer: Packer,
     /// Lanes whose servers wait for an acknowledgement.
     acks_owed: BTreeSet<LaneId>,
@@ -130,6 +135,8 @@ impl Lanes {
             lag: Lag::new(now),
             monitor: Monitor::new(&tuning, now),
             spread: Spread::default(),
+            acknowledger: None,
+            asked_twice: 0,
             packer: Packer::default(),
             acks_owed: BTreeSet::new(),
             needs_sync: true,
@@ -155,10 +162,20 @@ impl Lanes {
         counters.sealed_groups += groups.len() as u64;
         counters.sealed_metadata_bytes += groups.iter().map(Group::metadata_bytes).sum::<u64>();
 
-        let (position, after) = self.own.seal(groups, contents.bytes as usize, &floor.frontier, context.now);
+        // After two beats without groups the lane is quiet, and names all that it has. That delays no sale.
+        let has_sales = self.condition == Condition::Serving && (!groups.is_empty() || self.own.had_groups);
+        let acknowledger =
+            self.acknowledger.as_ref().filter(|it| has_sales && it.number == self.own.acknowledged());
+        let acknowledger = acknowledger.filter(|_| !fail_point!("sale-waits-for-far-batch"));
+        let may_name = |cause: &Cause| acknowledger.is_none_or(|acknowledger| acknowledger.allows(cause));
+        let (position, after) =
+            self.own.seal((groups, contents.bytes as usize), may_name, &floor.frontier, context.now);
         let batch = Arc::new(Batch { position, after, contents });
         self.log.append(&batch)?;
         self.needs_sync = true;
+        if let Some(acknowledger) = acknowledger {
+            self.forward_causes(acknowledger, context)?;
+        }
 
         if context.topology.servers.keys().all(|&server| server == context.me) {
             // A cluster of one has no second disk. It is for trying things out.
@@ -166,18 +183,29 @@ impl Lanes {
         }
         let now = context.now;
         let is_moving = self.own.stalled_for(now) < NEAR_ACK_PATIENCE;
-        self.spread.send(batch, |peer| is_moving && self.peers.is_present(peer, now), context);
+        let first = self.acknowledger.as_ref().map(|acknowledger| acknowledger.server);
+        self.spread.send(batch, first, |peer| is_moving && self.peers.is_present(peer, now), context);
         Ok(position)
     }
 
     pub fn on_synced(&mut self, context: &mut Context) {
         self.log.on_synced();
         self.lag.on_synced();
+        self.send_acks(context);
+    }
+
+    fn send_acks(&mut self, context: &mut Context) {
         let (held, durable) = (self.log.held(), self.log.durable());
         self.acks_owed.retain(|&lane| {
             let number = if fail_point!("ack-before-sync") { held } else { durable }.number(lane);
             invariant!(number <= durable.number(lane), "only what is synced is acknowledged");
-            context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }));
+            context.tell_peer(
+                lane.server,
+                LaneMessage::Ack {
+                    position: Position { lane, number },
+                    held: held.beyond(&self.floor).collect(),
+                },
+            );
             number < held.number(lane) || self.early.has(lane)
         });
     }
@@ -210,7 +238,7 @@ impl Lanes {
             self.lag.on_sync_started(context.now);
             context.actions.push(Action::Sync(volume));
         }
-        let mut wake_at = self.spread.poll(context);
+        let mut wake_at = self.spread.poll(context).into_iter().chain(self.ask_again(context)).min();
         for (sender, since) in self.early.senders() {
             let overdue_at = since + self.spread.grace_for(sender);
             if overdue_at <= context.now {
@@ -221,6 +249,20 @@ impl Lanes {
             }
         }
         Ok(if has_more { Some(context.now) } else { wake_at })
+    }
+
+    /// Asks another neighbour to acknowledge if the first is late. Returns when it next may be.
+    fn ask_again(&mut self, context: &mut Context) -> Option<Moment> {
+        let (sealed_at, latest) = self.own.unacknowledged_after(self.asked_twice)?;
+        let late_at = sealed_at + self.tuning.ack_timeout;
+        if context.now < late_at {
+            return Some(late_at);
+        }
+        self.asked_twice = latest;
+        if let Some(peer) = self.spread.second_acknowledger() {
+            context.tell_peer(peer, LaneMessage::WantAck(self.own.id));
+        }
+        None
     }
 
     /// Gossips, and judges whether this server is fit to serve devices. The tick was due `delay` ago.
@@ -239,7 +281,7 @@ impl Lanes {
         let timeout_scale = self.lag.tick(context.now);
         self.peers.scale_timeouts(timeout_scale, context);
         let is_serving = self.condition == Condition::Serving;
-        let is_fit = is_serving && timeout_scale == TimeoutScale::default();
+        let is_fit = is_serving && !self.lag.is_standing_still();
         self.monitor.tick(Sample { wait: self.own.oldest_wait(context.now), delay, is_fit }, context.now);
         let is_healthy = self.monitor.is_healthy(context.now);
         let mut gossip =

@@ -32,6 +32,8 @@ pub(super) struct Cause {
     pub position: Position,
     pub bytes: usize,
     pub has_groups: bool,
+    /// The number of the own batch that was the latest when it came. None if the log has skipped it, and lacks it.
+    pub came_after: Option<u64>,
     /// Saves reading it back from the log.
     pub batch: Option<Arc<Batch>>,
 }
@@ -55,6 +57,8 @@ pub(super) struct OwnLane {
     /// Whether no neighbour has been heard since this server started, or was last isolated.
     is_alone: bool,
     sealed_at: Moment,
+    /// Whether the last batch had any groups.
+    pub had_groups: bool,
     progress_at: Moment,
     sealed: VecDeque<Sealed>,
     /// The safe batches that the store has yet to merge, each with its size.
@@ -77,6 +81,7 @@ impl OwnLane {
             far_acknowledged: 0,
             is_alone: true,
             sealed_at: now,
+            had_groups: false,
             progress_at: now,
             sealed: VecDeque::new(),
             unmerged: VecDeque::new(),
@@ -98,6 +103,7 @@ impl OwnLane {
             position: *position,
             bytes: weight(batch),
             has_groups: contents.groups > 0,
+            came_after: Some(self.sealed_number),
             batch: (contents.groups > 0 && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
         self.last_news = is_news.then_some(*position).or(self.last_news);
@@ -116,7 +122,8 @@ impl OwnLane {
             cause.has_groups &= !base.includes(cause.position);
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
-        let weightless = |&position| Cause { position, bytes: 0, has_groups: false, batch: None };
+        let weightless =
+            |&position| Cause { position, bytes: 0, has_groups: false, came_after: None, batch: None };
         self.unnamed.extend(skipped.iter().map(weightless));
         self.last_news = skipped.last().copied().or(self.last_news);
         true
@@ -169,10 +176,12 @@ impl OwnLane {
     }
 
     /// Adds a batch to the lane, and returns its position and the positions that it comes after.
+    ///
+    /// It names causes in log order, which keeps its past whole, up to the first that `may_name` puts off.
     pub fn seal(
         &mut self,
-        groups: Vec<Group>,
-        bytes: usize,
+        (groups, bytes): (Vec<Group>, usize),
+        may_name: impl Fn(&Cause) -> bool,
         floor: &Frontier,
         now: Moment,
     ) -> (Position, Vec<Position>) {
@@ -180,6 +189,7 @@ impl OwnLane {
         let mut causes_bytes = 0;
         let causes_bytes_max = self.credit.bytes_max();
         while causes_bytes < causes_bytes_max
+            && self.unnamed.front().is_some_and(&may_name)
             && let Some(cause) = self.unnamed.pop_front()
         {
             causes_bytes += cause.bytes;
@@ -193,19 +203,39 @@ impl OwnLane {
         self.named.extend(after.positions());
         self.sealed_number += 1;
         self.sealed_at = now;
+        self.had_groups = !groups.is_empty();
         let position = Position { lane: self.id, number: self.sealed_number };
-        self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
+        self.credit.on_sealed(position, causes_bytes, !self.unnamed.front().is_some_and(may_name));
         self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
         (position, after.positions().collect())
     }
 
-    /// A peer holds this much of the lane on disk, with all its causes.
-    pub fn on_acknowledged(&mut self, number: u64, is_neighbour: bool) {
+    /// The causes that the last batch has added.
+    pub fn latest_causes(&self) -> &[Cause] {
+        self.sealed.back().map_or(&[], |sealed| &sealed.causes)
+    }
+
+    /// The last batch that a peer has acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    /// When the oldest batch after this number that nobody has acknowledged was sealed, and the number of the latest.
+    pub fn unacknowledged_after(&self, number: u64) -> Option<(Moment, u64)> {
+        let oldest =
+            self.sealed.iter().find(|sealed| sealed.position.number > number.max(self.acknowledged))?;
+        Some((oldest.at, self.sealed_number))
+    }
+
+    /// A peer holds this much of the lane on disk, with all its causes. Returns whether that is news which counts.
+    pub fn on_acknowledged(&mut self, number: u64, is_neighbour: bool) -> bool {
+        let before = self.acknowledged;
         if is_neighbour || self.is_alone || fail_point!("minority-shows-cuts") {
             self.acknowledged = self.acknowledged.max(number);
         } else {
             self.far_acknowledged = self.far_acknowledged.max(number);
         }
+        self.acknowledged > before
     }
 
     /// A neighbour has gossiped. So it is only slow to acknowledge, and not split off, as far as concerns the batches

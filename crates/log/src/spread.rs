@@ -1,8 +1,8 @@
 //! Who gets a new batch when, and who is asked to acknowledge it.
 //!
 //! Every server gets every batch, but few are waiting for it. Sent one by one, the batches of 30 servers would
-//! cost each of them 15,000 system calls a second. So only two near peers are asked to sync and acknowledge, and
-//! peers outside the server's *circle* get batches in bundles. None of this bears on safety.
+//! cost each of them 15,000 system calls a second. So only one near peer is asked to sync and acknowledge, and
+//! a second if that one is late. Peers outside the server's *circle* get batches in bundles. None of this bears on safety.
 //!
 //! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale
 //! waits for a server beyond its circle only through the root's seam. That seam's decisions come after the batches
@@ -23,7 +23,7 @@ const BUNDLE_DELAY: Duration = Duration::from_millis(20);
 const BUNDLE_BYTES: usize = 64 << 10;
 /// How long a batch waits for its causes to come by themselves before its sender is asked for them.
 const CAUSE_GRACE: Duration = Duration::from_millis(15);
-/// One acknowledgement is enough. Asking two hides a slow one.
+/// The peer that is asked to acknowledge, and the one that stands in for it.
 const ACKNOWLEDGERS: usize = 2;
 
 #[derive(Default)]
@@ -33,6 +33,8 @@ pub(super) struct Spread {
     patient: Vec<ServerId>,
     /// The prompt peers in this server's region, in the order in which they are asked to acknowledge.
     near: Vec<ServerId>,
+    /// The dependable one among those that was not asked for the last batch.
+    second: Option<ServerId>,
     circle: BTreeSet<ServerId>,
     /// What the patient peers have not been sent, and when it must go.
     bundle: Vec<Arc<Batch>>,
@@ -61,18 +63,22 @@ impl Spread {
         self.circle = circle;
     }
 
-    /// Sends out a new batch. If no near peer is dependable, every peer is asked to acknowledge it, at once.
+    /// Sends out a new batch, and asks `first` to acknowledge it if that is near and dependable, or else the next that is.
+    /// If no near peer is dependable, every peer is asked to acknowledge it, at once.
     pub fn send(
         &mut self,
         batch: Arc<Batch>,
+        first: Option<ServerId>,
         is_dependable: impl Fn(ServerId) -> bool,
         context: &mut Context,
     ) {
-        let asked: Vec<_> =
-            self.near.iter().filter(|&&peer| is_dependable(peer)).take(ACKNOWLEDGERS).collect();
+        let mut asked: Vec<_> =
+            self.near.iter().copied().filter(|&peer| is_dependable(peer)).take(ACKNOWLEDGERS).collect();
+        asked.sort_by_key(|&peer| Some(peer) != first);
+        self.second = asked.get(1).copied();
         let asks_all = asked.is_empty();
         for peer in &self.prompt {
-            let wants_ack = asks_all || asked.contains(&peer);
+            let wants_ack = asks_all || asked[0] == *peer;
             context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
         }
         self.bundle.push(batch);
@@ -81,6 +87,10 @@ impl Spread {
         if asks_all || self.patient.is_empty() || bytes >= BUNDLE_BYTES {
             self.send_bundle(asks_all, context);
         }
+    }
+
+    pub fn second_acknowledger(&self) -> Option<ServerId> {
+        self.second
     }
 
     /// Sends the bundle if it is due. Returns when it will be.

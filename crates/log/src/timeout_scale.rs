@@ -36,6 +36,8 @@ impl Default for TimeoutScale {
 /// The longest that this server has lately waited for a turn of its log or its store, or for its disk.
 pub(super) struct Lag {
     longest: Duration,
+    /// The wait as of the last tick.
+    latest: Duration,
     ticked_at: Moment,
     store_heard_at: Option<Moment>,
     syncing_since: Option<Moment>,
@@ -43,7 +45,13 @@ pub(super) struct Lag {
 
 impl Lag {
     pub fn new(now: Moment) -> Self {
-        Self { longest: Duration::ZERO, ticked_at: now, store_heard_at: None, syncing_since: None }
+        Self {
+            longest: Duration::ZERO,
+            latest: Duration::ZERO,
+            ticked_at: now,
+            store_heard_at: None,
+            syncing_since: None,
+        }
     }
 
     pub fn on_sync_started(&mut self, now: Moment) {
@@ -59,11 +67,16 @@ impl Lag {
         self.syncing_since = None;
     }
 
+    pub fn is_standing_still(&self) -> bool {
+        self.latest > LAG_USUAL_MAX
+    }
+
     /// Returns how slow this server is.
     pub fn tick(&mut self, now: Moment) -> TimeoutScale {
         let gap = now - std::mem::replace(&mut self.ticked_at, now);
         let waits = [self.syncing_since, self.store_heard_at].into_iter().flatten().map(|since| now - since);
         let wait = waits.fold(gap, Duration::max);
+        self.latest = wait;
         let remembered = self.longest.saturating_sub(gap / MEMORY_FACTOR);
         self.longest = remembered.max(wait).min(LAG_USUAL_MAX * TimeoutScale::MAX.factor());
         TimeoutScale(self.longest.as_micros().div_ceil(LAG_USUAL_MAX.as_micros()).max(1) as u8)

@@ -208,6 +208,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     }
     tuning.seal_interval = dice.millis(1..=30);
     tuning.cut_interval = dice.millis(1..=200);
+    tuning.ack_timeout = dice.millis(1..=40);
     tuning.degraded_wait = dice.millis(20..=300);
     tuning.probation = dice.millis(200..=4000);
     tuning.checkpoint_interval = dice.millis(100..=15_000);

@@ -16,8 +16,8 @@ use seamline_log::Health;
 use super::{Phase, Sessions};
 use crate::cuts::Context;
 
-/// A device that has just come may be fleeing a leader that has failed. This server knows of that within a Raft lease.
-const STAY_MIN: Duration = Duration::from_millis(500);
+/// A device that has just come may be fleeing a leader that has failed. By this time, that leader's heartbeats are missed here.
+const STAY_MIN: Duration = Duration::from_millis(300);
 /// Nothing is wrong where they are, so devices move at a pace at which their greetings delay no sale.
 const MOVES_PER_TICK: usize = 40;
 

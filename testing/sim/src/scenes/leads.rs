@@ -2,7 +2,7 @@
 
 use seamline_core::ServerId;
 
-use super::{catch_moment, machine, ms, one_site, server_of, show, stage, trade};
+use super::{catch_moment, ids, machine, ms, one_site, server_of, show, stage, trade};
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
@@ -71,4 +71,16 @@ fn the_last_host_of_a_site_gives_receipts_with_no_leader() -> Verdict {
     assert!(trade(&mut world, 10, |_| Ok(()))? < ms(500));
     assert_eq!(host_of_all(&world), Some(FIRST));
     Ok(())
+}
+
+/// The far servers' batches reach the lead host, but not the neighbours that acknowledge that one's.
+#[cfg_attr(test, test)]
+pub(crate) fn a_local_sale_does_not_wait_for_a_far_batch() -> Verdict {
+    let mut world = stage(one_site(6, 40), 0)?;
+    trade(&mut world, 5, |_| Ok(()))?;
+    let calm = trade(&mut world, 5, |_| Ok(()))?;
+    world.links.divide(&ids(&[4, 5, 6]), &ids(&[2, 3]), true, FOR_GOOD);
+    let longest = trade(&mut world, 5, |_| Ok(()))?;
+    Rule::Progress
+        .require(longest <= calm + ms(10), || format!("a receipt took {longest:?}, and {calm:?} before"))
 }
