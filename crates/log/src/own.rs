@@ -205,7 +205,7 @@ impl OwnLane {
         self.sealed_at = now;
         self.had_groups = !groups.is_empty();
         let position = Position { lane: self.id, number: self.sealed_number };
-        self.credit.on_sealed(position, causes_bytes, !self.unnamed.front().is_some_and(may_name));
+        self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
         self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
         (position, after.positions().collect())
     }

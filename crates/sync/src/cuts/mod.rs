@@ -3,6 +3,9 @@
 //! A device is sent merged rows, not groups: those in its shapes that differ between the last cut it was shown
 //! and the latest. Every cut is a state that this server was really in, so it has each group whole or not at
 //! all, and none without its causes, even when they lie in scopes that the device never sees.
+//!
+//! Cuts keep the log's beat. One that falls due before the next step is expected leaves with this one, so that it is
+//! fresh, and shares a wake-up with the receipts. Only when steps stop does a cut leave by the clock.
 
 mod changes;
 mod feed;
@@ -60,6 +63,8 @@ pub(crate) struct Cuts {
     /// Who wants each writer's mark. A device that has reconnected may briefly have two sessions.
     listeners: HashMap<WriterId, Vec<SessionId>>,
     schedule: BTreeSet<(Moment, SessionId)>,
+    /// Whether there has been a step since the last poll.
+    has_stepped: bool,
     scans: VecDeque<SessionId>,
     /// The feeds that wait their turn for a further piece.
     behind: VecDeque<SessionId>,
@@ -78,6 +83,7 @@ impl Cuts {
             wake: Wake::default(),
             listeners: HashMap::default(),
             schedule: BTreeSet::new(),
+            has_stepped: false,
             scans: VecDeque::new(),
             behind: VecDeque::new(),
             skipping: Vec::new(),
@@ -196,6 +202,15 @@ impl Cuts {
         }
     }
 
+    /// Brings forward the cut that a device is owed for its own groups, if there is one, to stand in for a heartbeat.
+    pub fn hasten(&mut self, session: SessionId, now: Moment) -> bool {
+        let is_owed = self.feeds.get(&session).is_some_and(|feed| !feed.marks.is_empty() && feed.has_room());
+        if is_owed {
+            self.serve_by(session, now);
+        }
+        is_owed
+    }
+
     /// How many such messages are waiting.
     pub fn waiting_answers(&self, session: SessionId) -> usize {
         self.feeds.get(&session).map_or(0, |feed| feed.after_cut.len())
@@ -212,6 +227,7 @@ impl Cuts {
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
     pub fn on_cut(&mut self, applied: &Applied, context: &Context) {
         self.latest.clear();
+        self.has_stepped = true;
         let (now, stamp) = (context.now, context.state.stamp());
         let Self { feeds, watches, schedule, tuning, .. } = self;
         let mut notify = |session, interval| {
@@ -262,8 +278,10 @@ impl Cuts {
                 reschedule(&mut self.schedule, session, feed, now);
             }
         }
+        let due_by =
+            if std::mem::take(&mut self.has_stepped) { now + self.tuning.seal_interval } else { now };
         while let Some(&(at, session)) = self.schedule.first()
-            && at <= now
+            && at <= due_by
         {
             self.schedule.pop_first();
             let feed = self.feeds.get_mut(&session).expect("scheduled sessions have feeds");

@@ -417,6 +417,10 @@ impl Sessions {
             if now - session.heard_at > SILENCE_MAX {
                 silent.push(id);
             } else if now - session.told_at + TICK_INTERVAL > HEARTBEAT_INTERVAL {
+                // If that cut cannot be sent after all, the heartbeat goes at the next tick.
+                if now - session.told_at <= HEARTBEAT_INTERVAL && self.cuts.hasten(id, now) {
+                    continue;
+                }
                 let is_waiting = matches!(session.phase, Phase::Waiting(_));
                 context.tell_device(id, if is_waiting { ToDevice::Waiting } else { ToDevice::Heartbeat });
             }
