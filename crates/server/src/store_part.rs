@@ -202,6 +202,10 @@ impl StorePart {
     pub fn poll(&mut self, now: Moment) -> Result<StoreTurn> {
         self.output.probe.enter(Phase::Upkeep);
         let retention_at = self.keep(now)?;
+        // Before the step, which an isolated log may have made safe without its neighbours.
+        if let Some(reason) = self.unfitness() {
+            self.sessions.dismiss_all(&reason, &mut context!(self, now));
+        }
         let stepped = self.apply_step(now)?;
         let is_tick = self.tick_at <= now;
         if is_tick {
@@ -359,9 +363,6 @@ impl StorePart {
         self.tick_at = now + TICK_INTERVAL;
         self.output.awaited = Frontier::default();
         self.seams.health = self.log.health().clone();
-        if let Some(reason) = self.unfitness() {
-            self.sessions.dismiss_all(&reason, &mut context!(self, now));
-        }
         self.sessions.follow_leaders(&self.seams.leaders(), self.log.health(), &mut context!(self, now));
         self.sessions.tick(&mut context!(self, now))?;
         self.retention.tick(
