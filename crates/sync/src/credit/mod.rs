@@ -244,6 +244,10 @@ impl Credit {
         self.requests.queue.sessions().chain(self.uploads.queue.sessions()).collect()
     }
 
+    pub fn has_uploads(&self, session: SessionId) -> bool {
+        self.queue.has_waiting(LineId { session, traffic: Traffic::Uploads })
+    }
+
     pub fn waiting_groups(&self, session: SessionId) -> usize {
         self.uploads.queue.groups(session)
     }

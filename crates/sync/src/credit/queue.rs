@@ -12,15 +12,16 @@ use seamline_core::protocol::ToServer;
 use seamline_core::rights::{StockChange, Supply, Want};
 use seamline_core::{DeviceId, Edit, Moment};
 
-use super::Cost;
+use super::{Cost, LIVE_GROUPS_MAX, TURN_TIME};
 
 /// How much one line holds. It is several times an upload window.
 const LINE_BYTES_MAX: usize = 8 << 20;
 /// What a message counts for at least, so that tiny ones are bounded too.
 const MESSAGE_BYTES_MIN: usize = 256;
-/// A line that still has messages after its turn pays this many times over. In an overload, a till that is keeping up
-/// then goes on keeping up, although an equal share among all of a site's devices would be too little for it.
+/// A line with a backlog pays this many times over, and one without may run as many turns ahead of the clock. In an
+/// overload, a till that is keeping up then waits for no round of all the backlogs, and goes on keeping up.
 const BACKLOG_WEIGHT: u32 = 4;
+const HEAD_START: Duration = TURN_TIME.saturating_mul(BACKLOG_WEIGHT);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LineId {
@@ -38,7 +39,7 @@ pub(super) enum Traffic {
 pub(super) struct FairQueue {
     /// A line is remembered while its session lasts, or it would go to the front whenever it had been empty.
     lines: BTreeMap<LineId, Line>,
-    /// The lines that wait for a turn, by when that begins on the clock.
+    /// The lines that wait for a turn, by place.
     turns: BTreeSet<(Duration, LineId)>,
     clock: Duration,
     /// How many lines have uploads waiting.
@@ -51,6 +52,8 @@ struct Line {
     bytes: usize,
     /// When its next turn may begin, on the clock.
     start: Duration,
+    /// Its place among the lines that wait for a turn.
+    place: Duration,
 }
 
 struct Waiting {
@@ -63,6 +66,13 @@ struct Waiting {
 #[derive(Debug, thiserror::Error)]
 #[error("too much was sent while this device was being slowed")]
 pub(crate) struct Flooded;
+
+impl Line {
+    fn has_backlog(&self) -> bool {
+        let first = self.messages.iter().take(LIVE_GROUPS_MAX + 1);
+        first.map(|waiting| groups_of(&waiting.message).len().max(1)).sum::<usize>() > LIVE_GROUPS_MAX
+    }
+}
 
 impl LineId {
     pub fn both(session: SessionId) -> impl Iterator<Item = Self> {
@@ -85,7 +95,13 @@ impl FairQueue {
         cost: Cost,
         now: Moment,
     ) -> Result<(), Flooded> {
-        let new = || Line { device, messages: VecDeque::new(), bytes: 0, start: Duration::ZERO };
+        let new = || Line {
+            device,
+            messages: VecDeque::new(),
+            bytes: 0,
+            start: Duration::ZERO,
+            place: Duration::ZERO,
+        };
         let line = self.lines.entry(id).or_insert_with(new);
         let bytes = memory_bytes(&message, cost);
         if line.bytes + bytes > LINE_BYTES_MAX {
@@ -104,14 +120,15 @@ impl FairQueue {
     pub fn rejoin(&mut self, id: LineId) {
         if let Some(line) = self.lines.get_mut(&id).filter(|line| !line.messages.is_empty()) {
             line.start = line.start.max(self.clock);
-            self.turns.insert((line.start, id));
+            line.place = line.start + if line.has_backlog() { HEAD_START } else { Duration::ZERO };
+            self.turns.insert((line.place, id));
         }
     }
 
     /// Takes the next line out of the queue. [`Self::take`] or [`Self::rejoin`] must follow.
     pub fn next_turn(&mut self) -> Option<(LineId, DeviceId)> {
-        let (start, id) = self.turns.pop_first()?;
-        self.clock = start;
+        let (place, id) = self.turns.pop_first()?;
+        self.clock = self.clock.max(place.saturating_sub(HEAD_START));
         Some((id, self.lines[&id].device))
     }
 
@@ -122,6 +139,7 @@ impl FairQueue {
         split: impl FnOnce(&mut ToServer) -> Option<ToServer>,
     ) -> (ToServer, Cost, Moment) {
         let line = self.lines.get_mut(&id).expect("a line that has its turn exists");
+        let weight = if line.has_backlog() { BACKLOG_WEIGHT } else { 1 };
         let Waiting { mut message, bytes, arrived_at } =
             line.messages.pop_front().expect("a line has turns only with messages");
         let rest = split(&mut message);
@@ -131,7 +149,7 @@ impl FairQueue {
             line.messages.push_front(Waiting { message, bytes: rest_bytes, arrived_at });
         }
         line.bytes -= bytes - rest_bytes;
-        line.start += cost.time * if line.messages.is_empty() { 1 } else { BACKLOG_WEIGHT };
+        line.start += cost.time * weight;
         self.backlogs -= usize::from(id.traffic == Traffic::Uploads && line.messages.is_empty());
         self.rejoin(id);
         (message, cost, arrived_at)
@@ -140,7 +158,7 @@ impl FairQueue {
     pub fn close(&mut self, session: SessionId) {
         for id in LineId::both(session) {
             if let Some(line) = self.lines.remove(&id) {
-                self.turns.remove(&(line.start, id));
+                self.turns.remove(&(line.place, id));
                 self.backlogs -= usize::from(id.traffic == Traffic::Uploads && !line.messages.is_empty());
             }
         }

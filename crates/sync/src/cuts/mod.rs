@@ -47,6 +47,8 @@ pub(crate) type Context<'a> = seamline_cluster::Context<'a, ReadMessage>;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// The least time between two cuts when the second would only tell a device what it did itself.
 const ECHO_INTERVAL: Duration = Duration::from_millis(500);
+/// The same while more of its uploads wait for credit. The server's time is then better spent on those.
+const BACKLOG_ECHO_INTERVAL: Duration = Duration::from_secs(4);
 /// How many pages' worth of scanning is done in one poll. Live traffic goes in between.
 const SCAN_PAGES_PER_POLL: usize = 2;
 /// How many feeds that are behind get a further piece from memory in one poll.
@@ -204,7 +206,11 @@ impl Cuts {
 
     /// Brings forward the cut that a device is owed for its own groups, if there is one, to stand in for a heartbeat.
     pub fn hasten(&mut self, session: SessionId, now: Moment) -> bool {
-        let is_owed = self.feeds.get(&session).is_some_and(|feed| !feed.marks.is_empty() && feed.has_room());
+        let is_soon = |feed: &Feed| feed.due_at.is_some_and(|at| at <= now + ECHO_INTERVAL);
+        let is_owed = self
+            .feeds
+            .get(&session)
+            .is_some_and(|feed| !feed.marks.is_empty() && is_soon(feed) && feed.has_room());
         if is_owed {
             self.serve_by(session, now);
         }
@@ -225,7 +231,7 @@ impl Cuts {
     }
 
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
-    pub fn on_cut(&mut self, applied: &Applied, context: &Context) {
+    pub fn on_cut(&mut self, applied: &Applied, has_backlog: impl Fn(SessionId) -> bool, context: &Context) {
         self.latest.clear();
         self.has_stepped = true;
         let (now, stamp) = (context.now, context.state.stamp());
@@ -253,7 +259,8 @@ impl Cuts {
                 if !feed.late.has_run(dot.writer) {
                     feed.marks.insert(dot.writer, dot.sequence);
                 }
-                reschedule(schedule, session, feed, now.max(feed.cut_at + ECHO_INTERVAL));
+                let interval = if has_backlog(session) { BACKLOG_ECHO_INTERVAL } else { ECHO_INTERVAL };
+                reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
             }
         }
     }

@@ -344,7 +344,7 @@ impl Sessions {
         self.uploads.forgers.on_cut(applied, context);
         self.allowances.on_cut(applied);
         self.credit.budgets.surcharge(&applied.surcharges, context.now);
-        self.cuts.on_cut(applied, context);
+        self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), context);
         if has_bulk {
             self.credit.note_merge(self.cuts.are_gates_behind(context.now));
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use seamline_core::Shape;
 use seamline_device::{Error, Replica};
 
+use super::leads::gather;
 use super::{ms, one_site, server_of, stage};
 use crate::machine::OpenMap;
 use crate::plan::scope;
@@ -42,6 +43,7 @@ impl Site {
             };
             world.with_app(gate, |app| Ok(watch(&mut app.run.replica)))?.expect("a gate may watch its list");
         }
+        gather(&mut world)?;
         world.run_for(ms(3000))?;
         world.hosts.values_mut().for_each(|host| host.machine.slowness = slowness);
         let crowd = GATES.end..GATES.end + crowd;

@@ -21,8 +21,14 @@ fn host_of_all(world: &World) -> Option<ServerId> {
 fn gathered(servers: u16, seed: u64) -> Verdict<World> {
     let mut world = stage(one_site(servers, 12), seed)?;
     trade(&mut world, 5, |_| Ok(()))?;
-    catch_moment(&mut world, "the site is at its first host", |world| host_of_all(world) == Some(FIRST))?;
-    Ok(world)
+    gather(&mut world).map(|()| world)
+}
+
+/// Any voter may win a new seam's first election. This waits until the lead and the devices are where they will stay.
+pub(super) fn gather(world: &mut World) -> Verdict {
+    catch_moment(world, "the site is at its first host", |world| {
+        show(world, FIRST).leader(scope("north")) == Some(FIRST) && host_of_all(world) == Some(FIRST)
+    })
 }
 
 fn require_elsewhere(world: &mut World) -> Verdict {
