@@ -17,8 +17,6 @@ pub(super) struct Window {
     applied: u64,
     sent_at: VecDeque<Moment>,
     quickest_round_trip: Option<Duration>,
-    /// Whether its last report came late. The window is then empty for a moment, which does not mean that it has caught up.
-    was_late: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,11 +40,8 @@ impl Window {
         let had_room = self.has_room();
         let stored = count.saturating_sub(self.applied).min(self.sent_at.len() as u64);
         self.applied += stored;
-        let last_stored = self.sent_at.drain(..stored as usize).next_back();
-        if let Some(sent_at) = last_stored {
+        if let Some(sent_at) = self.sent_at.drain(..stored as usize).next_back() {
             let round_trip = now - sent_at;
-            // A device may put off reporting fewer than half a window.
-            self.was_late = self.is_late(round_trip) && (self.was_late || stored >= CUT_WINDOW / 2);
             self.quickest_round_trip =
                 Some(self.quickest_round_trip.map_or(round_trip, |it| it.min(round_trip)));
         }
@@ -57,14 +52,9 @@ impl Window {
     pub fn pace(&self, now: Moment) -> Pace {
         match self.sent_at.get(CUT_WINDOW as usize / 2 - 1).map(|&sent_at| now - sent_at) {
             Some(wait) if wait > ABSENT_AFTER => Pace::Absent,
-            Some(wait) if self.is_late(wait) => Pace::Behind,
-            _ if self.was_late => Pace::Behind,
+            Some(wait) if wait > self.quickest_round_trip.unwrap_or_default() + LAG_MAX => Pace::Behind,
             _ => Pace::KeepingUp,
         }
-    }
-
-    fn is_late(&self, wait: Duration) -> bool {
-        wait > self.quickest_round_trip.unwrap_or_default() + LAG_MAX
     }
 }
 
