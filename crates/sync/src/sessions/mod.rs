@@ -46,6 +46,8 @@ pub struct Sessions {
     allowances: Allowances,
     credit: Credit,
     departures: Departures,
+    /// Whether a backlog waits here whose site's gates are at another host. They may be behind, so it must go slowly.
+    has_stray_backlog: bool,
     /// When bulk last went in, and when those that wait for credit were last told so.
     moved_at: Moment,
     reassured_at: Moment,
@@ -112,6 +114,7 @@ impl Sessions {
             allowances: Allowances::default(),
             credit: Credit::new(tuning),
             departures: Departures::default(),
+            has_stray_backlog: false,
             moved_at: Moment::default(),
             reassured_at: Moment::default(),
             cuts: Cuts::new(tuning.clone()),
@@ -346,7 +349,7 @@ impl Sessions {
         self.credit.budgets.surcharge(&applied.surcharges, context.now);
         self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), context);
         if has_bulk {
-            self.credit.note_merge(self.cuts.are_gates_behind(context.now));
+            self.credit.note_merge(self.has_stray_backlog || self.cuts.are_gates_behind(context.now));
         }
         self.open_waiting(context)
     }
