@@ -55,6 +55,8 @@ impl Health {
 pub(super) struct Sample {
     /// How long the oldest own batch that was not yet safe had waited.
     pub wait: Duration,
+    /// How long the last one that is safe had taken. Being idle since then does not make a server healthy.
+    pub last_wait: Duration,
     /// How long the tick itself had waited for a turn.
     pub delay: Duration,
     /// Whether it was serving, and no part of it was standing still. One that did may have lost its seams for that.
@@ -105,7 +107,8 @@ impl Monitor {
 
     /// The gap between this and being degraded keeps two servers that are much alike from trading a lead.
     pub fn is_healthy(&self, now: Moment) -> bool {
-        let is_slow = |sample: &&Sample| sample.wait.max(sample.delay) > self.degraded_wait / 2;
+        let is_slow =
+            |sample: &&Sample| sample.wait.max(sample.last_wait).max(sample.delay) > self.degraded_wait / 2;
         self.samples.iter().filter(is_slow).count() <= 1 && now - self.troubled_at >= self.probation()
     }
 
@@ -126,7 +129,15 @@ mod tests {
         let (mut given_up, mut taken) = (Vec::new(), Vec::new());
         for tick in 0..1200 {
             let (now, leads) = (Moment(ms(100 * tick)), given_up.len() == taken.len());
-            monitor.tick(Sample { wait: ms(wait_ms(tick, leads)), delay: ms(delay_ms), is_fit: true }, now);
+            monitor.tick(
+                Sample {
+                    wait: ms(wait_ms(tick, leads)),
+                    last_wait: ms(3),
+                    delay: ms(delay_ms),
+                    is_fit: true,
+                },
+                now,
+            );
             if leads && monitor.is_degraded() {
                 given_up.push(tick);
             } else if !leads && monitor.is_healthy(now) {

@@ -282,7 +282,10 @@ impl Lanes {
         self.peers.scale_timeouts(timeout_scale, context);
         let is_serving = self.condition == Condition::Serving;
         let is_fit = is_serving && !self.lag.is_standing_still();
-        self.monitor.tick(Sample { wait: self.own.oldest_wait(context.now), delay, is_fit }, context.now);
+        self.monitor.tick(
+            Sample { wait: self.own.oldest_wait(context.now), last_wait: self.own.last_wait, delay, is_fit },
+            context.now,
+        );
         let is_healthy = self.monitor.is_healthy(context.now);
         let mut gossip =
             Gossip { start: self.own.id.nonce, held, timeout_scale, is_serving, is_healthy, report: None };

@@ -60,6 +60,8 @@ pub(super) struct OwnLane {
     /// Whether the last batch had any groups.
     pub had_groups: bool,
     progress_at: Moment,
+    /// How long the last batch that is safe took to become so.
+    pub last_wait: Duration,
     sealed: VecDeque<Sealed>,
     /// The safe batches that the store has yet to merge, each with its size.
     unmerged: VecDeque<(Position, usize)>,
@@ -83,6 +85,7 @@ impl OwnLane {
             sealed_at: now,
             had_groups: false,
             progress_at: now,
+            last_wait: Duration::ZERO,
             sealed: VecDeque::new(),
             unmerged: VecDeque::new(),
             named: applied,
@@ -259,6 +262,7 @@ impl OwnLane {
             return None;
         }
         self.progress_at = now;
+        self.last_wait = now - self.sealed[0].at;
         self.sealed.pop_front().inspect(|safe| self.unmerged.push_back((safe.position, safe.bytes)))
     }
 
