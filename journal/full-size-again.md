@@ -76,7 +76,7 @@ At one server's share of a flash sale, 8,350 requests a second, its main thread 
 No promise was broken, and no unit leaked. But **one region fell two minutes behind**: the worst site's p99 was 115 s. [The benchmarks](../docs/benchmarks.md#at-full-size) have the other figures.
 
 The servers' logs tell some of it. The busiest server was killed at 170 s, and its two neighbours took its devices. When it came back at 210 s they also fed its catch-up, which took 37 s, and from then on they logged five to nine
-slow turns a second. At the very second that it began to serve, **both found themselves [limping](../crates/log/src/limp.rs) beside it, and sent their devices away.** It was brisk only because it had none.
+slow turns a second. At the very second that it began to serve, **both found themselves limping beside it, and sent their devices away.** It was brisk only because it had none.
 Its last slow turns came two minutes later, which is the p99.
 
 We have not proved that this was the cause, and have changed nothing, since we could not measure a change at this size. The next things to try are to count a neighbour as brisk only once it has served for a while, and to send away
