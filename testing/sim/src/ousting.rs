@@ -34,6 +34,12 @@ fn secede(world: &mut World, site: Scope) -> Verdict {
     let side = [REBEL, COMPANION];
     let rest: Vec<_> = world.servers().into_iter().filter(|server| !side.contains(server)).collect();
     world.links.divide(&side, &rest, false, FOR_GOOD);
+    // Devices that can would all follow the site's leader, and the rebel would sell nothing.
+    let devices = (0..world.handhelds.len()).filter(|&device| world.handhelds[device].identity.home == site);
+    for device in devices.step_by(2).collect::<Vec<_>>() {
+        world.handhelds[device].confined_to = Some(REBEL);
+        world.take_offline(device, world.now);
+    }
     let has_seceded =
         |overview: &Overview| overview.voters(site) == [REBEL] && overview.leader(site).is_some();
     insist(world, REBEL, &Order::ForceSeam(site, Epoch::default()), has_seceded)

@@ -29,6 +29,8 @@ pub(crate) struct Handheld {
     /// Out of every backup's reach.
     pub(super) witness: Option<Witness>,
     pub offline_until: Duration,
+    /// The one server that it can reach, if its network is split too.
+    pub confined_to: Option<seamline_core::ServerId>,
     pub is_gone: bool,
     /// Until then, any piece of a catch-up may be the last that its connection brings.
     pub chased_until: Duration,
@@ -79,6 +81,7 @@ impl World {
             memory,
             witness,
             offline_until,
+            confined_to: None,
             is_gone,
             chased_until: Duration::ZERO,
             start_at,

@@ -125,6 +125,7 @@ impl World {
     }
 
     pub fn clear_weather(&mut self) {
+        self.handhelds.iter_mut().for_each(|handheld| handheld.confined_to = None);
         self.links.weather = Weather::default();
     }
 

@@ -67,7 +67,8 @@ impl World {
     pub(super) fn dial(&mut self, device: usize, connection: ConnectionId, server: ServerId) -> WireId {
         let flow = |incarnation| Flow { incarnation, last_arrival: Duration::ZERO, is_dead: false };
         let (handheld, host) = (&self.handhelds[device], &self.hosts[&server]);
-        let is_reachable = handheld.offline_until <= self.now && host.server.is_some();
+        let has_route = handheld.confined_to.is_none_or(|only| only == server);
+        let is_reachable = has_route && handheld.offline_until <= self.now && host.server.is_some();
         let flows = [flow(handheld.machine.incarnation), flow(host.machine.incarnation)];
         let wire = WireId(self.wires.len());
         self.wires.push(Wire { device, connection, server, flows });
