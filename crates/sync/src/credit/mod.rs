@@ -245,7 +245,7 @@ impl Credit {
     }
 
     pub fn has_uploads(&self, session: SessionId) -> bool {
-        self.queue.has_waiting(LineId { session, traffic: Traffic::Uploads })
+        self.uploads.queue.has_waiting(LineId { session, traffic: Traffic::Uploads })
     }
 
     pub fn waiting_groups(&self, session: SessionId) -> usize {
