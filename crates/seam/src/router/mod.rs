@@ -128,7 +128,14 @@ impl<Client> Router<Client> {
             self.version = 0;
             self.doubt_all(now);
         }
+        let is_from_leader = self.requests.is_leader(from, answers.reign);
+        let are_updates_taken =
+            is_from_leader && (answers.version > self.version || answers.updates.is_empty());
         for (number, answer) in answers.answers {
+            // A watch is answered by its update. If that is stale, the watch must be sent again.
+            if !are_updates_taken && self.requests.client_mut(number).is_some_and(|client| client.is_none()) {
+                continue;
+            }
             match self.release(number) {
                 Some((Some(client), Request::Stock(..))) => {
                     self.settling.push((answers.settled, client, answer))
@@ -137,7 +144,7 @@ impl<Client> Router<Client> {
                 Some((None, _)) | None => {}
             }
         }
-        if self.requests.is_leader(from, answers.reign) && answers.version > self.version {
+        if is_from_leader && answers.version > self.version {
             if answers.version > self.version + u64::from(!answers.updates.is_empty()) {
                 self.doubt_all(now);
             }

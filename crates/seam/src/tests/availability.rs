@@ -214,3 +214,27 @@ fn a_device_gets_no_more_room_at_a_router_by_claiming_to_be_many_lives() {
     }
     assert_eq!(router.take_replies(), [(limits::CLAIMS_MAX, None)]);
 }
+
+#[test]
+fn a_watch_whose_answer_is_overtaken_is_sent_again() {
+    let mut fleet = sold_out(Supply::Count(1), 1);
+    fleet.is_leader_cut_off = true;
+    fleet.close(0, true);
+    fleet.run(10);
+    fleet.is_leader_cut_off = false;
+    // The router sees the refund in its cut, and asks. A heartbeat overtakes the answer.
+    let now = fleet.now();
+    fleet.routers[1].see_return(now, ITEM);
+    while fleet.answers.is_empty() {
+        fleet.run(1);
+    }
+    let (at_ms, router, answers) = fleet.answers[0].clone();
+    assert!(!answers.answers.is_empty() && !answers.updates.is_empty());
+    fleet.answers.push_front((
+        at_ms,
+        router,
+        Answers { answers: Vec::new(), updates: Vec::new(), ..answers },
+    ));
+    fleet.run(1000);
+    assert_eq!(fleet.woken, [1]);
+}
