@@ -37,6 +37,9 @@ it is given beside each. "Before" is `04e259e`. "After" is `432edd4` with [level
 | after | 0.44 | 1,348 | 2,179 | infinite | 2,358 | 0 | 6.2% |
 | no wait | 0.45 | 1,766 | 3,333 | infinite | 1,905 | 0 | 5.8% |
 
+On `flash.toml` cut to 600 devices and 10,000 requests a second (starved 0.08 and 0.09), every seat sold and no refusal was false, before and after. Winners' p99 was 198 ms before and 404 after, losers' 33 and 41,
+and the rise in other sales' p99 31 and 72 ms, against a limit of 25. The p99 of a claim at the root was one crossing of the backbone longer, 209 ms against 128, so we suspect where its leader was elected.
+
 Slow holders raised the others' tap-to-gate p99 by 6 ms. `served_p99_ms` is infinite with them, before and after: over 1% of one site's due customers were refused. The runs of world 3 were too starved to compare.
 
 ## Whether a customer waits for a recall at all
@@ -54,6 +57,8 @@ The slower "no wait" run above had 670 sales of the root's items at 200 to 260 m
 - **One wait for every kind of holder.** With 200 ms for sites as well, the simulator failed 31 seeds of 150: a customer could not buy all that was free, since the sites' replies came later. Sites are servers, and reply
   without waiting for any device. So a customer who asks as a gathering begins now sees it out. If a site's seam is down, those few wait 1.5 s.
 - **Waking four tills a server, and four times as many each round.** On a small fleet that woke nearly all before the first buyer could arrive: 8,169 offers in a run with 931 refunds among refusals. A share of the list bounds the time at any size.
+- **Numbering a leader's updates from zero in each term.** The simulator's new rule, that what is free is offered again, found a till that stayed grey. A voter can begin to lead twice in one term, and routers
+  then dropped all its updates as old. Reading that code also showed that a watch could end although the update that answered it had been dropped.
 
 ## What it costs
 

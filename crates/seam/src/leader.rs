@@ -89,11 +89,11 @@ impl Leader {
         Self { book, requests, decided_at: None, stalled_since: None, has_handed_over: false }
     }
 
-    /// The same leader, with its waits, and the servers that are in its region.
-    pub fn tuned(mut self, tuning: &Tuning, near: BTreeSet<ServerId>) -> Self {
+    /// The same leader, with its waits, the servers that are in its region, and how often its voter has led before.
+    pub fn tuned(mut self, tuning: &Tuning, near: BTreeSet<ServerId>, spell: u32) -> Self {
         self.book = self.book.sharing_every(tuning.share_interval);
         self.requests.recalls = RecallWaits::new(tuning);
-        self.requests.publisher = Publisher::new(near);
+        self.requests.publisher = Publisher::new(near, spell);
         self
     }
 

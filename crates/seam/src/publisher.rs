@@ -27,6 +27,8 @@ const ITEMS_MAX: usize = 1 << 17;
 pub(super) struct Publisher {
     /// The servers in the leader's region. A claim from one of them is refused quickly, so they always have credit.
     near: BTreeSet<ServerId>,
+    /// What every stream's version starts from.
+    first_version: u64,
     items: BTreeMap<String, Topic>,
     /// The items that some router must be sent, whether or not they change.
     owed: BTreeSet<String>,
@@ -66,8 +68,10 @@ pub(super) struct News {
 }
 
 impl Publisher {
-    pub fn new(near: BTreeSet<ServerId>) -> Self {
-        Self { near, ..Self::default() }
+    /// A voter can stop deciding and begin again within one term, and routers then see no new leader. So each of its
+    /// `spell`s as leader numbers its messages above all of the last one's, which routers take for a gap.
+    pub fn new(near: BTreeSet<ServerId>, spell: u32) -> Self {
+        Self { near, first_version: u64::from(spell) << 40, ..Self::default() }
     }
 
     pub fn is_watched(&self, item: &str) -> bool {
@@ -143,7 +147,7 @@ impl Publisher {
         let stream = self.streams.entry(router).or_default();
         stream.version += u64::from(!stream.updates.is_empty());
         stream.sent_at = (stream.version > 0).then_some(now);
-        (stream.version, std::mem::take(&mut stream.updates))
+        (self.first_version + stream.version, std::mem::take(&mut stream.updates))
     }
 
     /// Ends every subscription. Each router sees a gap in its versions, and subscribes again to what it still needs.

@@ -43,6 +43,8 @@ pub(super) struct Voter {
     pub leader: Option<Leader>,
     /// The last decision that it has handed to this server's lane.
     emitted: u64,
+    /// How many times it has begun to lead.
+    spells: u32,
     outbox: Vec<(ServerId, RaftMessage)>,
 }
 
@@ -80,6 +82,7 @@ impl Voter {
             phase: Phase::Starting { restart, ticks: 0 },
             leader: None,
             emitted: 0,
+            spells: 0,
             outbox: Vec::new(),
         }
     }
@@ -306,9 +309,13 @@ impl Voter {
             }
             tracing::info!(%scope, term, "leading the seam");
             self.leader = Some(with_rows(context.state, context.topology, scope, |rows| {
-                Leader::new(scope, &self.charter, term, mark, rows)
-                    .tuned(tuning, servers_near(context.me, context.topology))
+                Leader::new(scope, &self.charter, term, mark, rows).tuned(
+                    tuning,
+                    servers_near(context.me, context.topology),
+                    self.spells,
+                )
             })?);
+            self.spells += 1;
             for &server in context.topology.servers.keys() {
                 post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
             }

@@ -238,3 +238,12 @@ fn a_watch_whose_answer_is_overtaken_is_sent_again() {
     fleet.run(1000);
     assert_eq!(fleet.woken, [1]);
 }
+
+#[test]
+fn a_leader_that_begins_again_within_its_term_is_still_believed() {
+    let mut fleet = sold_out(Supply::Count(1), 12);
+    fleet.leader = leader(1, fleet.mark, &fleet.rows).tuned(&Tuning::default(), BTreeSet::new(), 1);
+    fleet.close(0, true);
+    fleet.run(3000);
+    assert_eq!(fleet.woken.len(), 12);
+}

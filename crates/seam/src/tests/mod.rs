@@ -77,7 +77,7 @@ fn refused(refusal: Refusal) -> Option<Answer> {
 /// No router is in its region.
 fn leader(term: u64, mark: u64, rows: &BTreeMap<String, Row>) -> Leader {
     let leader = Leader::new(scope(), &Charter::first(scope(), Vec::new(), 1), term, mark, rows);
-    leader.tuned(&Tuning::default(), BTreeSet::new())
+    leader.tuned(&Tuning::default(), BTreeSet::new(), 0)
 }
 
 impl Fleet {
