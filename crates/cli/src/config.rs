@@ -59,6 +59,9 @@ pub struct ServerEntry {
 pub struct ScopeEntry {
     pub name: Scope,
     pub hosts: Vec<ServerId>,
+    /// Whether it is a stock scope.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stock: bool,
 }
 
 /// Any file with roles in it will do, such as a copy of a cluster's configuration.
@@ -96,7 +99,7 @@ impl Config {
             ensure!(servers.insert(*id, info).is_none(), "two servers have the id {id}");
         }
         let mut scopes = BTreeMap::new();
-        for ScopeEntry { name, hosts } in &self.scopes {
+        for ScopeEntry { name, hosts, .. } in &self.scopes {
             ensure!(scopes.insert(*name, hosts.clone()).is_none(), "two scopes have the name {name}");
         }
         let mut roles = Roles::default();
@@ -107,6 +110,7 @@ impl Config {
             root: self.root,
             servers,
             scopes,
+            stock_scopes: self.scopes.iter().filter(|entry| entry.stock).map(|entry| entry.name).collect(),
             roles,
             revoked: Default::default(),
         };
@@ -120,7 +124,8 @@ impl From<&Topology> for Config {
         let Topology { incarnation, version, root, servers, scopes, roles, .. } = topology.clone();
         let roles = roles.defined().map(|(role, permissions)| (role, permissions.clone())).collect();
         let server = |(id, ServerInfo { address, region })| ServerEntry { id, address, region };
-        let scopes = scopes.into_iter().map(|(name, hosts)| ScopeEntry { name, hosts }).collect();
+        let entry = |(name, hosts)| ScopeEntry { name, hosts, stock: topology.stock_scopes.contains(&name) };
+        let scopes = scopes.into_iter().map(entry).collect();
         let servers = servers.into_iter().map(server).collect();
         let incarnation = Some(incarnation).filter(Incarnation::is_restored);
         Self {

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use seamline_core::{Role, Scope};
 
 use crate::config::ClusterDirectory;
@@ -37,6 +37,7 @@ pub struct Arguments {
 pub fn run(&Arguments { ref cluster, home, ref name, count, role, days }: &Arguments) -> Result<()> {
     let cluster = ClusterDirectory(cluster);
     let (authority, topology) = (cluster.authority()?, cluster.topology()?);
+    ensure!(!topology.stock_scopes.contains(&home), "{home} is a stock scope: choose a site as the home");
     let expires = SystemTime::now() + DAY * days.into();
     let mut output = io::stdout().lock();
     for number in 1..=count {

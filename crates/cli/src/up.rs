@@ -23,6 +23,8 @@ const SHIPPED_ROLES: &str = include_str!("../../../docs/roles.toml");
 const SERVERS_DEFAULT: u16 = 3;
 const SITES_DEFAULT: [&str; 2] = ["north", "south"];
 const ROOT: &str = "tour";
+/// The servers are all in one region, so one is enough.
+const STOCK_SCOPE: &str = "tour-stock";
 const HOSTS_PER_SCOPE: usize = 3;
 /// Below the ports that the system gives to outgoing connections, so they are still free on the next run.
 const PORTS: Range<u16> = 10_000..30_000;
@@ -74,7 +76,7 @@ fn print_welcome(directory: &Path, topology: &Topology, announcements: &[String]
     for announcement in announcements {
         println!("  {announcement}");
     }
-    let home = topology.scopes.keys().find(|&&scope| scope != topology.root).unwrap_or(&topology.root);
+    let home = topology.sites().next().unwrap_or(topology.root);
     let program = std::env::args().next().unwrap_or_else(|| "seamline".to_owned());
     let directory = directory.display();
     println!(
@@ -120,13 +122,18 @@ pub fn local_config(server_count: u16, sites: &[Scope]) -> Result<Config> {
     if names.is_empty() {
         names = SITES_DEFAULT.iter().map(|name| name.parse()).collect::<Result<_, _>>()?;
     }
+    let stock: Scope = STOCK_SCOPE.parse()?;
+    ensure!(names.insert(stock), "{stock} is the stock scope's name: call the site something else");
     names.insert(root);
 
     let ids = (1..=server_count).map(ServerId);
     let mut turns = ids.clone().cycle();
     let host_count = HOSTS_PER_SCOPE.min(server_count.into());
-    let scopes =
-        names.into_iter().map(|name| ScopeEntry { name, hosts: turns.by_ref().take(host_count).collect() });
+    let scopes = names.into_iter().map(|name| ScopeEntry {
+        name,
+        hosts: turns.by_ref().take(host_count).collect(),
+        stock: name == stock,
+    });
     let servers = ids.zip(free_addresses(server_count.into())?);
     let servers =
         servers.map(|(id, address)| ServerEntry { id, address: address.to_string(), region: String::new() });

@@ -173,6 +173,7 @@ mod tests {
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
             revoked: Default::default(),
+            stock_scopes: Default::default(),
             version: 1,
             root: tour,
             servers: (1..=4).map(|id| (ServerId(id), info(id))).collect(),

@@ -123,10 +123,17 @@ impl Console {
     pub async fn item(self: &Arc<Self>, scope: Scope, item: &str) -> Result<ItemDetail, Error> {
         let names = [item.to_owned()];
         let seats = Read { scope, keys: vec![SeatMap::key(item)], prefixes: Vec::new(), after: None };
-        let (mut reports, seats, fleet) =
+        let (mut reports, mut seats, fleet) =
             tokio::try_join!(report_on_items(&**self, scope, &names), self.read_all(seats), self.fleet())?;
         let report = reports.pop().ok_or_else(|| Error::UnknownItem(scope, item.to_owned()))?;
-        let seats = seats.first().and_then(|entry| codec::decode(entry.row.value()?).ok());
+        if report.seated && report.keeper != scope {
+            // A stock scope has a map of its own once seats have been added.
+            let keys = vec![SeatMap::key(&Slice::name(scope, item))];
+            seats.extend(
+                self.read_all(Read { scope: report.keeper, keys, prefixes: Vec::new(), after: None }).await?,
+            );
+        }
+        let seats = seats.last().and_then(|entry| codec::decode(entry.row.value()?).ok());
 
         let mut holders: Vec<_> = report.holders.iter().map(|holder| Holding::new(holder, &fleet)).collect();
         holders.sort_by_key(|holding| std::cmp::Reverse((holding.stranded, holding.units)));

@@ -22,6 +22,8 @@ pub struct Topology {
     pub servers: BTreeMap<ServerId, ServerInfo>,
     /// Every scope, the root included, with its seam's voters. Except for the root, they are also its hosts.
     pub scopes: BTreeMap<Scope, Vec<ServerId>>,
+    /// Those of the scopes that keep the books of the root's items. They are no device's home.
+    pub stock_scopes: BTreeSet<Scope>,
     /// What devices may do. It is here so that a device is welcomed only by a server that knows all that it does.
     pub roles: Roles,
     /// The devices that are revoked. It is here so that offline devices can distrust what those have signed.
@@ -51,6 +53,8 @@ pub enum InvalidTopology {
     WrongHostCount(Scope, usize),
     #[error("scope {0} names server {1}, which is not among the servers")]
     UnknownServer(Scope, ServerId),
+    #[error("{0} cannot be a stock scope: it must be one of the scopes, and not the root")]
+    BadStockScope(Scope),
 }
 
 impl Topology {
@@ -65,6 +69,10 @@ impl Topology {
         }
         if !self.scopes.contains_key(&self.root) {
             return Err(InvalidTopology::NoRoot(self.root));
+        }
+        let is_bad = |scope: &&Scope| **scope == self.root || !self.scopes.contains_key(scope);
+        if let Some(&scope) = self.stock_scopes.iter().find(is_bad) {
+            return Err(InvalidTopology::BadStockScope(scope));
         }
         let wanted = HOSTS_PER_SCOPE.min(self.servers.len());
         for (&scope, voters) in &self.scopes {
@@ -81,6 +89,11 @@ impl Topology {
     /// Whether this is the later of two.
     pub fn supersedes(&self, other: &Self) -> bool {
         (self.incarnation, self.version) > (other.incarnation, other.version)
+    }
+
+    /// The scopes that are neither the root nor stock scopes.
+    pub fn sites(&self) -> impl Iterator<Item = Scope> {
+        self.scopes.keys().copied().filter(|scope| *scope != self.root && !self.stock_scopes.contains(scope))
     }
 
     /// The voters of a scope's seam; none if there is no such scope.

@@ -26,6 +26,7 @@ async fn enrolled(directory: &Path) -> Device {
         incarnation: Incarnation::FIRST,
         roles: Default::default(),
         revoked: Default::default(),
+        stock_scopes: Default::default(),
         version: 1,
         root,
         servers: [(server, info)].into(),

@@ -62,11 +62,11 @@ impl Draft<'_> {
 
     /// Tells the root which of the units that a slice has given back are out on its loans, if that has changed.
     fn report_lent_too(&mut self, name: &str, item: &mut Item, loans: &[Entry]) {
-        let (Some(slice), Some((owner, item))) = (&mut item.slice, Slice::parse_name(name)) else { return };
+        let Some(slice) = &mut item.slice else { return };
         let lent_too = &slice.given_back & &loans.iter().flat_map(|(loan, _)| loan.out.ranges()).collect();
         if lent_too != slice.lent_too && !fail_point!("root-sells-what-site-lent") {
             (slice.lent_too, slice.reply.sequence) = (lent_too, self.sequence());
-            self.notify(owner, item.to_owned(), Slice::clone(slice));
+            self.notify_owner(name, Slice::clone(slice));
         }
     }
 

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use seamline_core::rights::{Item, Loan, SeatMap};
+use seamline_core::rights::{Item, Loan};
 use seamline_core::{Units, invariant};
 
 use super::Draft;
@@ -88,7 +88,7 @@ impl Draft<'_> {
             && lent_units == units_on_loans(item)
             && Units::from_iter(ranges.iter().cloned()).is_subset(&possible)
             && are_disjoint(ranges)
-            && (!item.seated || self.value(&SeatMap::key(name)).is_some())
+            && (!item.seated || self.seat_map(name).is_some())
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::rights::{Grant, Item, Loan, Right};
-use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec, fail_point};
 use serde::Serialize;
 
 use super::balance::Balances;
@@ -199,12 +199,20 @@ impl Draft<'_> {
         })
     }
 
-    /// An item as it stands.
+    /// An item as it stands, if this seam has its books.
     pub fn item(&mut self, name: &str) -> Option<&Item> {
+        self.item_or_listing(name)
+            .filter(|item| item.keeper.is_none() || fail_point!("root-lends-listed-item"))
+    }
+
+    /// The same, or else the root's listing of an item that a stock scope keeps.
+    pub(super) fn item_or_listing(&mut self, name: &str) -> Option<&Item> {
         if !self.items.contains_key(name) {
             let key = Item::key(name);
-            let mut item = self.read(&key).or_else(|| self.open_slice(name))?;
-            if !self.overruled_values::<Item>(&key).is_empty() {
+            let open =
+                || if self.cut.catalog().is_some() { self.open_kept(name) } else { self.open_slice(name) };
+            let mut item = self.read(&key).or_else(open)?;
+            if item.keeper.is_none() && !self.overruled_values::<Item>(&key).is_empty() {
                 self.audit(name, &mut item);
                 self.put_item(name, item.clone());
             }
@@ -266,7 +274,7 @@ impl Draft<'_> {
     pub fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
         self.item(name)?;
         let mut seatings = std::mem::take(&mut self.book.seatings);
-        let seating = seatings.get(name, &self.items[name], |key| self.read(key));
+        let seating = seatings.get(name, &self.items[name], |_| self.seat_map(name));
         self.book.seatings = seatings;
         seating
     }

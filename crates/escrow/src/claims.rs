@@ -35,7 +35,7 @@ impl Draft<'_> {
     /// Decides a claim.
     pub fn claim(&mut self, claimant: Claimant, claim: &Claim) -> Outcome {
         if self.item(&claim.item).is_none() {
-            return Outcome::Refused(Refusal::UnknownItem);
+            return Outcome::Refused(self.refusal_of_missing(&claim.item));
         }
         if let Some(outcome) = self.screen(claimant, &claim.item, claim.id) {
             return outcome;

@@ -175,7 +175,7 @@ impl Draft<'_> {
 
     /// Asks a site for what it has beyond its target at a level. The site knows its own demand best, so it works that out.
     pub(super) fn trim_site(&mut self, name: &str, site: Scope, level: Level) {
-        let call = Call { sequence: self.sequence(), mode: Mode::Trim(level), recall_units: 0 };
+        let call = Call { sequence: self.call_sequence(), mode: Mode::Trim(level), recall_units: 0 };
         self.item_mut(name).deal.slice_mut(site).call = call;
         self.notify_site(name, site);
     }
@@ -195,7 +195,7 @@ impl Draft<'_> {
 
     /// Deals a site so many more units, as far as there are any that it may have.
     pub(super) fn deal(&mut self, name: &str, site: Scope, count: u64) {
-        let sequence = self.sequence();
+        let sequence = self.call_sequence();
         let Some(item) = self.item(name).filter(|item| !has_doubtful_units(item, site)) else { return };
         let slice = item.deal.slice(site);
         // What the site has given back it will never lend again, so that would be lost to both seams.
@@ -218,7 +218,7 @@ impl Draft<'_> {
     /// Asks the sites for all that is free in their slices, and between them to recall about so many idle units.
     /// Says whether it had anything new to ask.
     pub(super) fn gather(&mut self, name: &str, recall_units: u64) -> bool {
-        let sequence = self.sequence();
+        let sequence = self.call_sequence();
         let Some(item) = self.item(name) else { return false };
         let outlook = Outlook::of(item);
         let call = |site| {
@@ -244,7 +244,7 @@ impl Draft<'_> {
 
     /// Gathers the slices to which units were dealt on before it was known that a forced site had lent them too.
     pub(super) fn gather_doubtful(&mut self, name: &str) {
-        let call = Call { sequence: self.sequence(), mode: Mode::Gathered, recall_units: 0 };
+        let call = Call { sequence: self.call_sequence(), mode: Mode::Gathered, recall_units: 0 };
         let Some(item) = self.item(name).filter(|item| !item.deal.lent_too().is_empty()) else { return };
         let mut sites = item.deal.sites();
         sites.retain(|&site| !item.deal.slice(site).is_gathered() && has_doubtful_units(item, site));
@@ -254,8 +254,14 @@ impl Draft<'_> {
         }
     }
 
+    /// Above that of an item's first deal, which is 1, even in the very first decision of a stock scope.
+    fn call_sequence(&self) -> u64 {
+        self.sequence() + u64::from(!fail_point!("first-call-ties-with-deal"))
+    }
+
     fn notify_site(&mut self, name: &str, site: Scope) {
         let slice = self.item_mut(name).deal.slice(site).into_owned();
-        self.notify(site, Slice::name(self.scope(), name), slice);
+        let (root, item) = Slice::parse_name(name).unwrap_or((self.scope(), name));
+        self.notify(site, Slice::name(root, item), slice);
     }
 }

@@ -4,7 +4,7 @@
 //! to be unsold: not one that was free, nor one that a device held, nor one that is refunded now, since it may have
 //! been refunded and sold again already. Each becomes *frozen*, and only an operator makes it free.
 //!
-//! Nor is it known what was dealt or given back since. So a restore ends every slice: the root freezes its units and
+//! Nor is it known what was dealt or given back since. So a restore ends every slice: its keeper freezes its units and
 //! takes over its loans, and the site passes on any return of those.
 //!
 //! A sale that was still in an outbox may be of a unit that is out already: its refund was lost or is yet to come, or
@@ -49,9 +49,10 @@ impl Draft<'_> {
         self.write(RESTORATION_KEY.to_owned(), &Restoration { first_grant, first_unit });
     }
 
-    /// Closes an item's loans, and freezes all of it that is not known to be sold. The sites must go before the root.
+    /// Closes an item's loans, and freezes all of it that is not known to be sold. The sites must go first, then the
+    /// stock scopes, and then the root, whose listings lose their first deal so that no site opens a slice from it again.
     pub fn freeze<E>(&mut self, name: &str, spent_of: impl Fn(&Loan) -> Result<Units, E>) -> Result<(), E> {
-        let Some(item) = self.item(name).cloned() else { return Ok(()) };
+        let Some(item) = self.item_or_listing(name).cloned() else { return Ok(()) };
         self.balances.waive();
         let mut frozen = &item.frozen | &item.free;
         let open = if item.open_loans > 0 { self.read_all::<Loan>(&Loan::open_prefix(name)) } else { vec![] };
@@ -64,17 +65,23 @@ impl Draft<'_> {
                 self.write(Loan::closed_key(&loan.grant), &loan);
             }
         }
-        if let Some((owner, _)) = Slice::parse_name(name) {
-            self.end_slice(name, owner);
+        if let (Some(_), Some((root, whole))) = (&item.slice, Slice::parse_name(name)) {
+            self.end_slice(name, self.keeper_of(root, whole));
             return Ok(());
         }
         let away = &item.deal.away() | &item.withheld;
         if !away.is_empty() {
-            let sold = self.loans_of_ended_slices(name);
+            // A stock scope's own loans have the same prefix as the sites', and none of the units that are away.
+            let is_kept = self.cut.catalog().is_some();
+            let sold = if is_kept {
+                self.read_all(&Loan::closed_prefix(name))
+            } else {
+                self.loans_of_ended_slices(name)
+            };
             frozen = &frozen | &(&away - &sold.iter().flat_map(|loan| loan.out.ranges()).collect());
         }
-        let Item { stock, added, next_unit, seated, .. } = item;
-        self.put_item(name, Item { stock, added, next_unit, seated, frozen, ..Item::default() });
+        let Item { stock, added, next_unit, seated, keeper, .. } = item;
+        self.put_item(name, Item { stock, added, next_unit, seated, frozen, keeper, ..Item::default() });
         Ok(())
     }
 
@@ -87,11 +94,20 @@ impl Draft<'_> {
         }
     }
 
+    /// The seam to which a restore moved the loan of one of this seam's grants, if it did.
+    pub(super) fn heir_of(&self, grant: &Grant) -> Option<Scope> {
+        let is_from_before = grant.lender == self.scope() && self.restoration().came_after(grant);
+        is_from_before
+            .then(|| self.keeper_of(grant.scope, &grant.item))
+            .filter(|&keeper| keeper != self.scope())
+    }
+
     /// Counts as sold what a device sold before it heard of the restore, so that it cannot be released.
     pub(super) fn take_late_sale(&mut self, Return { grant, sold, .. }: &Return) {
-        if grant.scope != self.scope() {
+        if self.keeper_of(grant.scope, &grant.item) != self.scope() {
             return;
         }
+        let name = &self.name_of(grant);
         let (key, first_unit) = (Loan::closed_key(grant), self.restoration().first_unit);
         let mut loan = self.read(&key).unwrap_or_else(|| Loan {
             grant: grant.clone(),
@@ -102,13 +118,12 @@ impl Draft<'_> {
             out: Units::default(),
             terms: Terms::ForNow,
         });
-        let Some(item) = self.item(&grant.item).filter(|_| loan.grant == *grant) else { return };
+        let Some(item) = self.item(name).filter(|_| loan.grant == *grant) else { return };
         // No right from before the restore is to counted units that were added since. A seat may have been added again.
         let sold = &if item.seated { sold.clone() } else { sold & &Units::from(0..first_unit) };
         let taken = sold & &(&item.frozen | &item.free);
         let missing = &(sold - &taken) - &loan.out;
-        let twice =
-            if missing.is_empty() { Units::default() } else { &missing & &self.units_out(&grant.item) };
+        let twice = if missing.is_empty() { Units::default() } else { &missing & &self.units_out(name) };
         if twice != missing {
             let (scope, item, units) = (grant.scope, &grant.item, &missing - &twice);
             tracing::error!(%scope, item, ?units, "alarm: a sale from before the restore is of units that are gone");
@@ -116,13 +131,13 @@ impl Draft<'_> {
         let booked = &taken | &twice;
         if !booked.is_empty() {
             self.balances.waive();
-            let item = self.item_mut(&grant.item);
+            let item = self.item_mut(name);
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
             (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
             self.write(key, &loan);
         }
         if !twice.is_empty() {
-            self.audit_now(&grant.item);
+            self.audit_now(name);
         }
     }
 

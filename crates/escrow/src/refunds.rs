@@ -35,12 +35,9 @@ impl Draft<'_> {
             } else if loan.home != self.scope() {
                 self.pass_on(&refund, loan.home);
             }
-        } else if refund.grant.lender == self.scope()
-            && refund.grant.scope != self.scope()
-            && self.restoration().came_after(&refund.grant)
-        {
-            // The restore lost the right, and a late sale of a slice is booked at the root.
-            self.pass_on(&refund, refund.grant.scope);
+        } else if let Some(keeper) = self.heir_of(&refund.grant) {
+            // The restore lost the right, and a late sale of a slice is booked by the item's keeper.
+            self.pass_on(&refund, keeper);
         }
     }
 

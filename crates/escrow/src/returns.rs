@@ -78,17 +78,15 @@ impl Draft<'_> {
     /// Returns the holder's home and the units, if it put any on sale.
     pub(super) fn take_return(&mut self, returned: &Return) -> Option<(Scope, Units)> {
         let is_from_before_a_restore = self.restoration().came_after(&returned.grant);
-        let is_lender = returned.grant.lender == self.scope();
-        if is_from_before_a_restore && is_lender && returned.grant.scope != self.scope() {
-            // The restore moved this slice's loans to the root.
-            self.put(returned.grant.scope, returned.key(), Some(codec::encode(returned).into()));
+        if let Some(keeper) = self.heir_of(&returned.grant) {
+            self.put(keeper, returned.key(), Some(codec::encode(returned).into()));
             return None;
         }
         if is_from_before_a_restore && !returned.sold.is_empty() {
             self.take_late_sale(returned);
         }
-        let Grant { item, holder, claim, .. } = &returned.grant;
-        let name = &if is_lender { returned.grant.name_at_lender() } else { item.clone() };
+        let Grant { holder, claim, .. } = &returned.grant;
+        let name = &self.name_of(&returned.grant);
         let (open_key, closed_key) =
             (Loan::open_key(name, *holder, *claim), Loan::closed_key(&returned.grant));
         // Reading the item first lets an audit put its loans straight.

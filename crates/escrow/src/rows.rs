@@ -18,9 +18,17 @@ pub trait Rows {
     fn row_in(&self, _scope: Scope, _key: &str) -> Row {
         Row::default()
     }
-    /// The scopes to which this one's stock may be dealt. Only the root has any.
+    /// The scopes to which this one's stock may be dealt. Only the root and the stock scopes have any.
     fn sites(&self) -> Vec<Scope> {
         Vec::new()
+    }
+    /// The stock scopes among which this one's new items are spread. Only the root has any.
+    fn keepers(&self) -> Vec<Scope> {
+        Vec::new()
+    }
+    /// The root, if this is a stock scope.
+    fn catalog(&self) -> Option<Scope> {
+        None
     }
 }
 

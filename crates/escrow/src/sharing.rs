@@ -62,7 +62,7 @@ impl Draft<'_> {
     /// Takes a top-up. Unless it is refused here, its answer comes from a later [`Self::share`].
     pub fn top_up(&mut self, now: Moment, claimant: Claimant, top_up: &TopUp) -> Result<(), Refusal> {
         let name = &top_up.item;
-        let item = self.item(name).ok_or(Refusal::UnknownItem)?;
+        let Some(item) = self.item(name) else { return Err(self.refusal_of_missing(name)) };
         let awaits_first_deal = item.slice.as_ref().is_some_and(|slice| slice.dealt.is_empty());
         let until = now
             + if awaits_first_deal { self.site_patience() } else { self.interval() * TOP_UP_WAIT_INTERVALS };

@@ -6,11 +6,10 @@
 use seamline_core::rights::{Demand, Item, Mode, Notice, Reply, Report, Slice, Totals};
 use seamline_core::{Scope, Units, codec, fail_point};
 
-use super::book::decided_value;
 use super::dealing::take_back;
 use super::recalls::Recall;
 use super::scatter::fit_for_slice;
-use super::{Booked, Draft, level};
+use super::{Draft, level};
 
 /// A site that is low reports again once it has used this fraction of its stock.
 const REPORT_DIVISOR: u64 = 8;
@@ -67,9 +66,7 @@ impl Draft<'_> {
     /// The books of a slice that has no row yet, from the root's row in the cut.
     pub(super) fn open_slice(&self, name: &str) -> Option<Item> {
         let (owner, item) = Slice::parse_name(name)?;
-        let key = Item::key(item);
-        let whole = decided_value(&self.cut.row_in(owner, &key))
-            .and_then(|value| Item::decode_in(self.cut, &key, value));
+        let whole = self.listing(owner, item);
         let mut item = Item::default();
         take_dealt(&mut item, &whole.unwrap_or_default().deal.slice(self.scope()));
         Some(item)
@@ -106,6 +103,9 @@ impl Draft<'_> {
 
     /// Gives the root what is free of a gathered slice, and tells it what is still out.
     pub(super) fn give_back(&mut self, name: &str) {
+        if self.item(name).is_none_or(|item| item.slice.is_none()) {
+            return;
+        }
         let item = self.item_mut(name);
         let Some(slice) = item.slice.as_ref().filter(|slice| slice.is_gathered()) else { return };
         let (last, has_replied) = (slice.reply, slice.has_reply());
@@ -148,12 +148,19 @@ impl Draft<'_> {
         self.put(to, notice.key(), Some(codec::encode(&notice).into()));
     }
 
+    /// Sends a site's copy of a slice to the seam that dealt it.
+    pub(super) fn notify_owner(&mut self, name: &str, slice: Slice) {
+        let Some((root, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
+        let keeper = self.keeper_of(root, item);
+        let name_there = if keeper == root { item } else { name };
+        self.notify(keeper, name_there.to_owned(), slice);
+    }
+
     fn reply(&mut self, name: &str, totals: Totals, report: Report) {
         let sequence = self.sequence();
-        let Some((owner, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
         let slice = self.item_mut(name).slice.get_or_insert_default();
         slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals, report };
         let slice = Slice::clone(slice);
-        self.notify(owner, item.to_owned(), slice);
+        self.notify_owner(name, slice);
     }
 }

@@ -46,6 +46,8 @@ enum Problem {
     NotFrozen,
     #[error("seats must be released by name")]
     UnnamedSeats,
+    #[error("a stock scope has no items of its own: create the item in the root")]
+    StockScope,
 }
 
 /// An item as the request's changes so far would leave it.
@@ -82,9 +84,10 @@ impl Draft<'_> {
             let count = withdrawn.entry(name).or_default();
             *count = count.saturating_add(want.count());
             let is_short = |item: &Item| item.free.len() < *count && Outlook::gatherable(item) > 0;
-            if is_item_name(name) && self.item(name).is_some_and(is_short) {
-                self.recall(name, Recall::default());
-                awaited = Some(name.clone());
+            let name_here = self.name_requested(name);
+            if is_item_name(name) && self.item(&name_here).is_some_and(is_short) {
+                self.recall(&name_here, Recall::default());
+                awaited = Some(name_here);
                 if self.is_full() {
                     break;
                 }
@@ -111,14 +114,18 @@ impl Draft<'_> {
         if request.is_too_large() {
             return Err(StockError::TooLarge);
         }
-        let mut staged = BTreeMap::<&str, Option<Staged>>::new();
+        self.check_keepers(request)?;
+        let mut staged = BTreeMap::<String, Option<Staged>>::new();
         let (mut map_bytes, first_unit) = (0, self.restoration().first_unit);
         for (index, (name, change)) in request.changes.iter().enumerate() {
             let failed = |problem: Problem| StockError::Change { index, reason: problem.to_string() };
             if !is_item_name(name) {
                 return Err(failed(Problem::Name));
             }
-            let slot = staged.entry(name).or_insert_with(|| self.stage(name));
+            if matches!(change, StockChange::Create(_)) && self.cut.catalog().is_some() {
+                return Err(failed(Problem::StockScope));
+            }
+            let slot = staged.entry(self.name_requested(name)).or_insert_with_key(|name| self.stage(name));
             apply(slot, change, first_unit).map_err(failed)?;
             map_bytes += slot.as_ref().map_or(0, |staged| codec::encoded_len(&staged.map));
             if map_bytes > SEAT_MAP_BYTES_MAX {
@@ -130,22 +137,28 @@ impl Draft<'_> {
         }
         for (name, staged) in staged {
             let Some(mut staged) = staged.filter(|staged| staged.is_changed) else { continue };
-            // A withdrawal in the same request may have taken the first units.
-            if self.item(name).is_none() && staged.item.stock == staged.item.added {
-                deal_evenly(&mut staged.item, self.cut.sites());
+            let name = &name;
+            if self.item_or_listing(name).is_none() {
+                staged.item.keeper = Item::choose_keeper(name, &self.cut.keepers());
+                // A withdrawal in the same request may have taken the first units.
+                if staged.item.stock == staged.item.added {
+                    deal_evenly(&mut staged.item, self.cut.sites());
+                }
             }
             if staged.is_map_changed {
                 self.write(SeatMap::key(name), &staged.map);
             }
+            if staged.item.keeper.is_none() {
+                self.book.tallies.touch(name);
+            }
             self.put_item(name, staged.item);
-            self.book.tallies.touch(name);
         }
         Ok(())
     }
 
     fn stage(&mut self, name: &str) -> Option<Staged> {
-        let item = self.item(name)?.clone();
-        let map = if item.seated { self.read(&SeatMap::key(name))? } else { SeatMap::default() };
+        let item = self.item_or_listing(name)?.clone();
+        let map = if item.seated { self.seat_map(name)? } else { SeatMap::default() };
         Some(Staged { item, map, ..Staged::default() })
     }
 }

@@ -32,6 +32,7 @@ impl Cluster {
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
             revoked: Default::default(),
+            stock_scopes: Default::default(),
             version: 1,
             root,
             servers: [(SERVER, info)].into(),

@@ -154,6 +154,7 @@ mod tests {
             version: 0,
             roles: Default::default(),
             revoked: Default::default(),
+            stock_scopes: Default::default(),
             root: scope(0),
             servers: (1..=9).map(|id| (ServerId(id), info(id))).collect(),
             scopes: (0..).map(scope).zip(hosts).collect(),

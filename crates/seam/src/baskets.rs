@@ -60,7 +60,8 @@ impl Plan {
 
 /// A claim as it is put to the seam of its device's home.
 pub(super) fn on_slice(claim: &Claim, home: Scope) -> Claim {
-    Claim { scope: home, item: Slice::name(claim.scope, &claim.item), ..claim.clone() }
+    let (root, item) = Slice::parse_name(&claim.item).unwrap_or((claim.scope, &claim.item));
+    Claim { scope: home, item: Slice::name(root, item), ..claim.clone() }
 }
 
 /// Whether a cut shows a claim to have been granted.
@@ -84,9 +85,18 @@ impl CutItems {
     const ITEMS_MAX: usize = 1024;
 
     /// Whether the device's home has a slice that it may lend from.
-    pub fn has_slice(&mut self, cut: &dyn Rows, mark: u64, claim: &Claim, home: Scope) -> bool {
-        matches!(claim.want, Want::Count(_))
-            && self.read(cut, mark, &claim.item).is_some_and(|item| item.deal.lets_lend(home))
+    pub fn has_slice(&mut self, cut: &dyn Rows, mark: u64, name: &str, home: Scope) -> bool {
+        self.read(cut, mark, name).is_some_and(|item| item.deal.lets_lend(home))
+    }
+
+    /// Whether this site may lend its slice. None if it has no books of it yet.
+    pub fn may_lend(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<bool> {
+        Some(!self.read(cut, mark, name)?.slice.as_ref()?.is_gathered())
+    }
+
+    /// The stock scope that keeps an item of the root, if one does.
+    pub fn keeper(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<Scope> {
+        self.read(cut, mark, name)?.keeper
     }
 
     /// Whether there is such an item, and it has no seats.

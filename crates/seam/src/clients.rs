@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use seamline_cluster::{Action, EnrolError, SessionId, Wait};
 use seamline_core::protocol::{RequestId, ToDevice};
-use seamline_core::rights::{Claim, ClaimId, Refusal, Shortage};
+use seamline_core::rights::{Claim, ClaimId, Refusal, Shortage, Slice};
 use seamline_core::{Moment, Scope};
 use seamline_escrow::Claimant;
 
@@ -93,7 +93,9 @@ pub(super) fn offer_again(
 ) {
     let mut offers = BTreeMap::<SessionId, Vec<_>>::new();
     for (session, item, seat) in router.take_offers() {
-        offers.entry(session).or_default().push(Shortage { scope, item, seat });
+        // Apps know a stock scope's items as the root's.
+        let (scope, item) = Slice::parse_name(&item).unwrap_or((scope, &item));
+        offers.entry(session).or_default().push(Shortage { scope, item: item.to_owned(), seat });
     }
     for (session, shortages) in offers.into_iter().filter(|(session, _)| is_open(*session)) {
         context.tell_device(session, ToDevice::OfferAgain(shortages));

@@ -301,6 +301,15 @@ impl Requests {
 
     fn decide(&mut self, now: Moment, draft: &mut Draft<'_>, asked: Asked) {
         let sender = asked.sender;
+        let is_early = match &asked.request {
+            Request::Claim(_, claim) => draft.awaits_listing(&claim.item),
+            Request::Stock(_, request) => draft.awaits_listings(request),
+            _ => false,
+        };
+        if is_early {
+            self.unanswered.remove(&sender);
+            return;
+        }
         let answer = match &asked.request {
             Request::Claim(claimant, claim) => match self.decide_claim(now, draft, *claimant, claim) {
                 Outcome::Granted => Answer::Granted,

@@ -218,7 +218,12 @@ impl Seams {
     }
 
     pub fn on_enrol(&mut self, session: SessionId, enrolment: Enrolment, context: &mut Context) {
-        match self.routers.open(enrolment.identity.home, context.topology) {
+        let home = enrolment.identity.home;
+        match self
+            .routers
+            .open(home, context.topology)
+            .filter(|_| !context.topology.stock_scopes.contains(&home))
+        {
             Some(router) => router.request(context.now, Client::Enrol(session), Request::Enrol(enrolment)),
             None => context.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
         }

@@ -2,13 +2,15 @@
 //!
 //! A count of an item that is dealt out goes first to the seam of its device's home. It goes on to the item's own seam
 //! if the home refuses it or has no leader, but not if the home is merely slow.
+//!
+//! The own seam of an item that a stock scope keeps is that scope's. A claim is readdressed to it as it comes in.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_cluster::{SessionId, Tuning, Wait};
 use seamline_core::protocol::ToDevice;
-use seamline_core::rights::{Claim, Refusal};
+use seamline_core::rights::{Claim, Refusal, Slice, Want};
 use seamline_core::{HolderId, Moment, Scope, Topology};
 use seamline_escrow::{Claimant, Rows, Verdict, check_claim};
 use seamline_store::disk::Result;
@@ -105,18 +107,20 @@ impl Routers {
     fn route<Message>(
         &mut self,
         claimant: Claimant,
-        claim: Claim,
+        mut claim: Claim,
         is_alone: bool,
         has_home_leader: bool,
         context: &AnyContext<Message>,
     ) -> Result<Line> {
+        if let Err(refusal) = check_claim(&claim) {
+            return Ok(Line { claim, route: Route::Refuse(refusal), is_under_way: false });
+        }
+        self.address_to_keeper(&mut claim.scope, &mut claim.item, context)?;
         let is_with = |scope| {
             self.routers.get(&scope).is_some_and(|router| router.has_claim(claimant.holder, claim.id))
         };
         let (is_with_owner, is_with_home) = (is_with(claim.scope), is_with(claimant.home));
-        let route = if let Err(refusal) = check_claim(&claim) {
-            Route::Refuse(refusal)
-        } else if is_with_owner {
+        let route = if is_with_owner {
             Route::Owner
         } else if has_home_leader && self.goes_to_slice(claimant, &claim, context)? {
             let on_slice = on_slice(&claim, claimant.home);
@@ -132,6 +136,25 @@ impl Routers {
         };
         let is_under_way = (is_with_owner || is_with_home) && !matches!(route, Route::Refuse(_));
         Ok(Line { claim, route, is_under_way })
+    }
+
+    /// If a stock scope keeps an item, replaces its scope and name with those of its books there.
+    pub fn address_to_keeper<Message>(
+        &mut self,
+        scope: &mut Scope,
+        item: &mut String,
+        context: &AnyContext<Message>,
+    ) -> Result<()> {
+        let root = context.topology.root;
+        if *scope != root || context.topology.stock_scopes.is_empty() {
+            return Ok(());
+        }
+        let items = self.cut_items.entry(root).or_default();
+        if let Some(keeper) = with_cut(context, root, |cut, mark| items.keeper(cut, mark, item))?.flatten() {
+            *scope = keeper;
+            *item = Slice::name(root, item);
+        }
+        Ok(())
     }
 
     /// Whether an item is of a kind that is dealt out to sites, as far as this server's cut shows.
@@ -155,12 +178,21 @@ impl Routers {
         claim: &Claim,
         context: &AnyContext<Message>,
     ) -> Result<bool> {
-        if claim.scope != context.topology.root {
+        let (home, kept) = (claimant.home, Slice::parse_name(&claim.item));
+        let (root, item) = kept.unwrap_or((claim.scope, &claim.item));
+        if root != context.topology.root || !matches!(claim.want, Want::Count(_)) {
             return Ok(false);
         }
-        let items = self.cut_items.entry(claim.scope).or_default();
-        Ok(with_cut(context, claim.scope, |cut, mark| items.has_slice(cut, mark, claim, claimant.home))?
-            == Some(true))
+        // The root lists only a kept item's first deal. The site knows of the later ones.
+        if kept.is_some() {
+            let items = self.cut_items.entry(home).or_default();
+            let may_lend = with_cut(context, home, |cut, mark| items.may_lend(cut, mark, &claim.item))?;
+            if let Some(may_lend) = may_lend.flatten() {
+                return Ok(may_lend);
+            }
+        }
+        let items = self.cut_items.entry(root).or_default();
+        Ok(with_cut(context, root, |cut, mark| items.has_slice(cut, mark, item, home))? == Some(true))
     }
 
     fn route_to_owner<Message>(
@@ -173,7 +205,8 @@ impl Routers {
         if let Some(route) = self.judge(claimant, claim, context)? {
             return Ok(route);
         }
-        if is_alone {
+        // Most servers have no cut of a stock scope, and an item that nobody has claimed has no row there.
+        if is_alone || context.topology.stock_scopes.contains(&claim.scope) {
             return Ok(Route::Owner);
         }
         let items = self.cut_items.entry(claim.scope).or_default();

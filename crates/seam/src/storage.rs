@@ -151,7 +151,15 @@ impl Rows for CutRows<'_> {
     }
 
     fn sites(&self) -> Vec<Scope> {
-        let root = self.topology.root;
-        self.topology.scopes.keys().copied().filter(|&scope| self.scope == root && scope != root).collect()
+        let deals = self.scope == self.topology.root || self.catalog().is_some();
+        self.topology.sites().filter(|_| deals).collect()
+    }
+
+    fn keepers(&self) -> Vec<Scope> {
+        self.topology.stock_scopes.iter().copied().filter(|_| self.scope == self.topology.root).collect()
+    }
+
+    fn catalog(&self) -> Option<Scope> {
+        self.topology.stock_scopes.contains(&self.scope).then_some(self.topology.root)
     }
 }

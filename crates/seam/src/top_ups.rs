@@ -37,6 +37,8 @@ impl Seams {
             {
                 top_up.item = Slice::name(top_up.scope, &top_up.item);
                 top_up.scope = claimant.home;
+            } else {
+                self.routers.address_to_keeper(&mut top_up.scope, &mut top_up.item, context)?;
             }
             if let Some(router) = self.routers.open(top_up.scope, context.topology) {
                 router.top_up(context.now, Client::TopUp(session, top_up.id), claimant, top_up);

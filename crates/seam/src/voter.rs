@@ -290,7 +290,10 @@ impl Voter {
     fn lead(&mut self, tuning: &Tuning, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
         let Phase::Running(node) = &mut self.phase else { return Ok(None) };
         // A scope that is still being copied has rows and a mark, but they are not those of the cut.
-        let position = context.state.position().filter(|_| context.state.hosts(self.scope));
+        // And where there are stock scopes, decisions rest on the root's listings too.
+        let has_listings =
+            context.topology.stock_scopes.is_empty() || context.state.hosts(context.topology.root);
+        let position = context.state.position().filter(|_| context.state.hosts(self.scope) && has_listings);
         let (Some(term), Some(position)) = (node.leading_term(), position) else {
             (self.leader, self.successors) = (None, None);
             return Ok(None);

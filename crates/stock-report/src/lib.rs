@@ -36,6 +36,8 @@ pub struct ItemReport {
     pub scope: Scope,
     /// The item.
     pub item: String,
+    /// The scope whose seam has its books: that one, or a stock scope.
+    pub keeper: Scope,
     /// Whether its units are named seats.
     pub seated: bool,
     /// All that was added, less what was withdrawn.
@@ -91,6 +93,17 @@ impl Ledger {
     /// Counts all that is with sites as free, as it is until a site's own rows say otherwise.
     fn pool_slices(&mut self) {
         self.items.values_mut().for_each(|item| item.free = &item.free | &item.deal.away());
+    }
+
+    /// Replaces the root's listings with a stock scope's books, for the items of which it has any.
+    fn adopt(&mut self, mut kept: Self) {
+        for (name, books) in std::mem::take(&mut kept.items) {
+            let Some((_, whole)) = Slice::parse_name(&name) else { continue };
+            let Some(item) = self.items.get_mut(whole) else { continue };
+            *item = Item { keeper: item.keeper, ..books };
+            self.open.insert(whole.to_owned(), kept.open.remove(&name).unwrap_or_default());
+        }
+        self.join(kept);
     }
 
     /// Adds what one site has lent from its slices.
@@ -175,9 +188,15 @@ type Keep<'a> = &'a (dyn Fn(&Item) -> bool + Sync);
 struct Stocktaking<'a, S>(&'a S);
 
 impl<S: RowSource> Stocktaking<'_, S> {
-    /// Reads some items of a scope, and then their slices at the sites.
+    /// Reads some items of a scope, then their books at any stock scopes, and then their slices at the sites.
     async fn run(&self, scope: Scope, read: Select<'_>, keep: Keep<'_>) -> Result<Vec<ItemReport>, S::Error> {
-        let mut ledger = self.read_whole(read(scope, ""), &|item| item.slice.is_none() && keep(item)).await?;
+        let may_be_kept = |item: &Item| item.slice.is_none() && (item.keeper.is_some() || keep(item));
+        let mut ledger = self.read_whole(read(scope, ""), &may_be_kept).await?;
+        // A stock scope's items are reported as the root's.
+        ledger.items.retain(|name, _| Slice::parse_name(name).is_none());
+        let keepers: BTreeSet<_> = ledger.items.values().filter_map(|item| item.keeper).collect();
+        let books = keepers.iter().map(|&it| self.read_whole(read(it, &Slice::name(scope, "")), &|_| true));
+        try_join_all(books).await?.into_iter().for_each(|kept| ledger.adopt(kept));
         ledger.pool_slices();
         let sites: BTreeSet<_> = ledger.items.values().flat_map(|item| item.deal.sites()).collect();
         for sites in Vec::from_iter(sites).chunks(READS_AT_ONCE) {
@@ -245,6 +264,7 @@ impl<S: RowSource> Stocktaking<'_, S> {
                 (item.stock.saturating_sub(free + held + frozen), take(&mut alarms).collect());
             ItemReport {
                 scope,
+                keeper: item.keeper.unwrap_or(scope),
                 item: name,
                 seated: item.seated,
                 stock: item.stock,

@@ -69,6 +69,7 @@ pub fn topology(servers: u16) -> Topology {
         scopes: [(root(), ids.clone()), (home(), ids)].into(),
         roles: Default::default(),
         revoked: Default::default(),
+stock_scopes: Default::default(),
     }
 }
 

@@ -20,6 +20,8 @@ use crate::workload::Action;
 use crate::world::{Change, Fault};
 
 const SITES: [&str; 3] = ["north", "south", "west"];
+/// The stock scopes that a run may start with, and last the one that an operator may add.
+pub(crate) const STOCK_SCOPES: [&str; 3] = ["stock-a", "stock-b", "stock-c"];
 /// A busy run is cut short after about this many actions.
 const ACTIONS_MAX: u32 = 500;
 
@@ -128,6 +130,7 @@ impl Plan {
                 incarnation: Incarnation::FIRST,
                 roles: Default::default(),
                 revoked: Default::default(),
+                stock_scopes: Default::default(),
                 version: 1,
                 root: scope("root"),
                 servers: (1..=6).map(server).collect(),
@@ -181,6 +184,7 @@ fn draw_topology(servers: u16, dice: &mut Dice) -> Topology {
         incarnation: Incarnation::FIRST,
         roles: Default::default(),
         revoked: Default::default(),
+        stock_scopes: Default::default(),
         version: 1,
         root: scope("root"),
         scopes: names.map(place).collect(),

@@ -7,7 +7,8 @@ use std::num::NonZeroUsize;
 use seamline_server::Tuning;
 
 use crate::dice::Dice;
-use crate::plan::Plan;
+use crate::oracle::Stock;
+use crate::plan::{Plan, STOCK_SCOPES, scope};
 use crate::workload::Action;
 use crate::world::{AccessChange, Change, Fault};
 
@@ -34,10 +35,12 @@ pub enum Theme {
     Revival,
     /// Power cuts, a server that never comes back, and an operator who vouches for the others. Then every log rots.
     Outage,
+    /// Stock scopes keep the root's items. They are added, moved, forced and restored like any scope.
+    StockScopes,
 }
 
 impl Theme {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -47,6 +50,7 @@ impl Theme {
         Self::Churn,
         Self::Revival,
         Self::Outage,
+        Self::StockScopes,
     ];
 
     /// The first of its seeds.
@@ -71,6 +75,7 @@ impl Theme {
             Self::Churn => plan = with_churn(plan, dice),
             Self::Revival => plan = for_revival(plan, dice),
             Self::Outage => plan = with_outages(plan),
+            Self::StockScopes => add_stock_scopes(&mut plan, dice),
         }
         plan
     }
@@ -93,6 +98,23 @@ fn with_churn(plan: Plan, dice: &mut Dice) -> Plan {
     plan.action_gap = dice.millis(60..=200);
     plan.tuning.checkpoint_interval = dice.millis(100..=800);
     plan
+}
+
+/// Every run has a dealt item, and most of the others are the root's too.
+fn add_stock_scopes(plan: &mut Plan, dice: &mut Dice) {
+    let root = plan.topology.root;
+    plan.stock.iter_mut().filter(|_| dice.percent(70)).for_each(|stock| stock.scope = root);
+    plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
+    plan.actions.extend(Action::LIMITED.into_iter().chain([Action::Sell; 4]));
+    for name in &STOCK_SCOPES[..dice.within(1..STOCK_SCOPES.len())] {
+        let hosts = dice.shuffled(plan.topology.servers.keys().copied()).into_iter().take(3).collect();
+        plan.topology.scopes.insert(scope(name), hosts);
+        plan.topology.stock_scopes.insert(scope(name));
+    }
+    if !plan.changes.is_empty() {
+        plan.changes.push(Change::AddStockScope);
+    }
+    plan.has_disaster = dice.percent(35);
 }
 
 fn with_outages(plan: Plan) -> Plan {

@@ -63,6 +63,17 @@ fn seeds_with_role_changes_and_revocations_are_clean() {
 }
 
 #[test]
+fn seeds_whose_root_items_are_kept_by_stock_scopes_are_clean() {
+    let paths = [
+        "sale: from a stock scope",
+        "change: stock scope added",
+        "backup: restored",
+        "stock: slice gathered",
+    ];
+    assert_theme(Theme::StockScopes, 80, &paths);
+}
+
+#[test]
 fn devices_that_change_host_in_the_middle_of_catching_up_show_no_stale_row() {
     assert_theme(Theme::Chase, 40, &["device: lost its server between two pieces"]);
 }

@@ -81,6 +81,9 @@ enum Change {
         /// Its three hosts
         #[arg(long, value_name = "ID,ID,ID", value_delimiter = ',', required = true)]
         hosts: Vec<u16>,
+        /// Make it a stock scope, which keeps a share of the root's new items. Its hosts should be in one region
+        #[arg(long)]
+        stock: bool,
     },
     /// Move a scope to other hosts, or the root's seam to other voters
     Move {
@@ -160,7 +163,8 @@ async fn agree(
             }
             Order::RemoveServer(ServerId(id))
         }
-        Change::AddScope { scope, hosts } => Order::AddScope(scope, ids(hosts)),
+        Change::AddScope { scope, hosts, stock: false } => Order::AddScope(scope, ids(hosts)),
+        Change::AddScope { scope, hosts, stock: true } => Order::AddStockScope(scope, ids(hosts)),
         Change::Move { scope, to } => Order::Move(scope, ids(to)),
         Change::ReplaceAfter { seconds, .. } => Order::ReplaceAfter(seconds.map(Duration::from_secs)),
         Change::Vouch { ids: servers } => return vouch(ids(servers), operator).await.map(|()| None),

@@ -23,7 +23,12 @@ pub fn tables(overview: &Overview) -> String {
     lines.push(format!("\n{:<24} {:<12} seam", "scope", "hosts"));
     for (&scope, hosts) in &topology.scopes {
         let hosts = if scope == topology.root { "all".to_owned() } else { list(hosts) };
-        lines.push(format!("{scope:<24} {hosts:<12} {}", scope_state(overview, scope)));
+        let name = if topology.stock_scopes.contains(&scope) {
+            format!("{scope} (stock)")
+        } else {
+            scope.to_string()
+        };
+        lines.push(format!("{name:<24} {hosts:<12} {}", scope_state(overview, scope)));
     }
     lines.join("\n")
 }
@@ -33,7 +38,10 @@ pub fn progress(overview: &Overview, order: &Order) -> String {
     let scopes = match *order {
         Order::AddServer(server, _) => return format!("server {server}: {}", server_state(overview, server)),
         Order::Drain(server, _) => overview.duties(server),
-        Order::AddScope(scope, _) | Order::Move(scope, _) | Order::ForceSeam(scope, _) => vec![scope],
+        Order::AddScope(scope, _)
+        | Order::AddStockScope(scope, _)
+        | Order::Move(scope, _)
+        | Order::ForceSeam(scope, _) => vec![scope],
         Order::Access(_) => return "agreed, and on its way to every server".to_owned(),
         _ => Vec::new(),
     };

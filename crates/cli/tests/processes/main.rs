@@ -30,6 +30,7 @@ mod roles;
 mod salvage;
 mod selling;
 mod shipped_roles;
+mod stock_scopes;
 mod strangers;
 mod takings;
 mod tampering;

@@ -9,13 +9,13 @@ use tokio::process::Command;
 
 use crate::harness::*;
 
-const FORCE: &str = "--accept-selling-twice";
+pub const FORCE: &str = "--accept-selling-twice";
 
 fn order(cluster: &Cluster, arguments: &str) -> Command {
     cluster.command("cluster", &format!("{arguments} --cluster . --proxy {}", cluster.proxy_for("operator")))
 }
 
-async fn change(cluster: &Cluster, arguments: &str) -> String {
+pub async fn change(cluster: &Cluster, arguments: &str) -> String {
     output_of(&mut order(cluster, arguments)).await
 }
 
@@ -44,7 +44,7 @@ async fn until_waiting(cluster: &Cluster, server: u16, unsound: Unsound) {
     .await;
 }
 
-async fn until_leaderless(cluster: &Cluster, scope: Scope) {
+pub async fn until_leaderless(cluster: &Cluster, scope: Scope) {
     eventually("a seam to lose its leader", async || overview(cluster).await.leader(scope).is_none()).await;
 }
 

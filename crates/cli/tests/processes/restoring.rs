@@ -16,12 +16,12 @@ use crate::harness::*;
 /// Why a frozen unit is refused. It is not known to be sold.
 const FROZEN: &str = "none_now";
 
-async fn back_up(cluster: &Cluster) {
+pub async fn back_up(cluster: &Cluster) {
     output_of(&mut cluster.command("backup", "backup.bin --cluster .")).await;
 }
 
 /// Kills every server, and moves its files to `old`. The restored ones take their places, not yet started.
-async fn restore(cluster: &mut Cluster, server_count: u16, old: &str) {
+pub async fn restore(cluster: &mut Cluster, server_count: u16, old: &str) {
     let mut names = vec!["cluster.toml".to_owned()];
     for server in 1..=server_count {
         cluster.kill(server).await;
@@ -36,7 +36,7 @@ async fn restore(cluster: &mut Cluster, server_count: u16, old: &str) {
     }
 }
 
-async fn found(cluster: &mut Cluster, servers: &[u16]) {
+pub async fn found(cluster: &mut Cluster, servers: &[u16]) {
     for &server in servers {
         cluster.spawn(server, cluster.server_command(server).arg("--found"));
     }

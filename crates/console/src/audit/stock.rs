@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::rights::{Grant, Item, Loan, Right, SeatMap, Spend};
+use seamline_core::rights::{Grant, Item, Loan, Right, SeatMap, Slice, Spend};
 use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
 use serde::de::DeserializeOwned;
@@ -67,7 +67,9 @@ impl Auditor<'_> {
         let mut places = Vec::from_iter(cases.iter().flat_map(|case| self.catalog_places(&case.sold)));
         for (_, grant) in spends() {
             places.extend(self.loan_places(grant));
-            places.extend(self.is_from_before_a_restore(grant).then(|| seat_map_place(grant)));
+            if self.is_from_before_a_restore(grant) {
+                places.extend(self.seat_map_places(grant));
+            }
         }
         let mut rows = self.read_rows(places).await?;
         let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
@@ -96,7 +98,8 @@ impl Auditor<'_> {
         let loans = self.loans(&spend.grant, rows);
         let out: Units = loans.iter().flat_map(|loan| loan.out.ranges()).collect();
         if self.is_from_before_a_restore(&spend.grant) {
-            let SeatMap(map) = values(rows.get(&seat_map_place(&spend.grant))).next()?;
+            let places = self.seat_map_places(&spend.grant);
+            let SeatMap(map) = places.iter().find_map(|place| values(rows.get(place)).next())?;
             let seats = Vec::from_iter((0..).zip(map.iter().flatten()));
             let named = BTreeSet::from_iter(&spend.seats);
             let is_lost = !named.is_empty() && !seats.iter().any(|(_, label)| named.contains(label));
@@ -135,14 +138,28 @@ impl Auditor<'_> {
         scopes.into_iter().map(|scope| (scope, Item::key(&unlimited.item))).collect()
     }
 
-    fn loan_places(&self, grant: &Grant) -> [RowKey; 2] {
+    fn loan_places(&self, grant: &Grant) -> Vec<RowKey> {
         let closed = (grant.lender, Loan::closed_key(grant));
         if self.is_from_before_a_restore(grant) {
-            // The restore closed every loan, and moved those of a slice to the item's own scope.
-            [closed, (grant.scope, Loan::closed_key(grant))]
+            // The restore closed every loan, and moved those of a slice to the item's keeper.
+            let keepers = self.stock_scopes_of(grant).chain([grant.scope]);
+            keepers.map(|keeper| (keeper, Loan::closed_key(grant))).chain([closed]).collect()
         } else {
-            [closed, (grant.lender, Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim))]
+            vec![closed, (grant.lender, Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim))]
         }
+    }
+
+    /// A stock scope has a map of its own once seats have been added, which then goes before the listed one.
+    fn seat_map_places(&self, grant: &Grant) -> Vec<RowKey> {
+        let kept_key = SeatMap::key(&Slice::name(grant.scope, &grant.item));
+        let kept = self.stock_scopes_of(grant).map(|keeper| (keeper, kept_key.clone()));
+        kept.chain([(grant.scope, SeatMap::key(&grant.item))]).collect()
+    }
+
+    /// The stock scopes that may keep a grant's item. They are few, so all are read, and not the listing first.
+    fn stock_scopes_of(&self, grant: &Grant) -> impl Iterator<Item = Scope> {
+        let is_of_root = grant.scope == self.topology.root;
+        self.topology.stock_scopes.iter().copied().filter(move |_| is_of_root)
     }
 
     fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Loan> {
@@ -158,10 +175,6 @@ impl Auditor<'_> {
     fn is_from_before_a_restore(&self, grant: &Grant) -> bool {
         grant.number >> Grant::PLACE_BITS < self.topology.incarnation.first_sequence()
     }
-}
-
-fn seat_map_place(grant: &Grant) -> RowKey {
-    (grant.scope, SeatMap::key(&grant.item))
 }
 
 /// Whether a spend has just the labels that go with its units. Counted stock has none.

@@ -27,6 +27,8 @@ pub enum BackupError {
     Damaged(String),
     #[error("the configuration must have the backup's root, and all its scopes: {0} is not as it was")]
     MissingScope(Scope),
+    #[error("scope {0} must be a stock scope in the configuration if, and only if, it is one in the backup")]
+    OtherKindOfScope(Scope),
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error(transparent)]

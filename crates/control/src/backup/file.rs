@@ -90,6 +90,7 @@ mod tests {
             scopes: BTreeMap::new(),
             roles: Default::default(),
             revoked: Default::default(),
+            stock_scopes: Default::default(),
         };
         let label = Label { cut: genesis(Incarnation::FIRST), topology, digests: BTreeMap::new() };
         let path = directory.path().join("backup");

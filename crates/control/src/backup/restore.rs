@@ -81,9 +81,13 @@ impl Backup {
         if let Some(scope) = missing.or((topology.root != old.root).then_some(old.root)) {
             return Err(BackupError::MissingScope(scope));
         }
+        let has_changed_kind =
+            |scope: &&Scope| old.stock_scopes.contains(scope) != topology.stock_scopes.contains(scope);
+        if let Some(&scope) = old.scopes.keys().find(has_changed_kind) {
+            return Err(BackupError::OtherKindOfScope(scope));
+        }
         let (placement, mut items) = (self.placement(topology)?, 0);
-        let sites = topology.scopes.keys().copied().filter(|&scope| scope != topology.root);
-        for scope in sites.chain([topology.root]) {
+        for scope in topology.sites().chain(topology.stock_scopes.iter().copied()).chain([topology.root]) {
             if !self.state.hosts(scope) {
                 self.state.start_scope(scope, Readiness::Hosted)?;
             }
@@ -166,26 +170,24 @@ impl Rebirth<'_> {
             Ok(())
         })?;
         for prefix in [FLOOR_KEY, NOTICE_PREFIX] {
-            self.decide_each(prefix, |draft, _, key, _| {
+            self.decide_each(self.scope, prefix, |draft, _, key, _| {
                 write(draft, vec![(key.to_owned(), None)]);
                 Ok(())
             })?;
         }
         // What a forced seam or a site wrote is taken over, since this seam will replace only its own versions.
         let writer = WriterId::of_seam(self.scope);
-        self.decide_each(CLOSED_PREFIX, |draft, _, key, row| {
+        self.decide_each(self.scope, CLOSED_PREFIX, |draft, _, key, row| {
             if row.versions.iter().any(|version| version.dot.writer != writer) {
                 write(draft, vec![(key.to_owned(), decided_value(row).cloned())]);
             }
             Ok(())
         })?;
-        let freeze = |draft: &mut Draft, state: &State, key: &str, _: &Row| {
-            draft.freeze(&key[ITEM_PREFIX.len()..], |loan| spent_of(loan, state))
+        let items = if topology.stock_scopes.contains(&self.scope) {
+            self.freeze_kept()?
+        } else {
+            self.freeze_own()?
         };
-        // Slices go first, so that they are not counted as items.
-        self.decide_each(&Item::key(&Slice::name(topology.root, "")), freeze)?;
-        let items =
-            if fail_point!("restore-leaves-units-free") { 0 } else { self.decide_each(ITEM_PREFIX, freeze)? };
         let is_root = self.scope == topology.root;
         self.decide(|draft, _| {
             draft.note_restoration(topology.incarnation);
@@ -199,16 +201,43 @@ impl Rebirth<'_> {
         Ok(items)
     }
 
-    /// Decides on every row under a prefix, and returns how many there were.
+    /// Ends any slices, and freezes the scope's own items. Returns how many of those there are.
+    fn freeze_own(&mut self) -> Result<u64> {
+        let freeze = |draft: &mut Draft, state: &State, key: &str, _: &Row| {
+            draft.freeze(&key[ITEM_PREFIX.len()..], |loan| spent_of(loan, state))
+        };
+        // Slices go first, so that they are not counted as items.
+        self.decide_each(self.scope, &Item::key(&Slice::name(self.topology.root, "")), freeze)?;
+        if fail_point!("restore-leaves-units-free") {
+            Ok(0)
+        } else {
+            self.decide_each(self.scope, ITEM_PREFIX, freeze)
+        }
+    }
+
+    /// Freezes a stock scope's items. It goes by the root's listings, since an item that has only been sold from its
+    /// first deal has no row here. They are counted as the root's.
+    fn freeze_kept(&mut self) -> Result<u64> {
+        let root = self.topology.root;
+        if !fail_point!("restore-skips-stock-scope") {
+            self.decide_each(root, ITEM_PREFIX, |draft, state, key, _| {
+                draft.freeze(&Slice::name(root, &key[ITEM_PREFIX.len()..]), |loan| spent_of(loan, state))
+            })?;
+        }
+        Ok(0)
+    }
+
+    /// Decides on every row of a scope under a prefix, and returns how many there were.
     fn decide_each(
         &mut self,
+        scope: Scope,
         prefix: &str,
         decide: impl Fn(&mut Draft, &State, &str, &Row) -> Result<()>,
     ) -> Result<u64> {
         let (mut after, mut count) = (None::<String>, 0);
         loop {
             let mut rows = Vec::new();
-            self.state.scan(self.scope, prefix, after.as_deref(), |stored| {
+            self.state.scan(scope, prefix, after.as_deref(), |stored| {
                 rows.push((stored.key.to_owned(), stored.decode()?));
                 Ok(if rows.len() < ROWS_PER_DECISION {
                     ControlFlow::Continue(())

@@ -37,6 +37,8 @@ pub enum Order {
     Access(AccessOrder),
     /// Says that a server's disk was not restored before this start, so it need not wait for a dead voter.
     Vouch(ServerId, Start),
+    /// Makes a new stock scope on these hosts. It gets a share of the root's items that are created from then on.
+    AddStockScope(Scope, Vec<ServerId>),
 }
 
 /// Why an order will not be carried out.
@@ -93,7 +95,9 @@ impl Order {
             | Self::Vouch(..) => true,
             Self::AddServer(server, _) => overview.serves(server, topology.root),
             Self::Drain(server, _) => overview.duties(server).is_empty(),
-            Self::AddScope(scope, _) | Self::Move(scope, _) => overview.is_settled(scope),
+            Self::AddScope(scope, _) | Self::AddStockScope(scope, _) | Self::Move(scope, _) => {
+                overview.is_settled(scope)
+            }
             Self::ForceSeam(scope, _) => overview.is_in_force(scope),
             Self::Access(_) => overview.present.values().all(|standing| standing.version >= topology.version),
         };
@@ -103,7 +107,10 @@ impl Order {
     /// Whether it must not be carried out on both sides of a partition. A scope that the losing side had added would be
     /// forgotten, with its rows.
     pub(super) fn needs_majority(&self) -> bool {
-        matches!(self, Self::AddServer(..) | Self::RemoveServer(_) | Self::AddScope(..))
+        matches!(
+            self,
+            Self::AddServer(..) | Self::RemoveServer(_) | Self::AddScope(..) | Self::AddStockScope(..)
+        )
     }
 
     /// The placement as it should be, still with its old version. It is unchanged if the order was agreed before.
@@ -118,7 +125,8 @@ impl Order {
                 next.draining.remove(server);
             }
             &Self::RemoveServer(server) => remove_server(&mut next, server, overview)?,
-            Self::AddScope(scope, hosts) => add_scope(&mut next, *scope, hosts, overview)?,
+            Self::AddScope(scope, hosts) => add_scope(&mut next, *scope, hosts, false, overview)?,
+            Self::AddStockScope(scope, hosts) => add_scope(&mut next, *scope, hosts, true, overview)?,
             Self::Move(scope, hosts) => move_scope(&mut next, *scope, hosts, overview)?,
             Self::ReplaceAfter(delay) => next.replace_after = *delay,
             Self::Access(order) => order.apply(&mut next)?,
@@ -174,14 +182,17 @@ fn add_scope(
     next: &mut Placement,
     scope: Scope,
     hosts: &[ServerId],
+    is_for_stock: bool,
     overview: &Overview,
 ) -> Result<(), OrderRefusal> {
     if let Some(birth) = next.births.get(&scope) {
-        return if birth.voters == hosts { Ok(()) } else { Err(OrderRefusal::ScopeExists(scope)) };
+        let is_same = birth.voters == hosts && next.topology.stock_scopes.contains(&scope) == is_for_stock;
+        return if is_same { Ok(()) } else { Err(OrderRefusal::ScopeExists(scope)) };
     }
     hosts.iter().try_for_each(|&host| check_fit(next, host, overview))?;
     next.births.insert(scope, Charter::first(scope, hosts.to_vec(), next.topology.version + 1));
     next.topology.scopes.insert(scope, hosts.to_vec());
+    next.topology.stock_scopes.extend(is_for_stock.then_some(scope));
     Ok(())
 }
 

@@ -28,6 +28,7 @@ fn topology(version: u64) -> Topology {
         incarnation: Default::default(),
         roles: Default::default(),
         revoked: Default::default(),
+        stock_scopes: Default::default(),
         version,
         root,
         servers,

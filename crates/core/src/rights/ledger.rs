@@ -45,6 +45,8 @@ pub struct Item {
     pub deal: Deal,
     /// Present if this is a site's slice of an item of the root.
     pub slice: Option<Box<Slice>>,
+    /// The stock scope that has the item's books. If there is one, this row only lists the item as it was created.
+    pub keeper: Option<Scope>,
 }
 
 /// The units that are out on some of an item's loans.
@@ -108,6 +110,13 @@ impl Item {
     /// The key of the [`Units`] of an item that are out in two places, after a restore or a forcing. It is an alarm.
     pub fn twice_key(item: &str) -> String {
         format!("{TWICE_PREFIX}{item}")
+    }
+
+    /// Which of the stock scopes, in order of name, gets a new item. Only its creation asks: then the row says.
+    pub fn choose_keeper(item: &str, stock_scopes: &[Scope]) -> Option<Scope> {
+        let [a, b, c, d, ..] = crate::id::fingerprint(&[item.as_bytes()]);
+        let place = (u32::from_le_bytes([a, b, c, d]) as usize).checked_rem(stock_scopes.len())?;
+        Some(stock_scopes[place])
     }
 
     /// The sums over this seam's own open loans.

@@ -21,7 +21,8 @@
 //! | `$stocked/<device>/<request>` | the items | the seam | the outcome of that [`StockRequest`] |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
-//! A site's [`Slice`] of one of the root's items counts here as an item of that site.
+//! A site's [`Slice`] of one of the root's items counts here as an item of that site. And an item that a stock
+//! scope [keeps](Item::keeper) counts as an item of that scope.
 
 mod claim;
 mod ledger;

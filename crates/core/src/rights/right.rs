@@ -24,7 +24,7 @@ pub struct Grant {
     pub scope: Scope,
     /// The item.
     pub item: String,
-    /// The scope whose seam made it: the item's own, or a site that was dealt some.
+    /// The scope whose seam made it: the item's own, its stock scope, or a site that was dealt some.
     pub lender: Scope,
     /// Never used twice by that seam, even if a late copy of the claim is granted afresh.
     pub number: u64,

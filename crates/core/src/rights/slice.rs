@@ -9,6 +9,8 @@
 //! Both sets only grow. So each seam keeps a copy of the whole [`Slice`], sends it to the other as a [`Notice`]
 //! when it changes its half, and takes as free whatever is new in the other's half. A notice that is late, repeated
 //! or overtaken can only make a seam think that it has less than it does. Everything else here is policy.
+//!
+//! For an item that a stock scope [keeps](super::Item::keeper), that scope's seam plays the root's part.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -58,7 +60,7 @@ pub struct Slice {
 /// What the root wants a site to do with its slice.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
-    /// The root's decision that made it.
+    /// Rises with each of the root's decisions.
     pub sequence: u64,
     /// What the site is to do.
     pub mode: Mode,
@@ -197,6 +199,7 @@ impl Deal {
 
 impl Slice {
     /// The name under which a site keeps the books of its slice of an item, as if it were an item of its own.
+    /// A stock scope keeps the whole item under the same name.
     pub fn name(owner: Scope, item: &str) -> String {
         format!("{owner}{NAME_SEPARATOR}{item}")
     }

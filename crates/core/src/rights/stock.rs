@@ -80,4 +80,9 @@ pub enum StockError {
     TooLarge,
     #[error("{reason}")]
     Change { index: usize, reason: String },
+    /// Has the seam for each change. The library goes there by itself if they are all the same.
+    #[error(
+        "these items are kept by different seams, so they cannot change together: send one request for each"
+    )]
+    KeptElsewhere(Vec<Scope>),
 }

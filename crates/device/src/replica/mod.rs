@@ -294,7 +294,7 @@ impl<S: Storage> Replica<S> {
                 self.uplink.note_reply(io, id, page.map(Reply::Page).map_err(Error::from));
             }
             ToDevice::Stock(id, result) => {
-                self.uplink.note_reply(io, id, result.map(|()| Reply::Done).map_err(Error::from));
+                self.uplink.note_stock_outcome(now, io, id, result);
             }
             ToDevice::Goodbye(goodbye) => {
                 self.uplink.note_goodbye(&goodbye);

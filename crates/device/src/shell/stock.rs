@@ -1,5 +1,7 @@
 //! An operator's changes to stock, and reports on it.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, stream};
 use seamline_core::limits::{SEATS_MAX, STOCK_CHANGES_MAX, STOCK_SEATS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::rights::{StockChange, StockError, Supply, Want};
@@ -48,7 +50,8 @@ impl Device {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Release(want))]).await
     }
 
-    /// Makes up to 2,000 changes, all or none.
+    /// Makes up to 2,000 changes, all or none. That takes one seam: changes to existing items that different stock
+    /// scopes keep fail with [`StockError::KeptElsewhere`]. [`Self::change_stock_in_bulk`] takes any.
     pub async fn change_stock(&self, scope: Scope, changes: StockChanges) -> Result<(), Error> {
         self.request(|replica, now| replica.request_stock(now, scope, changes, false)).await.map(drop)
     }
@@ -69,22 +72,50 @@ impl Device {
         let chunks = std::iter::from_fn(|| Some(next_chunk(&mut changes)).filter(|chunk| !chunk.is_empty()));
         let send = |chunk: StockChanges| async move {
             let count = chunk.len();
-            self.request(|replica, now| replica.request_stock(now, scope, chunk, dry_run))
-                .await
-                .map(|_| count)
+            self.change_at_each_keeper(scope, chunk, dry_run).await.map(|()| count)
         };
         let mut answers = stream::iter(chunks).map(send).buffered(PIPELINE_REQUESTS);
         let mut done = 0;
         while let Some(answer) = answers.next().await {
-            done += answer.map_err(|error| match error {
-                Error::Stock(StockError::Change { index, reason }) => {
-                    StockError::Change { index: done + index, reason }.into()
-                }
-                other => other,
-            })?;
+            done += answer.map_err(|error| renumbered(error, |index| done + index))?;
             progress(done);
         }
         Ok(())
+    }
+
+    /// Makes changes with one request, or else with one for each seam that keeps some of the items.
+    async fn change_at_each_keeper(
+        &self,
+        scope: Scope,
+        changes: StockChanges,
+        dry_run: bool,
+    ) -> Result<(), Error> {
+        let send = async |scope, changes| {
+            self.request(|replica, now| replica.request_stock(now, scope, changes, dry_run)).await.map(drop)
+        };
+        let keepers = match send(scope, changes.clone()).await {
+            Err(Error::Stock(StockError::KeptElsewhere(keepers))) if keepers.len() == changes.len() => {
+                keepers
+            }
+            outcome => return outcome,
+        };
+        for &keeper in BTreeSet::from_iter(&keepers) {
+            let places: Vec<_> = (0..changes.len()).filter(|&place| keepers[place] == keeper).collect();
+            let outcome = send(keeper, places.iter().map(|&place| changes[place].clone()).collect()).await;
+            outcome
+                .map_err(|error| renumbered(error, |index| places.get(index).copied().unwrap_or(index)))?;
+        }
+        Ok(())
+    }
+}
+
+/// An error about one change of a request, with that change's place among all the changes.
+fn renumbered(error: Error, place: impl FnOnce(usize) -> usize) -> Error {
+    match error {
+        Error::Stock(StockError::Change { index, reason }) => {
+            StockError::Change { index: place(index), reason }.into()
+        }
+        other => other,
     }
 }
 

@@ -13,7 +13,7 @@ use std::mem;
 
 use seamline_core::limits::{CLAIMS_MAX, UPLOAD_FRAME_BYTES_MAX};
 use seamline_core::protocol::{Bar, Goodbye, Hello, RequestId, ToServer, Upload};
-use seamline_core::rights::{Claim, TopUp};
+use seamline_core::rights::{Claim, StockError, TopUp};
 use seamline_core::{Dot, Identity, Moment, ServerId, Topology, codec, invariant};
 
 pub use dialer::ConnectionId;
@@ -273,6 +273,18 @@ impl Uplink {
 
     pub fn note_reply(&mut self, io: &mut Io<impl Storage>, id: RequestId, reply: Result<Reply, Error>) {
         self.requests.answer(id, reply, io.outputs());
+    }
+
+    pub fn note_stock_outcome(
+        &mut self,
+        now: Moment,
+        io: &mut Io<impl Storage>,
+        id: RequestId,
+        outcome: Result<(), StockError>,
+    ) {
+        if !self.requests.redirect(now, id, &outcome) {
+            self.note_reply(io, id, outcome.map(|()| Reply::Done).map_err(Error::from));
+        }
     }
 
     pub fn take_reply(&mut self, id: RequestId) -> Option<Result<Reply, Error>> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use seamline_core::Moment;
 use seamline_core::limits::READS_MAX;
 use seamline_core::protocol::{Page, RequestId, ToServer};
+use seamline_core::rights::StockError;
 
 use crate::{Error, Output, Signal};
 
@@ -58,6 +59,23 @@ impl Requests {
             self.answered.insert(id, answer);
             outputs.push(Output::Signal(Signal::Answered(id)));
         }
+    }
+
+    /// Sends a stock request on to the one stock scope that keeps all its items, if that is what the root has answered.
+    pub fn redirect(&mut self, now: Moment, id: RequestId, outcome: &Result<(), StockError>) -> bool {
+        let Err(StockError::KeptElsewhere(keepers)) = outcome else { return false };
+        let Some(&keeper) = keepers.first().filter(|first| keepers.iter().all(|other| other == *first))
+        else {
+            return false;
+        };
+        // The root answers every copy that it got, and only the first answer is news.
+        if let Some(Request { message: ToServer::Stock(request), send_at, .. }) = self.waiting.get_mut(&id)
+            && request.scope != keeper
+        {
+            request.scope = keeper;
+            *send_at = Some(now);
+        }
+        true
     }
 
     pub fn take_answer(&mut self, id: RequestId) -> Option<Result<Reply, Error>> {

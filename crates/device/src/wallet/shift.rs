@@ -31,6 +31,7 @@ impl Cancellation {
     pub fn new(now: Moment, till: &Till, holder: &Holder, topology: &Topology) -> Self {
         // An earlier run may have claimed too, and nearly every claim goes to one of these.
         let mut lenders = BTreeSet::from([holder.home(), topology.root]);
+        lenders.extend(&topology.stock_scopes);
         lenders.extend(till.claimed_scopes().filter(|scope| topology.scopes.contains_key(scope)));
         Self { before: till.next_claim(), lenders, send_at: now }
     }

@@ -99,6 +99,7 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
             revoked: Default::default(),
+            stock_scopes: Default::default(),
             version: 1,
             root: root(),
             servers: servers.into(),

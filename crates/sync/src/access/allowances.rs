@@ -21,7 +21,7 @@ use crate::cuts::Context;
 const LINGER: Duration = Duration::from_secs(10);
 /// A device may use up this much of its rate of claims at once.
 const BURST: Duration = Duration::from_secs(1);
-/// What a cancellation takes of that time, whatever the role. Each is a write to a seam, and a shift ends with about two.
+/// What a cancellation takes of that time, whatever the role. Each is a write to a seam, and a shift ends with a few.
 const CANCELLATION_COST: Duration = Duration::from_millis(50);
 /// Stocking up leaves this fraction of a limit for waiting customers.
 const RESERVE_DIVISOR: u64 = 10;

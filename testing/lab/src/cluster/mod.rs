@@ -28,7 +28,9 @@ pub struct Cluster {
 impl Cluster {
     /// Makes the directory for a fleet whose servers are at these addresses.
     pub fn init(&self, fleet: &Fleet, addresses: &[String], has_shipped_roles: bool) -> Result<()> {
-        let text = configuration(fleet, addresses)? + if has_shipped_roles { SHIPPED_ROLES } else { "" };
+        let help = self.output(&["cluster", "add-scope", "--help"].map(OsStr::new))?;
+        let text = configuration(fleet, addresses, help.contains("--stock"))?
+            + if has_shipped_roles { SHIPPED_ROLES } else { "" };
         let mut config = tempfile::NamedTempFile::new()?;
         std::io::Write::write_all(&mut config, text.as_bytes())?;
         self.output(&[
@@ -68,7 +70,7 @@ impl Cluster {
     }
 }
 
-fn configuration(fleet: &Fleet, addresses: &[String]) -> Result<String> {
+fn configuration(fleet: &Fleet, addresses: &[String], has_stock_scopes: bool) -> Result<String> {
     let mut text = format!("root = {ROOT:?}\n");
     for (server, address) in fleet.server_indices().zip(addresses) {
         let (id, region) = (server.id(), fleet.servers[server.0].region);
@@ -78,6 +80,10 @@ fn configuration(fleet: &Fleet, addresses: &[String]) -> Result<String> {
     for (name, hosts) in [(ROOT, &fleet.root_voters)].into_iter().chain(sites) {
         let ids: Vec<_> = hosts.iter().copied().map(ServerIndex::id).collect();
         writeln!(text, "\n[[scope]]\nname = {name:?}\nhosts = {ids:?}")?;
+    }
+    for (name, hosts) in fleet.stock_scopes.iter().filter(|_| has_stock_scopes) {
+        let ids: Vec<_> = hosts.iter().copied().map(ServerIndex::id).collect();
+        writeln!(text, "\n[[scope]]\nname = {name:?}\nhosts = {ids:?}\nstock = true")?;
     }
     Ok(text)
 }

@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Node, ServerIndex, World};
+use seamline_core::Scope;
+use seamline_core::rights::Item;
+
+use super::{Device, Line, Node, ROOT, ServerIndex, World};
 use crate::random::{Stream, seeded};
 use crate::workload::Target;
 
@@ -69,7 +72,9 @@ impl World {
         let fault = &self.workload.faults[index];
         let mut flashes = self.workload.flashes.iter();
         let running = flashes.position(|flash| (flash.at_s..flash.at_s + flash.for_s).contains(&fault.at_s));
-        let flash_scope = running.map(|flash| self.flash_scope(flash));
+        let is_led = |scope: &Scope| loads.values().any(|load| load.leads.contains_key(scope.as_str()));
+        let keeper = running.and_then(|flash| self.flash_keeper(flash)).filter(is_led);
+        let flash_scope = keeper.as_ref().map(Scope::as_str).or(running.map(|flash| self.flash_scope(flash)));
         let rank = |load: &ServerLoad| match fault.target {
             Target::SeamLeader => {
                 let leads_flash = flash_scope.is_some_and(|scope| load.leads.contains_key(scope));
@@ -85,6 +90,15 @@ impl World {
     /// The scope whose seam sells a flash sale's seats.
     pub fn flash_scope(&self, flash: usize) -> &str {
         self.scope_of(self.catalog.sections[self.catalog.flash_sections[flash][0] as usize].owner)
+    }
+
+    /// The stock scope that sells the first section of a flash sale in the root's place, if the store has stock scopes.
+    fn flash_keeper(&self, flash: usize) -> Option<Scope> {
+        let section = Line::AnySeat(self.catalog.flash_sections[flash][0]);
+        let stock_scopes: Vec<_> =
+            self.fleet.stock_scopes.keys().filter_map(|name| name.parse().ok()).collect();
+        Item::choose_keeper(&self.catalog.listing(section).item, &stock_scopes)
+            .filter(|_| self.flash_scope(flash) == ROOT)
     }
 
     /// The processes that are under a fault at some time, or offline with the backlog.

@@ -1,5 +1,6 @@
 //! The sites, servers and devices, and which host runs each.
 
+use std::collections::BTreeMap;
 use std::ops::Index;
 
 use rand::Rng;
@@ -60,6 +61,8 @@ pub struct Fleet {
     pub devices: Vec<Device>,
     /// The voters of the root's seam, in as many different regions as there are.
     pub root_voters: Vec<ServerIndex>,
+    /// One for each region, with its hosts there. A store that has none keeps the tour's items in the root.
+    pub stock_scopes: BTreeMap<String, Vec<ServerIndex>>,
 }
 
 pub struct Site {
@@ -144,8 +147,13 @@ impl Fleet {
                 host: hosts.host_of_server(index),
             })
             .collect();
-        let mut fleet =
-            Self { sites: Vec::new(), devices: Vec::new(), root_voters: spread(&servers), servers };
+        let mut fleet = Self {
+            sites: Vec::new(),
+            devices: Vec::new(),
+            root_voters: spread(&servers),
+            stock_scopes: BTreeMap::new(),
+            servers,
+        };
         let everywhere: Vec<_> = (0..size.sites).collect();
         let backlog_sites = workload.backlog.as_ref().map_or(0, |backlog| backlog.sites);
         let offline: Vec<_> = everywhere.choose_multiple(&mut random, backlog_sites).copied().collect();
@@ -155,6 +163,10 @@ impl Fleet {
             let has_backlog = offline.contains(&index);
             fleet.sites.push(Site { name: format!("site{index}"), region, hosts, has_backlog, stalls: 0 });
             fleet.staff(SiteIndex(index), devices, workload, &mut random);
+        }
+        for region in 0..size.regions() {
+            let turn = fleet.sites.iter().filter(|site| site.region == region).count();
+            fleet.stock_scopes.insert(format!("stock{region}"), fleet.hosts_near(region, turn));
         }
         fleet.deal_rates(workload, &mut random);
         // Dealt out in turn, so that a host has some of every site's orders to refund at another site.

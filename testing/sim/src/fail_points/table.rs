@@ -191,6 +191,16 @@ pub(super) const GUARDS: &[Guard] = &[
     // The root keeps off sale what a forced site has lent, although its old voters gave it back.
     Guard::seeds("root-sells-what-site-lent", Ousting, &[NoOversell]),
 
+    // == Stock scopes ==
+    // The root lends nothing of an item that a stock scope keeps.
+    Guard::seeds("root-lends-listed-item", StockScopes, &[NoOversell, NoLeak]),
+    // A change to such an item's stock is made by its keeper, and never to its listing.
+    Guard::seeds("root-changes-listed-stock", StockScopes, &[NoLeak]),
+    // A site heeds a call that a stock scope makes in its first decision.
+    Guard::seeds("first-call-ties-with-deal", StockScopes, &[NoLeak]),
+    // A restore freezes the units that were free at a stock scope.
+    Guard::seeds("restore-skips-stock-scope", StockScopes, &[NoOversell]),
+
     // == Backup and restore ==
     // A restore freezes the units that were free.
     Guard::seeds("restore-leaves-units-free", General, &[NoOversell]),

@@ -95,17 +95,22 @@ impl Stock {
         dice.shuffled(0..self.created).into_iter().take(count as usize).map(seat_label).collect()
     }
 
-    /// What the seams' rows say of the item: the root's, and those of the sites that it was dealt to.
+    /// What the seams' rows say of the item: its keeper's, and those of the sites that it was dealt to.
     pub fn account(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict<Account> {
         let key = Item::key(&self.item);
-        let item: Item = decode(&key, scopes[&self.scope].get(&key))?;
+        let mut item: Item = decode(&key, scopes[&self.scope].get(&key))?;
+        let keeper = item.keeper.unwrap_or(self.scope);
+        let kept_key = Item::key(&Slice::name(self.scope, &self.item));
+        if let Some(row) = scopes[&keeper].get(&kept_key) {
+            item = decode(&kept_key, Some(row))?;
+        }
         // From the loans themselves, since the item's totals are what the seam refuses by.
         let mut is_held = false;
         for (key, row) in scopes.values().flat_map(|rows| with_prefix(rows, OPEN_PREFIX)) {
             let Loan { grant, out, .. } = decode(key, Some(row))?;
             is_held |= grant.item == self.item && !out.is_empty();
         }
-        let (mut free, mut given_back) = (BTreeMap::from([(self.scope, item.free)]), BTreeMap::new());
+        let (mut free, mut given_back) = (BTreeMap::from([(keeper, item.free)]), BTreeMap::new());
         let (mut topped_up_slices, mut gathered_slices) = (0, 0);
         for site in item.deal.sites() {
             let (slice, key) = (item.deal.slice(site), Item::key(&Slice::name(self.scope, &self.item)));

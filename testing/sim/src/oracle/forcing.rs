@@ -14,6 +14,8 @@ use seamline_core::rights::Grant;
 use seamline_core::{Scope, Units};
 use seamline_server::Charter;
 
+use crate::plan::STOCK_SCOPES;
+
 /// More decisions than a seam makes in a run, and far fewer than forcing leaps over.
 const DECISIONS_MAX: u64 = 1 << 20;
 
@@ -78,9 +80,8 @@ impl Forcings {
     /// What may excuse two grants for having these units in common, if anything can.
     pub(super) fn dispute(&self, grants: [&Grant; 2], units: &Units) -> Option<Dispute> {
         let is_apart = grants[0].lender != grants[1].lender;
-        let is_of_forced_slice = |grant: &&Grant| {
-            is_apart && grant.lender != grant.scope && self.charters.contains_key(&grant.lender)
-        };
+        let is_of_forced_slice =
+            |grant: &&Grant| is_apart && is_of_slice(grant) && self.charters.contains_key(&grant.lender);
         let [one, other] = grants;
         let are_rivals = self.is_overruled_beside(one, other) || self.is_overruled_beside(other, one);
         let overruled = are_rivals.then_some(one.lender);
@@ -96,10 +97,15 @@ impl Forcings {
 
     /// Whether a grant is from the slice of a site whose overruled decisions have turned up.
     pub(super) fn is_of_alarmed_slice(&self, grant: &Grant) -> bool {
-        grant.lender != grant.scope
+        is_of_slice(grant)
             && self.charters.contains_key(&grant.lender)
             && self.alarmed.contains(&grant.lender)
     }
+}
+
+/// Whether a site lent it from its slice. A stock scope is the item's own seam, and has no more excuse than the root.
+pub(crate) fn is_of_slice(grant: &Grant) -> bool {
+    grant.lender != grant.scope && !STOCK_SCOPES.contains(&grant.lender.as_str())
 }
 
 /// The decision that made a grant.

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 pub(crate) use books::{Holders, Stock, seat_label};
+pub(crate) use forcing::is_of_slice;
 pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen};
 pub(crate) use past::{GroupId, Past};
 pub(crate) use sales::Sales;

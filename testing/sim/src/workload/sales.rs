@@ -9,6 +9,7 @@ use seamline_device::{Bar, BasketId, Committed, Error, Expect, Forecast, Need, P
 use super::edits::carry_out;
 use super::{App, Request};
 use crate::oracle::Effect;
+use crate::oracle::is_of_slice;
 use crate::violation::{Rule, Verdict};
 
 /// Refunds go to the latest few sales, so that two devices often refund the same one.
@@ -231,7 +232,11 @@ impl App<'_> {
         self.coverage.note(if is_offline { "sale: made offline" } else { "sale: made online" });
         self.coverage
             .add("sale: across two seams", u64::from(needs.iter().any(|need| need.scope != needs[0].scope)));
-        let is_dealt = spends.iter().flatten().any(|spend| spend.grant.lender != spend.grant.scope);
+        let is_dealt = spends.iter().flatten().any(|spend| is_of_slice(&spend.grant));
+        let is_kept = |spend: &seamline_core::rights::Spend| {
+            spend.grant.lender != spend.grant.scope && !is_of_slice(&spend.grant)
+        };
+        self.coverage.add("sale: from a stock scope", u64::from(spends.iter().flatten().any(is_kept)));
         self.coverage.add("sale: from a site's slice", u64::from(is_dealt));
         tracing::info!(?spends, "sold");
         let (dot, oracle) = (committed.dot.expect("a sale is a group"), &mut *self.oracle);

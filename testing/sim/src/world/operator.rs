@@ -7,7 +7,7 @@ use seamline_server::{Order, Overview};
 
 use super::{AccessChange, Happening, Host, Node, World};
 use crate::machine::Machine;
-use crate::plan::scope;
+use crate::plan::{STOCK_SCOPES, scope};
 use crate::theme::Theme;
 
 const SERVERS_MAX: usize = 8;
@@ -20,6 +20,8 @@ pub(crate) enum Change {
     Undrain,
     RemoveServer,
     AddScope,
+    /// Only in its theme.
+    AddStockScope,
     Move,
     /// Makes the cluster so quick to replace a silent host that any fault may set it off.
     ReplaceSoon,
@@ -85,6 +87,9 @@ impl World {
                 Some(Order::RemoveServer(members.into_iter().find(is_idle).unwrap_or(leaver)))
             }
             Change::AddScope => Some(Order::AddScope(scope(self.dice.one_of(NEW_SITES)), some_hosts)),
+            Change::AddStockScope => {
+                STOCK_SCOPES.last().map(|name| Order::AddStockScope(scope(name), some_hosts))
+            }
             Change::Move => Some(Order::Move(some_scope, some_hosts)),
             Change::ReplaceSoon => Some(Order::ReplaceAfter(Some(self.dice.millis(100..=3000)))),
             Change::LoseServer => {
@@ -110,6 +115,7 @@ impl World {
         let is_spared = |scope: &Scope| {
             (*scope == root && self.plan.changes.contains(&Change::AddScope))
                 || self.plan.stock.iter().any(|stock| stock.scope == *scope)
+                || STOCK_SCOPES.contains(&scope.as_str())
         };
         let charters = overview.charters.iter().filter(|(scope, _)| !is_spared(scope));
         let orders: Vec<_> =
@@ -244,6 +250,9 @@ impl World {
             for (&scope, hosts) in &topology.scopes {
                 match before.scopes.get(&scope) {
                     Some(earlier) => self.coverage.add("change: scope moved", u64::from(earlier != hosts)),
+                    None if topology.stock_scopes.contains(&scope) => {
+                        self.coverage.note("change: stock scope added")
+                    }
                     None => {
                         self.coverage.note("change: scope added");
                         self.add_device(scope);

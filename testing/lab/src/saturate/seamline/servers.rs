@@ -38,6 +38,8 @@ struct Layout {
 #[derive(Deserialize)]
 struct Named {
     name: String,
+    #[serde(default)]
+    stock: bool,
 }
 
 impl Servers {
@@ -77,7 +79,8 @@ impl Servers {
         let path = self.cluster.directory.join("cluster.toml");
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let Layout { root, scope } = toml::from_str(&text)?;
-        let sites = scope.iter().filter(|scope| scope.name != root).map(|scope| scope.name.parse());
+        let sites =
+            scope.iter().filter(|scope| scope.name != root && !scope.stock).map(|scope| scope.name.parse());
         Ok((root.parse()?, sites.collect::<Result<_, _>>()?))
     }
 

@@ -1,0 +1,97 @@
+//! Stock scopes: seams that keep the books of the root's items, so that the root decides no claims.
+//!
+//! The root still creates an item, which settles once and for all who its *keeper* is. If that is a stock scope, the
+//! root's row is only a *listing*: the item as it was created. The keeper opens its books from the listing when it first
+//! needs them, as a site opens its slice, and under the same [name](Slice::name).
+//!
+//! No unit is in two places, because only one seam ever treats the listed units as its own. The root names the keeper in
+//! the decision that creates the item, and to the root's later decisions the item [does not exist](Draft::item).
+
+use seamline_core::rights::{Grant, Item, Refusal, SeatMap, Slice, StockChange, StockError, StockRequest};
+use seamline_core::{Scope, fail_point};
+
+use super::book::decided_value;
+use super::{Booked, Draft};
+
+impl Draft<'_> {
+    /// An item's row in the scope that apps know it by, as the cut has it.
+    pub(super) fn listing(&self, scope: Scope, item: &str) -> Option<Item> {
+        self.read_in(scope, &Item::key(item))
+    }
+
+    /// The seam that has an item's own books.
+    pub(super) fn keeper_of(&self, scope: Scope, item: &str) -> Scope {
+        self.listing(scope, item).and_then(|listing| listing.keeper).unwrap_or(scope)
+    }
+
+    /// The books of an item of this stock scope that has no row here yet.
+    pub(super) fn open_kept(&self, name: &str) -> Option<Item> {
+        let (root, item) = Slice::parse_name(name)?;
+        let listing = self.listing(root, item)?;
+        (listing.keeper == Some(self.scope())).then_some(Item { keeper: None, ..listing })
+    }
+
+    /// An item's seats. A stock scope has a map of its own only once it has added to the listed one.
+    pub(super) fn seat_map(&self, name: &str) -> Option<SeatMap> {
+        self.read(&SeatMap::key(name)).or_else(|| {
+            let (root, item) = Slice::parse_name(name)?;
+            self.read_in(root, &SeatMap::key(item))
+        })
+    }
+
+    /// What an item of `scope` is called in this seam's books.
+    pub(super) fn name_here(&self, scope: Scope, item: &str) -> String {
+        if scope == self.scope() { item.to_owned() } else { Slice::name(scope, item) }
+    }
+
+    /// The same for the item of a grant.
+    pub(super) fn name_of(&self, grant: &Grant) -> String {
+        self.name_here(grant.scope, &grant.item)
+    }
+
+    /// The same for an item that a stock request names.
+    pub(super) fn name_requested(&self, item: &str) -> String {
+        self.name_here(self.cut.catalog().unwrap_or(self.scope()), item)
+    }
+
+    /// Why this seam lends nothing of an item that it lacks. A router whose cut has no listing yet, or is ahead of the
+    /// keeper's, may ask about one that exists all the same.
+    pub(super) fn refusal_of_missing(&mut self, name: &str) -> Refusal {
+        let may_exist = self.awaits_listing(name) || self.item_or_listing(name).is_some();
+        if may_exist { Refusal::Unavailable } else { Refusal::UnknownItem }
+    }
+
+    /// Whether this is a stock scope whose cut has yet to list an item. A request about it must wait for its next copy.
+    pub fn awaits_listing(&mut self, name: &str) -> bool {
+        let Some((root, item)) = Slice::parse_name(name).filter(|_| self.cut.catalog().is_some()) else {
+            return false;
+        };
+        self.item(name).is_none() && self.listing(root, item).is_none()
+    }
+
+    /// The same for any of the items that a stock request changes.
+    pub fn awaits_listings(&mut self, request: &StockRequest) -> bool {
+        let mut changes =
+            request.changes.iter().filter(|(_, change)| !matches!(change, StockChange::Create(_)));
+        !request.is_too_large() && changes.any(|(item, _)| self.awaits_listing(&self.name_requested(item)))
+    }
+
+    /// Refuses a request that changes items which the root only lists, and says where each change belongs.
+    pub(super) fn check_keepers(&mut self, request: &StockRequest) -> Result<(), StockError> {
+        let here = self.scope();
+        let mut keeper = |(name, change): &(String, StockChange)| match change {
+            StockChange::Create(_) => here,
+            _ => self.item_or_listing(name).and_then(|item| item.keeper).unwrap_or(here),
+        };
+        let keepers: Vec<_> = request.changes.iter().map(&mut keeper).collect();
+        if keepers.iter().all(|&keeper| keeper == here) || fail_point!("root-changes-listed-stock") {
+            Ok(())
+        } else {
+            Err(StockError::KeptElsewhere(keepers))
+        }
+    }
+
+    fn read_in<T: Booked>(&self, scope: Scope, key: &str) -> Option<T> {
+        T::decode_in(self.cut, key, decided_value(&self.cut.row_in(scope, key))?)
+    }
+}
