@@ -58,7 +58,7 @@ These had a guard already:
 | 4000001640, 4000000003 | An outvoted host dropped its rows too soon, or copied them twice. | the Forgery theme's scripts, and `outvoted-host-drops-rows-first` |
 | 52235 | An old copy of a device brought what a restore had lost. | the Twins theme's script, with three fail points |
 | 7000000000 | Several old disks at once lost an edit. | the Revival theme's script |
-| 6000003721, 6000000047 | A wiped server knew none of today's members. Later, a forced root lost two sites. | `no-map-for-silent-member`, which only seeds catch, and `scenes/schisms.rs` |
+| 6000003721, 6000000047 | A wiped server knew none of today's members. Later, a forced root lost two sites. | `no-map-for-silent-member`, which a scene now catches, and `scenes/schisms.rs` |
 
 The rest were dropped: the simulator's own faults, one stall that was never traced (1629), a sole forced voter with a damaged log that had to be forced again (14878), and a floor that left
 a far server behind (6000001416). That last fix stays in the code with no guard of its own. Its harm was to [retiring lanes](retiring-lanes.md), which is gone.

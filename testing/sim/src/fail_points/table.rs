@@ -40,7 +40,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A batch with sales names another lane's batch only once its acknowledger holds that, or has been sent it.
     Guard::scene("sale-waits-for-far-batch", leads::a_local_sale_does_not_wait_for_a_far_batch, &[Progress]),
     // A degraded server hands its seams to a healthy voter.
-    Guard::scene("degraded-server-keeps-the-lead", leads::a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well, &[Progress]),
+    Guard::scene("degraded-server-keeps-the-lead", leads::a_leader_that_is_only_degraded_hands_its_site_over, &[Progress]),
     // A host tells its devices which host leads.
     Guard::scene("devices-ignore-the-lead", leads::a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well, &[Progress]),
     // A server whose neighbours are silent sends its devices away before it shows a cut that only far servers have.
@@ -175,7 +175,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A removed server takes part for as long as it votes.
     Guard::seeds("removed-voter-ignored", Ousting, &[Progress]),
     // A member that is silent is sent the cluster map, since it may know of nobody to ask.
-    Guard::seeds("no-map-for-silent-member", Churn, &[Progress]),
+    Guard::scene("no-map-for-silent-member", orders::a_wiped_server_that_knows_no_member_is_told_of_them, &[Progress]),
     // A server reads the placement from its cut at every start.
     Guard::scene("cut-unread-at-start", orders::a_power_cut_does_not_take_back_an_order_that_was_agreed, &[Durability]),
     // A server does not count its own pause, or its clock's leap, as another's silence.

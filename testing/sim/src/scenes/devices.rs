@@ -95,6 +95,16 @@ pub(crate) fn devices_agree_on_a_forged_group_although_the_odd_host_is_lost_at_o
             world.with_app(device, |app| app.watch(Shape::new(scope(name), PREFIX)))?;
         }
         heal(&mut world)?;
+        // Left to themselves, they would all be at the lead host.
+        for device in 0..8 {
+            world.handhelds[device].confined_to = Some(ServerId(1 + device as u16 % 3));
+            world.take_offline(device, world.now);
+        }
+        let is_spread = |world: &mut World| {
+            (0..8).all(|it| super::server_of(world, it) == world.handhelds[it].confined_to)
+        };
+        catch_moment(&mut world, "every host has devices", is_spread)?;
+        world.run_for(ms(200))?;
         world.forge(PREFIX);
         world.run_for(ms(40 + 5 * seed))?;
         world.replace_disk(ServerId(1 + seed as u16 % 3), Default::default(), ms(3000));

@@ -3,6 +3,7 @@
 use seamline_core::ServerId;
 
 use super::{catch_moment, ids, machine, ms, one_site, server_of, show, stage, trade};
+use crate::machine::Starvation;
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
@@ -50,6 +51,15 @@ pub(crate) fn a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_wel
     let longest = trade(&mut world, 15, |_| Ok(()))?;
     Rule::Progress.require(host_of_all(&world) == Some(FIRST), || "the site has not come back".into())?;
     Rule::Progress.require(longest < ms(300), || format!("coming back kept a receipt for {longest:?}"))
+}
+
+/// Its syncs are far too quick for any timeout.
+#[cfg_attr(test, test)]
+pub(crate) fn a_leader_that_is_only_degraded_hands_its_site_over() -> Verdict {
+    let mut world = gathered(3, 0)?;
+    machine(&mut world, FIRST).starvation = Some(Starvation { pause_max: ms(1), sync_max: ms(300) });
+    trade(&mut world, 5, |_| Ok(()))?;
+    require_elsewhere(&mut world)
 }
 
 /// The far servers could acknowledge the old leader's batches. A device that was shown one would be stuck with it.

@@ -8,7 +8,7 @@ use seamline_server::Order;
 use super::{ids, machine, ms, one_site, show, stage};
 use crate::ousting::insist;
 use crate::plan::scope;
-use crate::steps::{RECOVERY_TIME_MAX, heal, unfit_server, wait};
+use crate::steps::{RECOVERY_TIME_MAX, finish_changes, heal, unfit_server, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -51,4 +51,23 @@ pub(crate) fn a_clock_that_leaps_does_not_replace_a_host_that_is_restarting() ->
             .require(is_unmoved, || "fifteen seconds of silence were taken for ten minutes".into())?;
     }
     Ok(())
+}
+
+/// Its configuration is from before the others joined, and all the members that it names have left.
+#[cfg_attr(test, test)]
+pub(crate) fn a_wiped_server_that_knows_no_member_is_told_of_them() -> Verdict {
+    let (mut world, first) = (stage(one_site(6, 1), 0)?, ServerId(1));
+    for leaver in ids(&[2, 3]) {
+        insist(&mut world, first, &Order::Drain(leaver, None), |overview| {
+            overview.duties(leaver).is_empty()
+        })?;
+        insist(&mut world, first, &Order::RemoveServer(leaver), |it| {
+            it.placement.removed.contains_key(&leaver)
+        })?;
+    }
+    finish_changes(&mut world)?;
+    world.hosts.get_mut(&first).expect("the server exists").configured.servers.retain(|id, _| id.0 <= 3);
+    world.replace_disk(first, Default::default(), ms(100));
+    world.run_for(ms(1000))?;
+    wait(&mut world, RECOVERY_TIME_MAX, unfit_server)
 }

@@ -33,7 +33,7 @@ pub(crate) struct Host {
     pub server: Option<Server>,
     pub volumes: Volumes,
     /// Its configuration file, which nobody ever brings up to date.
-    pub(super) configured: Topology,
+    pub configured: Topology,
     pub is_gone: bool,
     /// An old copy of the disk.
     pub(super) backup: Option<Volumes>,
