@@ -23,6 +23,16 @@ One site, three servers of two cores, 2,000 devices, 1,200 actions a second, dis
 The second row is the commit "Gather a site's devices at the host that leads its seam". Our guess was that one move is better than two. But [a failover is mostly handshakes](failing-over-together.md), and one server then had all of them.
 The second move is off the sale's path, and is paced. A standby connection would take the handshakes out of a failover altogether. It was not built.
 
+## Each kind of fault
+
+Eight sites, six servers of one core, 1,200 devices, 1,500 actions a second, disks in memory. Each fault strikes the busiest server or the seam's leader. One run, whose servers were starved 10% of the time.
+
+| | kill | pause | split | 400 ms more and 2% loss | wipe | disk full | two split off |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| worst 5 s, p99, ms | 469 | 1,155 | 1,364 | **2,972** | 581 | 527 | 1,524 |
+
+The slow link misses the 2 s. We have not profiled it. Noticing takes 0.8 s, and the transfer, the word to the devices and their last cuts all cross the slow link.
+
 ## A split
 
 A device can go on only at a host that has the last cut that it was shown. A leader that was split off together with far servers had its batches acknowledged by those, showed the cuts, and so kept its whole site on the side with no quorum.
@@ -37,6 +47,7 @@ And a device that was offline when the split began may still dial the old leader
   Giving short queues a head start did, and then the recovery took 5.7 s of the 5 allowed, until devices with a backlog were sent fewer cuts.
 - *A follower cannot see the gates.* A returning site lands on any host, and the followers took its backlog at full speed while the gates fell 4 s behind. We first blamed the test for a gate's lag, and changed that for nothing. A host now takes a backlog slowly if the site's lead is elsewhere.
 - *An idle server is not a healthy one.* A server whose batches were slow gave up the lead, had nothing to seal, and took the lead back. Health now counts the last batch too.
+- *Gathered devices blinded the simulator.* A forced rebel voter had nobody to sell to, and a forger's odd host nobody to mislead. Those scripts now confine some devices to one host.
 - *The store heard of isolation a tick late,* and showed a far-acknowledged cut meanwhile. It now sends its devices away before each step.
 
 **What is left of the other rules.** The timeouts of links, of placement and of devices are still their own, and timeouts still stretch with the neighbours' lag. Leads are balanced by their number, not by their sites' sizes.
