@@ -15,5 +15,8 @@ A till got a heartbeat and then a cut. And a batch named every far batch that it
 **Measured.** Half of `peak.toml` for 25 s (1,500 devices, 2,500 actions a second, no past, disks in memory), one run each, with the lead host, credit and the log's own thread in the second.
 Both runs were starved, 40% and 23% of the time, so only their CPU says anything: 1,087 µs a sale before, and 1,028 after. Cuts rose from 8,300 to 9,600 a second.
 
+A second pair, with that day's work on stock in it too, was starved 13% and 9% of the time. Held rights went from 53 / 76 ms (p50 / p99) to 45 / 66, claimed ones from 98 / 191 to 86 / 189, and a sale from 1,253 µs to 973.
+No change here was measured by itself.
+
 **Not built.** Raft still syncs a log of its own: it lives in another part than the lanes, and its log is rewritten while theirs is pruned. A leader still decides on its own clock.
 An idle server still ticks, gossips and sends Raft's heartbeats.
