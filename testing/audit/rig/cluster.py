@@ -24,8 +24,9 @@ FIRST_PORT = 16000
 class Cluster:
     """`hosts` maps each scope to three servers, which are numbered from 1. Leaving a `with` kills the servers and `clients`."""
 
-    def __init__(self, given, hosts, tuning, note=lambda who, what, **fields: None, new_disk=Disk, is_proxied=True):
+    def __init__(self, given, hosts, tuning, note=lambda who, what, **fields: None, new_disk=Disk, is_proxied=True, repair_limit_s=180):
         self.given, self.hosts, self.note, self.new_disk, self.is_proxied = given, hosts, note, new_disk, is_proxied
+        self.repair_limit_s = repair_limit_s
         self.folder, self.draw = given.folder / "cluster", random.Random(given.seed)
         self.servers, self.disks, self.clients, self.suffered = {}, {}, [], collections.Counter()
         self.calm = threading.Lock()  # Whoever holds it has no fault of a server to fear but their own.
@@ -89,7 +90,7 @@ class Cluster:
             self.check_all_run()
             return all(status.get("serving") and status["repaired"] for status in map(Server.status, self.servers.values()))
 
-        wait_until(is_repaired, "every server is repaired")
+        wait_until(is_repaired, "every server is repaired", self.repair_limit_s)
 
     def suffer(self, until, faults):
         """Goes round `faults`, which name methods below, in a new order each time."""

@@ -21,7 +21,7 @@ def add_options(parser):
 
 
 def run(given, verdict):
-    with Cluster(given, HOSTS, SMALL if given.small_logs else {}, is_proxied=False) as cluster:
+    with Cluster(given, HOSTS, SMALL if given.small_logs else {}, is_proxied=False, repair_limit_s=120) as cluster:
         driver = Driver(cluster, "store", Disk(given.folder / "devices"), "--seconds", given.seconds, "--devices", given.devices, "--casuals", 2)
         driver.run("stock")
         load = driver.start_load()

@@ -15,7 +15,7 @@ from .workload import SEASON_S, Workload, catalog
 SMALL_LOGS = {"segment_bytes": 1 << 18, "log_bytes_min": 1 << 19, "log_bytes_max": 1 << 21, "checkpoint_interval_ms": 1000,
               "recent_bytes": 1 << 15, "page_bytes": 1 << 14}
 FAULTS = ["kill", "kill_three", "pause", "cut_off", "cut_from_peers", "empty_disk", "old_disk", "full_disk", "move", "replace"]
-SHORT = ["--seconds", "22", "--few-handhelds"]
+SHORT = ["--seconds", "22", "--few-handhelds", "--allow-late-backup"]
 SITES = SCOPES[1:]
 # Name, interface, and whether its disk can fill. The others are on the machine's real disk.
 HANDHELDS = [("till1", "json", True), ("till2", "json", False), ("till3", "python", True), ("till4", "python", False),
@@ -84,7 +84,8 @@ class Run:
         faults = [fault for fault in FAULTS if fault != "full_disk" or self.given.may_mount]
         together(jobs + [(self.cluster.suffer, until, faults)] + [(client.suffer, until) for client in self.clients])
         self.cluster.wait_until_repaired()
-        if not self.backup.exists():  # The faults of a short run can spoil every try.
+        if not self.backup.exists():
+            assert self.given.allow_late_backup, "every try at a backup under faults failed"
             self.cluster.command("backup", self.backup)
 
     def export(self, site, what="export"):
@@ -164,6 +165,7 @@ class Run:
 def add_options(parser):
     parser.add_argument("--seconds", type=int, default=240)
     parser.add_argument("--few-handhelds", action="store_true", help="6 and not 14")
+    parser.add_argument("--allow-late-backup", action="store_true", help="back up after the trade if faults spoil every try, as they can in a short run")
     parser.add_argument("--small-logs", action="store_true")
 
 
