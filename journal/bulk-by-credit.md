@@ -71,6 +71,23 @@ Offered 24,000 sales a second on two cores, three servers went on confirming 8,2
   We took that for the cause of the long waits on one core. A head start for such tills halved the median, and left p99 as it was.
 - **No floor.** With a credit of 30 µs, a backlog of single groups drained at one for each round trip, and two seeds failed.
 
+## Scenes that had been loosened
+
+While this was built, the scenes lost their case with one slow host (`5452b74`), the slow machine's limit rose from 7 to 9 s, and the overload's crowd fell from 600 to 400 as its live tills rose from 6 to 20
+(`2b08af4`). Then every scene began by gathering the site at its first host (`2059000`). All are back with the limits that they had, and each scene runs both ways. One run, in simulated time:
+
+| | limits: drain; live wait | gathered | not gathered |
+| --- | ---: | ---: | ---: |
+| a backlog, fast machines | 2.5 s; 150 ms | 1.82 s; 55 ms | 1.76 s; 60 ms |
+| four times as slow | 7 s; 150 ms | 5.53 s; 70 ms | 5.57 s; 70 ms |
+| one slow host | 70 s; 5 s | 3.06 s; 55 ms | 3.11 s; 60 ms |
+| slow gates | 15 s; 3.5 s | 6.26 s; 1.11 s | 6.13 s; 935 ms |
+| overload by 400 | 5 s; 500 ms | 4.45 s; 325 ms | 4.45 s; 285 ms |
+| overload by 600 | 5 s; 2 s | 4.52 s; 505 ms | 4.49 s; 710 ms, and **devices changed server** |
+
+**An open miss.** The last case, which is the overload as first written, breaks the rule that no device leaves its server. We have not counted the devices, nor found whether they left for the load or to join their site's lead.
+`an_ungathered_region_recovers_from_a_larger_crowd` keeps the rule, and is ignored until it passes. Neither case with 600 would meet the 500 ms that the one with 400 is held to.
+
 ## Not done
 
 - **A till's hand-backs wait behind its own backlog.** They are groups of the same writer, and marks need those in order. Its claims do pass.

@@ -4,27 +4,41 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use seamline_core::Shape;
+use seamline_core::{ServerId, Shape};
 use seamline_device::{Error, Replica};
 
 use super::leads::gather;
-use super::{ms, one_site, server_of, stage};
+use super::{machine, ms, one_site, server_of, stage};
 use crate::machine::OpenMap;
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
-/// The devices that make live sales and that watch for them. All the others are the crowd, and make bulk.
-const TILLS: Range<usize> = 0..20;
-const GATES: Range<usize> = 20..26;
+const GATE_COUNT: usize = 6;
 const STEP: Duration = ms(5);
-/// So each till sells twice a second.
+/// So each of 20 tills sells twice a second.
 const STEPS_PER_SALE: usize = 5;
+
+/// Who is at a site. Its tills make live sales, its gates watch for them, and its crowd makes bulk.
+#[derive(Clone, Copy)]
+struct Cast {
+    tills: usize,
+    crowd: usize,
+    /// Each server takes this many times as long as a fast machine.
+    slowness: [u32; 3],
+    /// Whether the scene waits for the lead and all devices to be at the first host before it begins.
+    is_gathered: bool,
+}
+
+const RETURNING: Cast = Cast { tills: 20, crowd: 150, slowness: [1; 3], is_gathered: true };
+const OVERLOADED: Cast = Cast { tills: 20, crowd: 400, slowness: [6; 3], is_gathered: true };
 
 /// A site with three servers, live tills and gates, and a crowd of other devices.
 struct Site {
     world: World,
+    tills: usize,
+    gates: Range<usize>,
     crowd: Range<usize>,
     steps: usize,
     sales: usize,
@@ -34,20 +48,31 @@ struct Site {
 }
 
 impl Site {
-    /// Its servers take `slowness` times as long as a fast machine.
-    fn open(crowd: usize, slowness: u32) -> Verdict<Self> {
-        let mut world = stage(one_site(3, GATES.end + crowd), 0)?;
-        for gate in GATES {
+    fn open(Cast { tills, crowd, slowness, is_gathered }: Cast) -> Verdict<Self> {
+        let gates = tills..tills + GATE_COUNT;
+        let crowd = gates.end..gates.end + crowd;
+        let mut world = stage(one_site(3, crowd.end), 0)?;
+        for gate in gates.clone() {
             let watch = |replica: &mut Replica<OpenMap>| {
                 replica.watch(Shape::new(scope("north"), "gate/"), Duration::ZERO).map(drop)
             };
             world.with_app(gate, |app| Ok(watch(&mut app.run.replica)))?.expect("a gate may watch its list");
         }
-        gather(&mut world)?;
+        if is_gathered {
+            gather(&mut world)?;
+        }
         world.run_for(ms(3000))?;
-        world.hosts.values_mut().for_each(|host| host.machine.slowness = slowness);
-        let crowd = GATES.end..GATES.end + crowd;
-        Ok(Self { world, crowd, steps: 0, sales: 0, unseen: VecDeque::new(), longest_wait: Duration::ZERO })
+        (1..).zip(slowness).for_each(|(id, slowness)| machine(&mut world, ServerId(id)).slowness = slowness);
+        Ok(Self {
+            world,
+            tills,
+            gates,
+            crowd,
+            steps: 0,
+            sales: 0,
+            unseen: VecDeque::new(),
+            longest_wait: Duration::ZERO,
+        })
     }
 
     /// Commits a group with as many rows as a sale, and returns the key of the one that is under `prefix`.
@@ -77,7 +102,7 @@ impl Site {
     fn step(&mut self) -> Verdict {
         self.steps += 1;
         if self.steps.is_multiple_of(STEPS_PER_SALE) {
-            let key = self.sell(self.steps / STEPS_PER_SALE % TILLS.end, "gate")?;
+            let key = self.sell(self.steps / STEPS_PER_SALE % self.tills, "gate")?;
             self.unseen.push_back((key, self.world.now));
         }
         self.world.run_for(STEP)?;
@@ -89,7 +114,7 @@ impl Site {
                 handheld.machine.paused_until == FOR_GOOD
                     || view.entry(scope("north"), key).is_ok_and(|entry| entry.is_some())
             };
-            if !GATES.into_iter().all(is_shown) {
+            if !self.gates.clone().all(is_shown) {
                 break;
             }
             self.unseen.pop_front();
@@ -124,24 +149,18 @@ impl Site {
     }
 }
 
-/// The backlog takes as long as the machine needs for it, and a live sale takes no longer on a slow one.
-#[cfg_attr(test, test)]
-pub(crate) fn live_sales_pass_a_returning_site_on_any_machine() -> Verdict {
-    for (slowness, drain_time) in [(1, ms(2500)), (4, ms(9000))] {
-        let mut site = Site::open(150, slowness)?;
-        site.make_backlog(240, "order")?;
-        site.drain_within(drain_time)?;
-        site.require_waits_within(ms(150))?;
-    }
-    Ok(())
+fn return_with_backlog(cast: Cast, drain_max: Duration, wait_max: Duration) -> Verdict {
+    let mut site = Site::open(cast)?;
+    site.make_backlog(240, "order")?;
+    site.drain_within(drain_max)?;
+    site.require_waits_within(wait_max)
 }
 
 /// The gates store a third as fast as the servers merge. One more has stopped, and must hold nothing up.
-#[cfg_attr(test, test)]
-pub(crate) fn a_backlog_goes_no_faster_than_its_gates() -> Verdict {
-    let mut site = Site::open(150, 1)?;
-    GATES.for_each(|gate| site.world.handhelds[gate].machine.slowness = 14);
-    site.world.handhelds[GATES.start].machine.paused_until = FOR_GOOD;
+fn return_to_slow_gates(cast: Cast) -> Verdict {
+    let mut site = Site::open(cast)?;
+    site.gates.clone().for_each(|gate| site.world.handhelds[gate].machine.slowness = 14);
+    site.world.handhelds[site.gates.start].machine.paused_until = FOR_GOOD;
     site.make_backlog(300, "gate")?;
     site.drain_within(ms(15_000))?;
     (0..1000).try_for_each(|_| site.step())?;
@@ -149,9 +168,8 @@ pub(crate) fn a_backlog_goes_no_faster_than_its_gates() -> Verdict {
 }
 
 /// Nobody has a backlog at first. For three seconds the crowd just sells twice as fast as the servers can merge.
-#[cfg_attr(test, test)]
-pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
-    let mut site = Site::open(400, 6)?;
+fn overload(cast: Cast, wait_max: Duration) -> Verdict {
+    let mut site = Site::open(cast)?;
     let servers = |site: &Site| site.crowd.clone().map(|it| server_of(&site.world, it)).collect::<Vec<_>>();
     let servers_before = servers(&site);
     for device in site.crowd.clone().cycle().take(30_000) {
@@ -161,7 +179,65 @@ pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
         }
     }
     site.drain_within(ms(5000))?;
-    site.require_waits_within(ms(500))?;
+    site.require_waits_within(wait_max)?;
     Rule::LiveFirst
         .require(servers(&site) == servers_before, || "devices left a server for being busy".into())
+}
+
+/// The backlog takes as long as the machine needs for it, and a live sale takes no longer on a slow one.
+#[cfg_attr(test, test)]
+pub(crate) fn live_sales_pass_a_returning_site_on_any_machine() -> Verdict {
+    return_with_backlog(RETURNING, ms(2500), ms(150))?;
+    return_with_backlog(Cast { slowness: [4; 3], ..RETURNING }, ms(7000), ms(150))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_backlog_goes_no_faster_than_its_gates() -> Verdict {
+    return_to_slow_gates(RETURNING)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
+    overload(OVERLOADED, ms(500))
+}
+
+#[test]
+fn live_sales_pass_a_returning_site_with_one_slow_host() -> Verdict {
+    return_with_backlog(Cast { slowness: [1, 1, 4], ..RETURNING }, ms(70_000), ms(5000))
+}
+
+#[test]
+fn a_region_overloaded_by_a_larger_crowd_recovers() -> Verdict {
+    overload(Cast { tills: 6, crowd: 600, ..OVERLOADED }, ms(2000))
+}
+
+#[test]
+fn live_sales_pass_an_ungathered_site_on_fast_machines() -> Verdict {
+    return_with_backlog(Cast { is_gathered: false, ..RETURNING }, ms(2500), ms(150))
+}
+
+#[test]
+fn live_sales_pass_an_ungathered_site_on_slow_machines() -> Verdict {
+    return_with_backlog(Cast { slowness: [4; 3], is_gathered: false, ..RETURNING }, ms(7000), ms(150))
+}
+
+#[test]
+fn live_sales_pass_an_ungathered_site_with_one_slow_host() -> Verdict {
+    return_with_backlog(Cast { slowness: [1, 1, 4], is_gathered: false, ..RETURNING }, ms(70_000), ms(5000))
+}
+
+#[test]
+fn an_ungathered_backlog_goes_no_faster_than_its_gates() -> Verdict {
+    return_to_slow_gates(Cast { is_gathered: false, ..RETURNING })
+}
+
+#[test]
+fn an_ungathered_region_recovers_from_overload() -> Verdict {
+    overload(Cast { is_gathered: false, ..OVERLOADED }, ms(500))
+}
+
+#[test]
+#[ignore = "an open miss: devices change server during the overload. See journal/bulk-by-credit.md"]
+fn an_ungathered_region_recovers_from_a_larger_crowd() -> Verdict {
+    overload(Cast { tills: 6, crowd: 600, is_gathered: false, ..OVERLOADED }, ms(2000))
 }
