@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -43,3 +44,14 @@ def name() -> str:
 def hold(device: Device, prefix: str) -> None:
     device.watch(device.home, prefix)
     device.held(device.home, prefix, DEADLINE)
+
+
+def pass_on(writer: Device, reader: Device) -> None:
+    """Waits until `reader` has all that `writer` committed. `sync` alone would not, if they are at different servers."""
+    marker = random_name()
+    writer.transact(lambda tx: tx.put("north", marker, "last"))
+    writer.sync(DEADLINE)
+    give_up_at = time.monotonic() + DEADLINE
+    while not reader.fetch("north", keys=[marker]).entries:
+        assert time.monotonic() < give_up_at
+    reader.sync(DEADLINE)

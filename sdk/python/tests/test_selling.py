@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import DEADLINE, NO_NETWORK, token
+from conftest import DEADLINE, NO_NETWORK, pass_on, token
 
 from seamline import Confirmed, Device, Forecast, Need, Pending, Refusal, Refused, Spent, Transaction, errors, tickets
 from seamline import Shortage
@@ -74,8 +74,7 @@ def test_a_ticket_from_till_to_gate(device: Device, operator: Device, name: str)
     till.note(sale, "aisle, please", id="n")
     assert till.order(sale).notes == {"n": "aisle, please"}
 
-    device.sync(DEADLINE)
-    operator.sync(DEADLINE)
+    pass_on(device, operator)
     scans = [gate.scan_sale(other) for other in (sale, sale, f"{sale}0")]
     assert [scan and scan.verdict for scan in scans] == [Verdict.ADMITTED, Verdict.DUPLICATE, None]
     assert till.refund(sale).total == -6000
@@ -163,8 +162,7 @@ def test_a_damaged_device_is_salvaged_and_its_pending_sale_abandoned(tmp_path: P
     salvage = Device.salvage(lost)
     assert salvage is not None and salvage.groups_kept == 1
     with Device(lost) as till:
-        till.sync(DEADLINE)
-    device.sync(DEADLINE)
+        pass_on(till, device)
     device.abandon("north", name).received(DEADLINE)
 
 

@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import DEADLINE, NO_NETWORK, hold, token
+from conftest import DEADLINE, NO_NETWORK, hold, pass_on, token
 
 from seamline import Device, Entry, Shape, Transaction, errors
 
@@ -30,10 +30,9 @@ def test_a_group_reaches_another_device_whole(device: Device, operator: Device, 
 
 def test_a_detached_read_can_be_replaced(device: Device, operator: Device, name: str) -> None:
     operator.transact(lambda tx: tx.put("north", name, "theirs"))
-    operator.sync(DEADLINE)
+    pass_on(operator, device)
     with pytest.raises(errors.NotHeld):
         device.read(lambda view: view.get("north", name))
-    device.sync(DEADLINE)
     [found] = device.fetch("north", keys=[name]).entries
     device.transact(lambda tx: tx.put_over(found, "ours"))
     device.sync(DEADLINE)
@@ -123,8 +122,7 @@ def test_an_index_follows_the_view(device: Device, operator: Device, name: str) 
     with device.index("north", name, owners) as by_owner:
         device.commit(lambda tx: tx.put("north", f"{name}/1", "ada bob"))
         operator.transact(lambda tx: tx.put("north", f"{name}/2", "adam"))
-        operator.sync(DEADLINE)
-        device.sync(DEADLINE)
+        pass_on(operator, device)
         assert [entry.key for entry in by_owner.find("ada")] == [f"{name}/1"]
         assert len(by_owner.find_prefix("ada")) == 2
 

@@ -53,8 +53,10 @@ test("a detached read can be replaced", async () => {
   await other.transact((tx) => tx.put("north", name, "theirs"));
   await other.sync(PATIENT);
   assert.throws(() => device.read((view) => view.get("north", name)), { code: "not_held" });
-  await device.sync(PATIENT);
-  const [found] = (await device.fetch("north", { keys: [name] })).rows;
+  // The two may be at different servers, so `sync` need not bring the row.
+  const fetchRow = async () => (await device.fetch("north", { keys: [name] })).rows[0];
+  let found = await fetchRow();
+  for (let tries = 0; found === undefined && tries < 10_000; tries++) found = await fetchRow();
   await device.transact((tx) => tx.putOver(found!, "ours"));
   await device.sync(PATIENT);
   const [row] = (await device.fetch("north", { keys: [name] })).rows;

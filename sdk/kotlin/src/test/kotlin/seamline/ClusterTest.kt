@@ -32,6 +32,15 @@ abstract class ClusterTest {
     suspend fun enrolled(setUp: suspend (Device) -> Unit = {}): File =
         folder.newFolder().also { directory -> Device.open(directory, token()).use { setUp(it) } }
 
+    /** Waits until `reader` has all that `writer` committed. `sync` alone would not, if they are at different servers. */
+    suspend fun passOn(writer: Device, reader: Device) {
+        val marker = randomName()
+        writer.transact { put("north", marker, "last") }
+        writer.sync()
+        while (reader.fetch("north", keys = listOf(marker)).entries.isEmpty()) continue
+        reader.sync()
+    }
+
     fun withDevices(test: suspend CoroutineScope.(device: Device, operator: Device) -> Unit) = runBlocking {
         withTimeout(DEADLINE) {
             Device.open(folder.newFolder(), token()).use { device ->

@@ -47,8 +47,7 @@ class SellingTest : ClusterTest() {
         assertIs<Answer.Refused>(till.sell("${sale}0", listOf(seat("1A", 4500)), wait = DEADLINE))
         assertEquals(1500, assertIs<Answer.Confirmed>(till.upgrade(sale, seat("1B", 6000), wait = DEADLINE)).receipt.total)
 
-        device.sync()
-        operator.sync()
+        passOn(device, operator)
         assertEquals(listOf(Verdict.ADMITTED, Verdict.DUPLICATE, null), listOf(sale, sale, "${sale}0").map { gate.scanSale(it)?.verdict })
         assertEquals(-6000, till.refund(sale).total)
     }

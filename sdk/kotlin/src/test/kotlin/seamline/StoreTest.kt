@@ -31,9 +31,8 @@ class StoreTest : ClusterTest() {
     @Test
     fun `a detached read can be replaced`() = withDevices { device, operator ->
         operator.transact { put("north", name, "theirs") }
-        operator.sync()
+        passOn(operator, device)
         assertFailsWith<SeamlineException.NotHeld> { device.read { get("north", name) } }
-        device.sync()
         val seen = device.fetch("north", keys = listOf(name)).entries.single()
         device.transact { putOver(seen, "ours".encodeToByteArray()) }
         device.sync()
@@ -72,8 +71,7 @@ class StoreTest : ClusterTest() {
         device.index("north", name) { it.value!!.decodeToString(throwOnInvalidSequence = true).split(" ") }.use { byOwner ->
             device.commit { put("north", "$name/1", "ada bob") }
             operator.transact { put("north", "$name/2", "adam") }
-            operator.sync()
-            device.sync()
+            passOn(operator, device)
             assertEquals(listOf("$name/1"), byOwner.find("ada").map { it.key })
             assertEquals(2, byOwner.findPrefix("ada").size)
 
