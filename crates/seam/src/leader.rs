@@ -323,13 +323,13 @@ impl Requests {
                     if now < until && self.recalls.has_room() {
                         return self.recalls.push(now, &item, asked, until);
                     }
-                    return self.refuse(now, sender, &item, Refusal::NoneNow);
+                    return self.refuse(now, sender, claim, Refusal::NoneNow);
                 }
                 Outcome::Refused(refusal @ (Refusal::UnknownItem | Refusal::UnknownSeat)) => {
                     draft.prove_leadership();
                     Answer::Refused(refusal)
                 }
-                Outcome::Refused(refusal) => return self.refuse(now, sender, &claim.item, refusal),
+                Outcome::Refused(refusal) => return self.refuse(now, sender, claim, refusal),
             },
             Request::Stock(operator, request) => {
                 let until = self.recalls.work_waits_until(asked.taken_up_at);
@@ -428,9 +428,14 @@ impl Requests {
     }
 
     /// Refuses a claim. If that is for lack of units, its router can refuse the next ones itself.
-    fn refuse(&mut self, now: Moment, sender: Sender, item: &str, refusal: Refusal) {
+    fn refuse(&mut self, now: Moment, sender: Sender, claim: &Claim, refusal: Refusal) {
+        // A refusal ends a pending sale for good, so it must rest on committed decisions. The units may be in an
+        // uncommitted grant to that very sale, from before its customer stopped waiting.
+        if claim.is_pending && refusal == Refusal::NoneNow {
+            return self.drafted.push((sender, Answer::Refused(refusal)));
+        }
         if refusal.is_shortage() {
-            self.publisher.subscribe(now, sender.0, item, None);
+            self.publisher.subscribe(now, sender.0, &claim.item, None);
         }
         self.send(sender, Answer::Refused(refusal));
     }
