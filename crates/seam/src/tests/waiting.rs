@@ -80,3 +80,17 @@ fn a_claim_whose_deadline_passes_while_it_waits_for_a_recall_is_not_granted() {
     assert_eq!(fleet.told(1), None);
     assert_eq!(fleet.ask(seat(1)).1, Some(Answer::Granted));
 }
+
+#[test]
+fn a_pending_sale_is_not_declined_for_the_seat_that_its_own_first_try_was_granted() {
+    let mut fleet = Fleet::with_seats(3);
+    fleet.claim(seat(0));
+    fleet.run(500);
+    let id = ClaimId(fleet.customers[0].claim.id.0 + 1);
+    let claim = Claim { id, basket: id, is_pending: true, ..claim_of(0, seat(0)) };
+    fleet.customers.push(Customer { asked_ms: fleet.ms, claim: claim.clone(), answer: None });
+    let now = fleet.now();
+    fleet.routers[0].forward(now, 1, claimant(0), claim);
+    fleet.run(500);
+    assert_eq!(fleet.customers[1].answer.clone().unwrap().1, refused(Refusal::Unavailable));
+}
