@@ -126,11 +126,12 @@ async fn scattered_refunds_do_not_pile_up_in_what_a_site_has_given_back() {
     let cluster = Cluster::start(3).await;
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
     in_time("an item", office.create_item(tour(), "pass", Supply::Count(400_000))).await.unwrap();
-    // Until server 1 has the item, it knows of no slice, and would pass the claim to the root.
-    cluster.move_to(&office, 1).await;
-    let has_item =
-        async || !office.fetch(tour(), &[&Item::key("pass")], &[]).await.unwrap().entries.is_empty();
-    eventually("the item at server 1", has_item).await;
+    // A server that lacks the item knows of no slice, and would pass the claim to the root.
+    for server in [3, 2, 1] {
+        cluster.move_to(&office, server).await;
+        let item = async || office.fetch(tour(), &[&Item::key("pass")], &[]).await.unwrap().entries;
+        eventually("the item", async || !item().await.is_empty()).await;
+    }
     let Right { grant, units, .. } = right_to(&cluster, &office, &raw, tour(), 2 * REFUNDS).await;
     assert_eq!(grant.lender, north());
     let refund = Return::new(grant.clone(), units.iter().step_by(2).collect(), false);
