@@ -56,6 +56,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 
 - [The simulator: how it knows what a view shows, and what it found](simulator.md)
 - [Fail points and scenes, in place of mutants and kept seeds](fail-points.md)
+- [A crate for each of the server's parts](server-crates.md)
 - [Scripts that print their messages, and assertions that nobody outside can trip](traces-and-invariants.md)
 - [A seam row that makes no sense](unsound-rows.md)
 - [Judging a record](judging-a-record.md)

@@ -65,3 +65,10 @@ The slower "no wait" run above had 670 sales of the root's items at 200 to 260 m
 **A till that is woken in vain refuses a customer, and that loses the whole basket.** With slow holders, 3,208 offers were made, 3,924 sales were refused as "none now" against 2,809 before, and 12,823 were confirmed against 13,735.
 A best-seller with units on an absent device is never sold out, so tills keep it, and each refund invites some of them. To resell within a second, 99 times in 100, about ten customers a second must be asking (reasoned), and all but one are refused.
 Telling woken tills that the unit has gone would spare those customers. The lab's tills have no such event, so it was not built.
+
+## A pending sale that was declined for its own seat
+
+Once devices followed their seam's leader, a process test failed in half of its runs. A leader that had lost its quorum granted a sale's first claim, and could not commit that. The sale became pending and claimed again,
+and the same leader said "none now" at once, since the seat was on loan. That refusal ended the sale. Now a pending sale's refusal waits for the decisions that it rests on, and a claim that only its own till's earlier loans block is told to try again.
+
+One way remains, found by reading and not reproduced. A router that already knows the item to be short can refuse such a claim from its cache. The sale is then declined, which breaks no promise, but need not have happened.
