@@ -135,6 +135,8 @@ async fn a_doomed_basket_claims_nothing_else_and_its_till_is_told_when_to_offer_
     let cluster = Cluster::start(3).await;
     let (mut ada, mut ben) =
         tokio::join!(Staff::open_shop(&cluster, "ada", north()), Staff::join(&cluster, "ben", north()));
+    // A till offers everything again when it changes server, as Ben would when the lead host settles.
+    ben.go_online(&cluster, &[1]).await;
     ada.sell("s", &[line("1A", 100)]).await;
     ada.sync().await;
     ben.until_stock("north", "arena", json!({ "sold": 1 })).await;
