@@ -22,7 +22,7 @@ So most comparisons ran their builds at the same time on the same cores. They ar
 | Do sessions move to the feeds? | No. The feeds have sockets, TLS and encoding. | Checking an upload and making a cut both read the latest state. That needs a snapshot at each step, or a protocol of its own. It is the largest thing left undone. |
 | How does the simulator vary them? | It stalls a part, which then reads all its mail. | Delaying each message apart would also reorder mail against the network, which one queue for each thread rules out. |
 
-`Context` is gone from the log. Seams, sessions and control still share one, inside the store's part.
+`Context` is gone from the log. Seams, sessions and control [left it later](server-crates.md).
 
 ## What it bought
 

@@ -21,4 +21,8 @@ The plain data that several parts read went down into a crate of its own, `clust
   and the charge would have been lost without any trace changing. So `sync` still calls `seam`.
 - The split broke the build without RocksDB, which nothing then checked. `scripts/fail-points` now builds it.
 
-**Still to do.** Only the log has since [left the shared `Context`](parts-and-threads.md). `Draft` has impl blocks in 17 files, and `State` and `Device` in 8 each.
+**Later, `Context` went.** The log [left it first](parts-and-threads.md). The other parts now read a `Current`, which has nothing mutable, and each owns an `Outbox` and its own counts.
+We had thought that lists of their own must reorder the actions. They do not, if the server empties them between one part's work and another's, and if the seams
+*return* what they answer a device at once. `--seeds 150` gave `23b77d4833c402e6` before and after.
+
+**Still to do.** `Draft` has impl blocks in 17 files, and `State` and `Device` in 8 each.

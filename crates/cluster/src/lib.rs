@@ -2,7 +2,7 @@
 //!
 //! The root's seam agrees the [`Placement`] and the [`Floor`], and each seam agrees its own [`Charter`]. The [`ClusterMap`] is
 //! the latest of those that this server has heard of. This crate only says what they are and how they are read:
-//! `seamline-control` changes them. A [`Context`] lends them to one part for one call.
+//! `seamline-control` changes them. A part reads them through [`Current`], and answers in its [`Outbox`].
 
 #![allow(
     missing_docs,
@@ -11,10 +11,11 @@
 
 mod charter;
 mod cluster_map;
-mod context;
 mod counters;
+mod current;
 mod floor;
 mod majority;
+mod outbox;
 mod placement;
 mod probe;
 mod rulings;
@@ -22,10 +23,11 @@ mod settings;
 
 pub use charter::{CHARTER_KEY, Charter, Epoch};
 pub use cluster_map::{ClusterMap, Edition};
-pub use context::{Action, Actions, Context, EnrolError, Output, SessionId, TICK_INTERVAL};
 pub use counters::Counters;
+pub use current::{Current, TICK_INTERVAL};
 pub use floor::{Checkpoint, FLOOR_KEY, Floor};
 pub use majority::{Mandate, is_majority, ratification};
+pub use outbox::{Action, EnrolError, Outbox, SessionId};
 pub use placement::{FOUNDING_VERSION, PLACEMENT_KEY, Placement, Progress, are_same};
 pub use probe::{Phase, Probe, Wait};
 pub use rulings::{AccessOrder, AccessRefusal, Ruling, Rulings};

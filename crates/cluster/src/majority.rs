@@ -26,8 +26,9 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::{Charter, Epoch};
-use crate::context::Context;
+use crate::current::Current;
 use crate::floor::Checkpoint;
+use crate::outbox::Outbox;
 use crate::placement::{PLACEMENT_KEY, Placement};
 
 /// Names a root seam, and the members that it governs.
@@ -63,27 +64,30 @@ pub fn is_majority(topology: &Topology, mut passes: impl FnMut(ServerId) -> bool
 }
 
 /// The decree that ratifies a forced root, once a majority has left the old epoch and this server's cut covers them.
-pub fn ratification<Message>(
+pub fn ratification<Message, Counts>(
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
-    context: &mut Context<Message>,
+    current: &Current,
+    outbox: &mut Outbox<Message, Counts>,
 ) -> Result<Option<Decree>> {
-    let (topology, forced_at) = (context.topology, context.cluster_map.mandate().forced_at);
+    let (topology, forced_at) = (current.topology, current.cluster_map.mandate().forced_at);
     let mut has_come_over = |at: &Checkpoint| {
         let is_forced = at.mandate.forced_at == forced_at && at.scopes.contains(&topology.root);
-        is_forced && at.frontier.positions().filter(|&last| !context.await_position(last)).count() == 0
+        is_forced
+            && at.frontier.positions().filter(|&last| !outbox.await_position(last, current.state)).count()
+                == 0
     };
     if !is_majority(topology, |member| checkpoints.get(&member).is_some_and(&mut has_come_over)) {
         return Ok(None);
     }
-    let mut placement = context.cluster_map.placement.clone();
+    let mut placement = current.cluster_map.placement.clone();
     // Each version takes a decision, so this is past any that an overruled epoch can reach.
     placement.topology.version = forced_at.0;
     placement.members_version = forced_at.0;
     // The cluster map may know of a placement whose decision was lost with the old voters, so the guard is the row itself.
-    let row = context.state.row(topology.root, PLACEMENT_KEY)?;
+    let row = current.state.row(topology.root, PLACEMENT_KEY)?;
     let unchanged = (PLACEMENT_KEY.to_owned(), decided_value(&row).map(|value| value.to_vec().into()));
     Ok(Some(Decree {
-        guards: vec![unchanged, context.cluster_map.root_guard()],
+        guards: vec![unchanged, current.cluster_map.root_guard()],
         writes: vec![(PLACEMENT_KEY.to_owned(), Some(codec::encode(&placement).into()))],
     }))
 }

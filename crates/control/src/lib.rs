@@ -21,6 +21,6 @@ pub use backup::{
 };
 pub use bulk::{BulkJob, BulkResult};
 pub use placement::{
-    Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news, next_step,
+    Order, OrderRefusal, Overview, PlacementMessage, Placing, Standing, Start, Verdict, has_news,
 };
 pub use retention::{CopyMessage, Retention};

@@ -9,8 +9,8 @@ use seamline_core::{Moment, Scope};
 use seamline_escrow::Claimant;
 
 use super::message::Answer;
+use super::outbox::Outbox;
 use super::router::Router;
-use crate::Context;
 
 /// Who is waiting for an answer.
 pub(super) enum Client {
@@ -39,19 +39,20 @@ pub(super) struct Customer {
 pub(super) fn reply(
     router: &mut Router<Client>,
     is_open: impl Fn(SessionId) -> bool,
-    context: &mut Context,
+    now: Moment,
+    outbox: &mut Outbox,
 ) -> Vec<Customer> {
     let mut passed_on = Vec::new();
     let mut refusals = BTreeMap::<SessionId, Vec<_>>::new();
     for reply in router.take_replies() {
         if let (Client::Claim(customer), _) | (Client::Slice(customer), Some(Answer::Granted) | None) = &reply
         {
-            context.output.probe.waited(Wait::ClaimToAnswer, context.now - customer.taken_at);
+            outbox.waited(Wait::ClaimToAnswer, now - customer.taken_at);
         }
         match reply {
             (Client::Claim(Customer { session, claim, .. }), Some(Answer::Refused(refusal))) => {
                 if refusal.is_shortage() {
-                    router.note_shortage(context.now, &claim, session);
+                    router.note_shortage(now, &claim, session);
                 }
                 refusals.entry(session).or_default().push((claim.id, refusal));
             }
@@ -68,18 +69,18 @@ pub(super) fn reply(
                 passed_on.push(customer);
             }
             (Client::Stock(session, id), Some(Answer::Stock(outcome))) if is_open(session) => {
-                context.tell_device(session, ToDevice::Stock(id, outcome));
+                outbox.tell_device(session, ToDevice::Stock(id, outcome));
             }
             (Client::Enrol(session), Some(Answer::Enrolled(is_theirs))) => {
                 let outcome = if is_theirs { Ok(()) } else { Err(EnrolError::TokenUsed) };
-                context.actions.push(Action::Enrolled(session, outcome));
+                outbox.actions.push(Action::Enrolled(session, outcome));
             }
             // A grant is answered by its right. Whatever else is left unanswered is safe to ask again.
             _ => {}
         }
     }
     for (session, refused) in refusals.into_iter().filter(|(session, _)| is_open(*session)) {
-        context.tell_device(session, ToDevice::Refused(refused));
+        outbox.tell_device(session, ToDevice::Refused(refused));
     }
     passed_on
 }
@@ -89,7 +90,7 @@ pub(super) fn offer_again(
     router: &mut Router<Client>,
     scope: Scope,
     is_open: impl Fn(SessionId) -> bool,
-    context: &mut Context,
+    outbox: &mut Outbox,
 ) {
     let mut offers = BTreeMap::<SessionId, Vec<_>>::new();
     for (session, item, seat) in router.take_offers() {
@@ -98,6 +99,6 @@ pub(super) fn offer_again(
         offers.entry(session).or_default().push(Shortage { scope, item: item.to_owned(), seat });
     }
     for (session, shortages) in offers.into_iter().filter(|(session, _)| is_open(*session)) {
-        context.tell_device(session, ToDevice::OfferAgain(shortages));
+        outbox.tell_device(session, ToDevice::OfferAgain(shortages));
     }
 }

@@ -19,6 +19,7 @@ mod baskets;
 mod clients;
 mod leader;
 mod message;
+mod outbox;
 mod publisher;
 mod queue;
 mod raft;
@@ -35,7 +36,7 @@ mod voter;
 use std::collections::{BTreeMap, VecDeque};
 
 pub use message::SeamMessage;
-use seamline_cluster::{Action, ClusterMap, EnrolError, SessionId, Settings, Tuning};
+use seamline_cluster::{Action, ClusterMap, Counters, Current, EnrolError, SessionId, Settings, Tuning};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{
     Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Return, StockError,
@@ -52,15 +53,12 @@ pub use storage::with_rows;
 use self::clients::Client;
 use self::leader::contested_item;
 use self::message::{Body, Request};
+use self::outbox::Outbox;
 use self::raft::{Memory, Recollection, StartId, TICK};
 use self::router::Router;
 use self::routers::Routers;
 use self::storage::{GroupId, SeamLog};
 use self::voter::Voter;
-
-pub(crate) type Context<'a> = seamline_cluster::Context<'a, SeamMessage>;
-/// For what a session asks of the seams, which sends nothing to a peer until the next poll.
-type AnyContext<'a, Message> = seamline_cluster::Context<'a, Message>;
 
 /// This server's part in every seam.
 pub struct Seams {
@@ -88,6 +86,7 @@ struct Post {
     messages: Vec<(ServerId, SeamMessage)>,
     /// Decisions for this server's lane, in order, with their sizes. A leader's window bounds them.
     groups: VecDeque<(Group, usize)>,
+    outbox: Outbox,
 }
 
 impl Post {
@@ -123,6 +122,14 @@ impl Seams {
         };
         seams.follow(settings.id, cluster_map);
         Ok(seams)
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.post.outbox
+    }
+
+    pub fn add_counts(&self, totals: &mut Counters) {
+        self.post.outbox.counts.add_to(totals);
     }
 
     /// The damage that this start has found in the seam log, if any.
@@ -174,58 +181,55 @@ impl Seams {
         self.post.groups.push_back((group, bytes));
     }
 
-    pub fn on_claims<Message>(
+    /// Returns what to tell the device at once. Other answers come in the outbox.
+    pub fn on_claims(
         &mut self,
         session: SessionId,
         claimant: Claimant,
         claims: Vec<Claim>,
-        context: &mut AnyContext<Message>,
-    ) -> Result<()> {
-        context.output.counters.claims += claims.len() as u64;
+        current: &Current,
+    ) -> Result<Vec<ToDevice>> {
+        self.post.outbox.counts.claims += claims.len() as u64;
         let has_leader = self.voters.get(&claimant.home).is_none_or(Voter::has_leader);
-        self.routers.take_claims(session, claimant, claims, has_leader, context)
+        self.routers.take_claims(session, claimant, claims, has_leader, current, &mut self.post.outbox)
     }
 
-    pub fn on_cancel<Message>(
-        &mut self,
-        scope: Scope,
-        claimant: Claimant,
-        before: ClaimId,
-        context: &AnyContext<Message>,
-    ) {
-        if let Some(router) = self.routers.open(scope, context.topology) {
-            router.request(context.now, Client::Nobody, Request::Cancel(claimant, before));
+    pub fn on_cancel(&mut self, scope: Scope, claimant: Claimant, before: ClaimId, current: &Current) {
+        if let Some(router) = self.routers.open(scope, current.topology) {
+            router.request(current.now, Client::Nobody, Request::Cancel(claimant, before));
         }
     }
 
-    pub fn on_stock<Message>(
+    /// Returns the refusal, if the request cannot go to a seam.
+    pub fn on_stock(
         &mut self,
         session: SessionId,
         identity: &Identity,
         request: StockRequest,
-        context: &mut AnyContext<Message>,
-    ) {
+        current: &Current,
+    ) -> Option<ToDevice> {
         let id = request.id;
-        let error = match self.routers.open(request.scope, context.topology) {
-            _ if !context.topology.permit(identity).permissions.change_stock => StockError::NotAnOperator,
+        let error = match self.routers.open(request.scope, current.topology) {
+            _ if !current.topology.permit(identity).permissions.change_stock => StockError::NotAnOperator,
             None => StockError::UnknownScope(request.scope),
             Some(router) => {
                 let request = Request::Stock(identity.device, request);
-                return router.request(context.now, Client::Stock(session, id), request);
+                router.request(current.now, Client::Stock(session, id), request);
+                return None;
             }
         };
-        context.tell_device(session, ToDevice::Stock(id, Err(error)));
+        Some(ToDevice::Stock(id, Err(error)))
     }
 
-    pub fn on_enrol(&mut self, session: SessionId, enrolment: Enrolment, context: &mut Context) {
+    pub fn on_enrol(&mut self, session: SessionId, enrolment: Enrolment, current: &Current) {
         let home = enrolment.identity.home;
         match self
             .routers
-            .open(home, context.topology)
-            .filter(|_| !context.topology.stock_scopes.contains(&home))
+            .open(home, current.topology)
+            .filter(|_| !current.topology.stock_scopes.contains(&home))
         {
-            Some(router) => router.request(context.now, Client::Enrol(session), Request::Enrol(enrolment)),
-            None => context.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
+            Some(router) => router.request(current.now, Client::Enrol(session), Request::Enrol(enrolment)),
+            None => self.post.outbox.actions.push(Action::Enrolled(session, Err(EnrolError::UnknownHome))),
         }
     }
 
@@ -239,7 +243,7 @@ impl Seams {
         }
     }
 
-    pub fn on_message(&mut self, from: ServerId, message: SeamMessage, context: &Context) {
+    pub fn on_message(&mut self, from: ServerId, message: SeamMessage, current: &Current) {
         let voter = self.voters.get_mut(&message.scope);
         match message.body {
             Body::Voter(epoch, message) => {
@@ -250,7 +254,7 @@ impl Seams {
             Body::Requests(requests) => {
                 if let Some(leader) = voter.and_then(|voter| voter.leader.as_mut()) {
                     for (number, request) in requests {
-                        leader.take_request(context.now, (from, number), request);
+                        leader.take_request(current.now, (from, number), request);
                     }
                 }
             }
@@ -258,8 +262,8 @@ impl Seams {
                 trims.into_iter().for_each(|(device, trim)| self.trims.entry(device).or_default().push(trim));
             }
             Body::Answers(answers) => {
-                if let Some(router) = self.routers.open(message.scope, context.topology) {
-                    router.receive(context.now, from, answers);
+                if let Some(router) = self.routers.open(message.scope, current.topology) {
+                    router.receive(current.now, from, answers);
                 }
             }
         }
@@ -306,32 +310,32 @@ impl Seams {
         &mut self,
         is_fit: bool,
         is_open: impl Fn(SessionId) -> bool,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<Moment> {
-        if self.tick_at <= context.now {
-            self.tick_at = context.now + TICK;
+        if self.tick_at <= current.now {
+            self.tick_at = current.now + TICK;
             for (&scope, voter) in &mut self.voters {
-                let may_lead = is_fit && context.state.hosts(scope);
-                voter.tick(may_lead, &self.health, &mut self.post, context)?;
+                let may_lead = is_fit && current.state.hosts(scope);
+                voter.tick(may_lead, &self.health, &mut self.post, current)?;
             }
         }
         let mut due_at = self
             .routers
-            .poll(is_open, &mut self.post, context)?
+            .poll(is_open, &mut self.post, current)?
             .map_or(self.tick_at, |at| at.min(self.tick_at));
-        self.deliver(context);
+        self.deliver(current);
         for voter in self.voters.values_mut() {
             due_at = voter
-                .poll(&mut self.log, &self.tuning, &mut self.post, context)?
+                .poll(&mut self.log, &self.tuning, &mut self.post, current)?
                 .map_or(due_at, |at| at.min(due_at));
         }
-        if self.deliver(context) {
-            due_at = context.now;
+        if self.deliver(current) {
+            due_at = current.now;
         }
         let memories = self.voters.values().filter_map(|voter| Some((voter.group(), voter.memory()?)));
         let dormant = self.dormant.iter().map(|(&group, memory)| (group, memory));
         if let Some(volume) = self.log.poll(memories.chain(dormant))? {
-            context.actions.push(Action::Sync(volume));
+            self.post.outbox.actions.push(Action::Sync(volume));
         }
         Ok(due_at)
     }
@@ -378,14 +382,14 @@ impl Seams {
     }
 
     /// Sends what is in the post, and says whether any of it was for this server.
-    fn deliver(&mut self, context: &mut Context) -> bool {
+    fn deliver(&mut self, current: &Current) -> bool {
         let mut was_local = false;
         for (to, message) in std::mem::take(&mut self.post.messages) {
-            if to == context.me {
-                self.on_message(to, message, context);
+            if to == current.me {
+                self.on_message(to, message, current);
                 was_local = true;
             } else {
-                context.tell_peer(to, message);
+                self.post.outbox.tell_peer(to, message);
             }
         }
         was_local

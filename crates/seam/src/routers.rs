@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::{SessionId, Tuning, Wait};
+use seamline_cluster::{Current, SessionId, Tuning, Wait};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{Claim, Refusal, Slice, Want};
 use seamline_core::{HolderId, Moment, Scope, Topology};
@@ -18,8 +18,9 @@ use seamline_store::disk::Result;
 use super::baskets::{CutItems, Line, Plan, Route, has_loan, on_slice};
 use super::clients::{Client, Customer, offer_again, reply};
 use super::message::Body;
+use super::outbox::Outbox;
 use super::router::Router;
-use super::{AnyContext, Context, Post, with_rows};
+use super::{Post, with_rows};
 
 pub(super) struct Routers {
     /// Opened on first use.
@@ -42,16 +43,17 @@ impl Routers {
         self.routers.values().map(|router| router.open_claims(holder)).sum()
     }
 
-    /// Refuses or forwards a device's claims, a basket at a time.
-    pub fn take_claims<Message>(
+    /// Refuses or forwards a device's claims, a basket at a time. Returns what to tell the device at once.
+    pub fn take_claims(
         &mut self,
         session: SessionId,
         claimant: Claimant,
         claims: Vec<Claim>,
         has_home_leader: bool,
-        context: &mut AnyContext<Message>,
-    ) -> Result<()> {
-        let mut claims = claims.into_iter().peekable();
+        current: &Current,
+        outbox: &mut Outbox,
+    ) -> Result<Vec<ToDevice>> {
+        let (mut claims, mut answers) = (claims.into_iter().peekable(), Vec::new());
         while let Some(first) = claims.next() {
             let mut basket = vec![first];
             while let Some(next) = claims.next_if(|next| next.basket == basket[0].basket) {
@@ -60,11 +62,11 @@ impl Routers {
             let is_alone = basket.len() == 1;
             let lines = basket
                 .into_iter()
-                .map(|claim| self.route(claimant, claim, is_alone, has_home_leader, context));
+                .map(|claim| self.route(claimant, claim, is_alone, has_home_leader, current));
             let plan = Plan::of(lines.collect::<Result<_>>()?);
-            self.carry_out(session, claimant, plan, context);
+            answers.extend(self.carry_out(session, claimant, plan, current, outbox));
         }
-        Ok(())
+        Ok(answers)
     }
 
     /// Sends the routers' requests and replies, and returns when one of them next has something to do.
@@ -72,30 +74,28 @@ impl Routers {
         &mut self,
         is_open: impl Fn(SessionId) -> bool,
         post: &mut Post,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<Option<Moment>> {
-        let (now, mut passed_on) = (context.now, Vec::new());
+        let (now, mut passed_on) = (current.now, Vec::new());
         for (&scope, router) in self.routers.iter_mut().filter(|(_, router)| !router.is_idle()) {
-            let mark = if router.is_settling() { with_cut(context, scope, |_, mark| mark)? } else { None };
+            let mark = if router.is_settling() { with_cut(current, scope, |_, mark| mark)? } else { None };
             router.advance(now, mark, &is_open);
-            passed_on.extend(reply(router, &is_open, context));
+            passed_on.extend(reply(router, &is_open, now, &mut post.outbox));
         }
         for Customer { session, claimant, mut claim, taken_at } in passed_on {
             claim.time_left = claim.time_left.saturating_sub(now - taken_at);
-            let route = self.route_to_owner(claimant, &claim, true, context)?;
-            self.carry_out(
-                session,
-                claimant,
-                Plan::of(vec![Line { claim, route, is_under_way: false }]),
-                context,
-            );
+            let route = self.route_to_owner(claimant, &claim, true, current)?;
+            let plan = Plan::of(vec![Line { claim, route, is_under_way: false }]);
+            for answer in self.carry_out(session, claimant, plan, current, &mut post.outbox) {
+                post.outbox.tell_device(session, answer);
+            }
         }
         for (&scope, router) in self.routers.iter_mut().filter(|(_, router)| !router.is_idle()) {
-            offer_again(router, scope, &is_open, context);
+            offer_again(router, scope, &is_open, &mut post.outbox);
             let (leader, messages) = router.take_requests(now);
-            for &to in leader.as_ref().map_or(context.cluster_map.voters(scope), std::slice::from_ref) {
+            for &to in leader.as_ref().map_or(current.cluster_map.voters(scope), std::slice::from_ref) {
                 for requests in &messages {
-                    context.output.counters.seam_requests += requests.len() as u64;
+                    post.outbox.counts.seam_requests += requests.len() as u64;
                     post.send(to, scope, Body::Requests(requests.clone()));
                 }
             }
@@ -104,53 +104,53 @@ impl Routers {
     }
 
     /// Where a claim would go, if it were alone in its basket.
-    fn route<Message>(
+    fn route(
         &mut self,
         claimant: Claimant,
         mut claim: Claim,
         is_alone: bool,
         has_home_leader: bool,
-        context: &AnyContext<Message>,
+        current: &Current,
     ) -> Result<Line> {
         if let Err(refusal) = check_claim(&claim) {
             return Ok(Line { claim, route: Route::Refuse(refusal), is_under_way: false });
         }
-        self.address_to_keeper(&mut claim.scope, &mut claim.item, context)?;
+        self.address_to_keeper(&mut claim.scope, &mut claim.item, current)?;
         let is_with = |scope| {
             self.routers.get(&scope).is_some_and(|router| router.has_claim(claimant.holder, claim.id))
         };
         let (is_with_owner, is_with_home) = (is_with(claim.scope), is_with(claimant.home));
         let route = if is_with_owner {
             Route::Owner
-        } else if has_home_leader && self.goes_to_slice(claimant, &claim, context)? {
+        } else if has_home_leader && self.goes_to_slice(claimant, &claim, current)? {
             let on_slice = on_slice(&claim, claimant.home);
-            match self.judge(claimant, &on_slice, context)? {
+            match self.judge(claimant, &on_slice, current)? {
                 Some(Route::Refuse(_)) if !is_with_home => {
-                    self.route_to_owner(claimant, &claim, is_alone, context)?
+                    self.route_to_owner(claimant, &claim, is_alone, current)?
                 }
                 Some(Route::Granted) => Route::Granted,
                 _ => Route::Slice,
             }
         } else {
-            self.route_to_owner(claimant, &claim, is_alone, context)?
+            self.route_to_owner(claimant, &claim, is_alone, current)?
         };
         let is_under_way = (is_with_owner || is_with_home) && !matches!(route, Route::Refuse(_));
         Ok(Line { claim, route, is_under_way })
     }
 
     /// If a stock scope keeps an item, replaces its scope and name with those of its books there.
-    pub fn address_to_keeper<Message>(
+    pub fn address_to_keeper(
         &mut self,
         scope: &mut Scope,
         item: &mut String,
-        context: &AnyContext<Message>,
+        current: &Current,
     ) -> Result<()> {
-        let root = context.topology.root;
-        if *scope != root || context.topology.stock_scopes.is_empty() {
+        let root = current.topology.root;
+        if *scope != root || current.topology.stock_scopes.is_empty() {
             return Ok(());
         }
         let items = self.cut_items.entry(root).or_default();
-        if let Some(keeper) = with_cut(context, root, |cut, mark| items.keeper(cut, mark, item))?.flatten() {
+        if let Some(keeper) = with_cut(current, root, |cut, mark| items.keeper(cut, mark, item))?.flatten() {
             *scope = keeper;
             *item = Slice::name(root, item);
         }
@@ -158,102 +158,88 @@ impl Routers {
     }
 
     /// Whether an item is of a kind that is dealt out to sites, as far as this server's cut shows.
-    pub fn may_be_dealt<Message>(
-        &mut self,
-        scope: Scope,
-        item: &str,
-        context: &AnyContext<Message>,
-    ) -> Result<bool> {
-        if scope != context.topology.root {
+    pub fn may_be_dealt(&mut self, scope: Scope, item: &str, current: &Current) -> Result<bool> {
+        if scope != current.topology.root {
             return Ok(false);
         }
         let items = self.cut_items.entry(scope).or_default();
-        Ok(with_cut(context, scope, |cut, mark| items.is_counted(cut, mark, item))? == Some(true))
+        Ok(with_cut(current, scope, |cut, mark| items.is_counted(cut, mark, item))? == Some(true))
     }
 
     /// Whether a claim is first tried on its device's home.
-    fn goes_to_slice<Message>(
-        &mut self,
-        claimant: Claimant,
-        claim: &Claim,
-        context: &AnyContext<Message>,
-    ) -> Result<bool> {
+    fn goes_to_slice(&mut self, claimant: Claimant, claim: &Claim, current: &Current) -> Result<bool> {
         let (home, kept) = (claimant.home, Slice::parse_name(&claim.item));
         let (root, item) = kept.unwrap_or((claim.scope, &claim.item));
-        if root != context.topology.root || !matches!(claim.want, Want::Count(_)) {
+        if root != current.topology.root || !matches!(claim.want, Want::Count(_)) {
             return Ok(false);
         }
         // The root lists only a kept item's first deal. The site knows of the later ones.
         if kept.is_some() {
             let items = self.cut_items.entry(home).or_default();
-            let may_lend = with_cut(context, home, |cut, mark| items.may_lend(cut, mark, &claim.item))?;
+            let may_lend = with_cut(current, home, |cut, mark| items.may_lend(cut, mark, &claim.item))?;
             if let Some(may_lend) = may_lend.flatten() {
                 return Ok(may_lend);
             }
         }
         let items = self.cut_items.entry(root).or_default();
-        Ok(with_cut(context, root, |cut, mark| items.has_slice(cut, mark, item, home))? == Some(true))
+        Ok(with_cut(current, root, |cut, mark| items.has_slice(cut, mark, item, home))? == Some(true))
     }
 
-    fn route_to_owner<Message>(
+    fn route_to_owner(
         &mut self,
         claimant: Claimant,
         claim: &Claim,
         is_alone: bool,
-        context: &AnyContext<Message>,
+        current: &Current,
     ) -> Result<Route> {
-        if let Some(route) = self.judge(claimant, claim, context)? {
+        if let Some(route) = self.judge(claimant, claim, current)? {
             return Ok(route);
         }
         // Most servers have no cut of a stock scope, and an item that nobody has claimed has no row there.
-        if is_alone || context.topology.stock_scopes.contains(&claim.scope) {
+        if is_alone || current.topology.stock_scopes.contains(&claim.scope) {
             return Ok(Route::Owner);
         }
         let items = self.cut_items.entry(claim.scope).or_default();
-        let has_enough = with_cut(context, claim.scope, |cut, mark| items.has_enough(cut, mark, claim))?;
+        let has_enough = with_cut(current, claim.scope, |cut, mark| items.has_enough(cut, mark, claim))?;
         Ok(if has_enough == Some(false) { Route::Doubtful } else { Route::Owner })
     }
 
     /// What the availability cache of a claim's scope makes of it, if anything.
-    fn judge<Message>(
-        &mut self,
-        claimant: Claimant,
-        claim: &Claim,
-        context: &AnyContext<Message>,
-    ) -> Result<Option<Route>> {
-        let Some(router) = self.open(claim.scope, context.topology) else {
+    fn judge(&mut self, claimant: Claimant, claim: &Claim, current: &Current) -> Result<Option<Route>> {
+        let Some(router) = self.open(claim.scope, current.topology) else {
             return Ok(Some(Route::Refuse(Refusal::UnknownItem)));
         };
-        Ok(match router.judge(context.now, claimant.device, claim) {
+        Ok(match router.judge(current.now, claimant.device, claim) {
             None => None,
             Some(Verdict::Available) => Some(Route::Owner),
             Some(Verdict::Recallable | Verdict::Recalled) => Some(Route::Doubtful),
             Some(Verdict::Refuse(refusal)) => {
                 // A claim that is sent again may itself have taken the last units.
-                let is_granted = with_cut(context, claim.scope, |cut, _| has_loan(cut, claimant, claim))?;
+                let is_granted = with_cut(current, claim.scope, |cut, _| has_loan(cut, claimant, claim))?;
                 Some(if is_granted == Some(true) { Route::Granted } else { Route::Refuse(refusal) })
             }
         })
     }
 
-    fn carry_out<Message>(
+    /// Forwards what the plan says to, and returns what to tell the device of the rest.
+    fn carry_out(
         &mut self,
         session: SessionId,
         claimant: Claimant,
         plan: Plan,
-        context: &mut AnyContext<Message>,
-    ) {
-        let now = context.now;
+        current: &Current,
+        outbox: &mut Outbox,
+    ) -> Vec<ToDevice> {
+        let (now, mut answers) = (current.now, Vec::new());
         if let Some((claim, refusal)) = plan.refused {
             if let Some(router) = self.routers.get_mut(&claim.scope).filter(|_| refusal.is_shortage()) {
                 router.note_shortage(now, &claim, session);
             }
-            context.output.probe.waited(Wait::ClaimToAnswer, Duration::ZERO);
-            context.tell_device(session, ToDevice::Refused(vec![(claim.id, refusal)]));
+            outbox.waited(Wait::ClaimToAnswer, Duration::ZERO);
+            answers.push(ToDevice::Refused(vec![(claim.id, refusal)]));
         }
         if !plan.skipped.is_empty() {
-            context
-                .tell_device(session, ToDevice::Skipped(plan.skipped.iter().map(|claim| claim.id).collect()));
+            answers.push(ToDevice::Skipped(plan.skipped.iter().map(|claim| claim.id).collect()));
         }
         for (claim, route) in plan.forwarded {
             let forwarded =
@@ -261,10 +247,11 @@ impl Routers {
             let customer = Customer { session, claimant, claim, taken_at: now };
             let client =
                 if route == Route::Slice { Client::Slice(customer) } else { Client::Claim(customer) };
-            if let Some(router) = self.open(forwarded.scope, context.topology) {
+            if let Some(router) = self.open(forwarded.scope, current.topology) {
                 router.forward(now, client, claimant, forwarded);
             }
         }
+        answers
     }
 
     /// The router for a scope, unless there is no such scope.
@@ -275,15 +262,11 @@ impl Routers {
 }
 
 /// Reads a scope's rows in this server's cut, with the seam's last decision in it. None if the scope is not hosted.
-fn with_cut<T, Message>(
-    context: &AnyContext<Message>,
-    scope: Scope,
-    read: impl FnOnce(&dyn Rows, u64) -> T,
-) -> Result<Option<T>> {
-    let state = context.state;
-    let Some(charter) = context.cluster_map.charters.get(&scope).filter(|_| state.hosts(scope)) else {
+fn with_cut<T>(current: &Current, scope: Scope, read: impl FnOnce(&dyn Rows, u64) -> T) -> Result<Option<T>> {
+    let state = current.state;
+    let Some(charter) = current.cluster_map.charters.get(&scope).filter(|_| state.hosts(scope)) else {
         return Ok(None);
     };
     let mark = state.mark(scope, charter.writer)?;
-    with_rows(state, context.topology, scope, |rows| Some(read(rows, mark)))
+    with_rows(state, current.topology, scope, |rows| Some(read(rows, mark)))
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_cluster::SessionId;
+use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{Refusal, Slice, TopUp, Trim};
 use seamline_core::{DeviceId, Scope, ServerId, Topology};
@@ -14,40 +14,38 @@ use seamline_store::disk::Result;
 
 use super::clients::Client;
 use super::message::Body;
-use super::{AnyContext, Post, Seams};
+use super::{Post, Seams};
 
 impl Seams {
-    pub fn on_top_ups<Message>(
+    /// Returns the refusals that need no seam, if there are any.
+    pub fn on_top_ups(
         &mut self,
         session: SessionId,
         claimant: Claimant,
         top_ups: Vec<TopUp>,
-        context: &mut AnyContext<Message>,
-    ) -> Result<()> {
-        context.output.counters.top_ups += top_ups.len() as u64;
+        current: &Current,
+    ) -> Result<Option<ToDevice>> {
+        self.post.outbox.counts.top_ups += top_ups.len() as u64;
         let mut refused = Vec::new();
         for mut top_up in top_ups {
-            let owner = self.routers.open(top_up.scope, context.topology).ok_or(Refusal::UnknownItem);
+            let owner = self.routers.open(top_up.scope, current.topology).ok_or(Refusal::UnknownItem);
             if let Err(refusal) = check_top_up(&top_up).and(owner) {
                 refused.push((top_up.id, refusal));
                 continue;
             }
             if claimant.home != top_up.scope
-                && self.routers.may_be_dealt(top_up.scope, &top_up.item, context)?
+                && self.routers.may_be_dealt(top_up.scope, &top_up.item, current)?
             {
                 top_up.item = Slice::name(top_up.scope, &top_up.item);
                 top_up.scope = claimant.home;
             } else {
-                self.routers.address_to_keeper(&mut top_up.scope, &mut top_up.item, context)?;
+                self.routers.address_to_keeper(&mut top_up.scope, &mut top_up.item, current)?;
             }
-            if let Some(router) = self.routers.open(top_up.scope, context.topology) {
-                router.top_up(context.now, Client::TopUp(session, top_up.id), claimant, top_up);
+            if let Some(router) = self.routers.open(top_up.scope, current.topology) {
+                router.top_up(current.now, Client::TopUp(session, top_up.id), claimant, top_up);
             }
         }
-        if !refused.is_empty() {
-            context.tell_device(session, ToDevice::Refused(refused));
-        }
-        Ok(())
+        Ok((!refused.is_empty()).then_some(ToDevice::Refused(refused)))
     }
 
     /// The trims that have come for each device, which may well be connected to another server.

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_cluster::{Charter, Epoch, Tuning};
+use seamline_cluster::{Charter, Current, Epoch, Tuning};
 use seamline_core::{Group, Moment, Position, Scope, ServerId, Topology, codec, fail_point};
 use seamline_log::Health;
 use seamline_store::disk::{Result, Volume};
@@ -21,7 +21,6 @@ use super::message::{Answers, Body, VoterMessage};
 use super::raft::{Change, Memory, Node, RaftMessage, Recollection, Restart, StartId};
 use super::storage::{GroupId, SeamLog, with_rows};
 use super::{Post, SeamCondition, SeamStatus};
-use crate::Context;
 
 /// A leader pauses while its cut lacks this many of its decisions, or this many bytes of them.
 const DECISIONS_IN_FLIGHT_MAX: usize = 128;
@@ -146,13 +145,13 @@ impl Voter {
         may_lead: bool,
         health: &Health,
         post: &mut Post,
-        context: &Context,
+        current: &Current,
     ) -> Result<()> {
         match &mut self.phase {
             Phase::Starting { restart, ticks } => {
                 // A charter that the cluster agreed is the order to found, until the epoch's first decision.
                 if !self.charter.is_configured() {
-                    let mark = context.state.mark(self.scope, self.charter.writer)?;
+                    let mark = current.state.mark(self.scope, self.charter.writer)?;
                     self.founding = may_lead && mark == self.charter.epoch.0;
                     restart.set_founding(self.founding);
                 }
@@ -161,7 +160,7 @@ impl Voter {
                 // If all have answered and that was not enough, they may know more by now.
                 let unheard = Some(restart.unheard()).filter(|unheard| !unheard.is_empty());
                 for voter in unheard.unwrap_or_else(|| self.charter.voters.clone()) {
-                    if is_due && voter != context.me {
+                    if is_due && voter != current.me {
                         self.send(voter, VoterMessage::Ask(self.start), post);
                     }
                 }
@@ -170,14 +169,14 @@ impl Voter {
                 node.set_may_lead(may_lead);
                 node.tick(health.timeout_scale.factor());
                 if self.leader.is_some() {
-                    let succession = context.topology.succession(self.scope, &self.charter.voters);
-                    if let Some(host) = health.better_host(context.me, self.scope, &succession)
+                    let succession = current.topology.succession(self.scope, &self.charter.voters);
+                    if let Some(host) = health.better_host(current.me, self.scope, &succession)
                         && node.transfer_lead(host)
                     {
                         tracing::info!(scope = %self.scope, to = %host, health.is_degraded, "handing over the lead");
                     }
                 }
-                node.compact(context.state.mark(self.scope, self.charter.writer)?);
+                node.compact(current.state.mark(self.scope, self.charter.writer)?);
                 self.founding &= !node.has_leader();
             }
         }
@@ -190,12 +189,12 @@ impl Voter {
         log: &mut SeamLog,
         tuning: &Tuning,
         post: &mut Post,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<Option<Moment>> {
-        self.enlist(log, context)?;
-        self.try_to_resume(log, context)?;
+        self.enlist(log, current)?;
+        self.try_to_resume(log, current)?;
         self.flush(log)?;
-        let due_at = self.lead(tuning, post, context)?;
+        let due_at = self.lead(tuning, post, current)?;
         self.flush(log)?;
         for (to, message) in std::mem::take(&mut self.outbox) {
             self.send(to, VoterMessage::Raft(message), post);
@@ -236,7 +235,7 @@ impl Voter {
         SeamStatus { scope: self.scope, condition, waiting_for, term, entries, stalled_ms }
     }
 
-    fn enlist(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
+    fn enlist(&mut self, log: &mut SeamLog, current: &Current) -> Result<()> {
         let group = self.group();
         let (Enlistment::Due, Phase::Starting { restart, .. }) = (self.enlistment, &mut self.phase) else {
             return Ok(());
@@ -245,7 +244,7 @@ impl Voter {
             self.enlistment = Enlistment::Written(log.write(group, &Change::Reset(Memory::default()))?);
             restart.enlist();
         } else if restart.has_begun()
-            || context.state.mark(self.scope, self.charter.writer)? > self.charter.epoch.0
+            || current.state.mark(self.scope, self.charter.writer)? > self.charter.epoch.0
         {
             // The epoch is under way, so this disk has really lost its part in it.
             self.enlistment = Enlistment::Done;
@@ -253,7 +252,7 @@ impl Voter {
         Ok(())
     }
 
-    fn try_to_resume(&mut self, log: &mut SeamLog, context: &Context) -> Result<()> {
+    fn try_to_resume(&mut self, log: &mut SeamLog, current: &Current) -> Result<()> {
         let Phase::Starting { restart, .. } = &self.phase else { return Ok(()) };
         let Some(mut memory) = restart.outcome().filter(|_| self.enlistment == Enlistment::Done) else {
             return Ok(());
@@ -261,11 +260,11 @@ impl Voter {
         memory.log.base.sequence = memory.log.base.sequence.max(self.charter.epoch.0);
         let write = log.write(self.group(), &Change::Reset(memory.clone()))?;
         let node = Node::new(
-            (context.me, self.start),
+            (current.me, self.start),
             &self.charter.voters,
             memory,
             write,
-            self.patience_ticks(context),
+            self.patience_ticks(current),
         );
         self.phase = Phase::Running(Box::new(node));
         Ok(())
@@ -273,9 +272,9 @@ impl Voter {
 
     /// No two voters of a seam are equally patient, so they seldom split a vote. The first in the order of
     /// succession is the least patient, and usually wins.
-    fn patience_ticks(&self, context: &Context) -> usize {
-        let succession = context.topology.succession(self.scope, &self.charter.voters);
-        let place = succession.iter().take_while(|&&voter| voter != context.me).count();
+    fn patience_ticks(&self, current: &Current) -> usize {
+        let succession = current.topology.succession(self.scope, &self.charter.voters);
+        let place = succession.iter().take_while(|&&voter| voter != current.me).count();
         1 + 2 * place + usize::from(self.start.0.is_multiple_of(2))
     }
 
@@ -287,64 +286,64 @@ impl Voter {
         }
     }
 
-    fn lead(&mut self, tuning: &Tuning, post: &mut Post, context: &mut Context) -> Result<Option<Moment>> {
+    fn lead(&mut self, tuning: &Tuning, post: &mut Post, current: &Current) -> Result<Option<Moment>> {
         let Phase::Running(node) = &mut self.phase else { return Ok(None) };
         // A scope that is still being copied has rows and a mark, but they are not those of the cut.
         // And where there are stock scopes, decisions rest on the root's listings too.
         let has_listings =
-            context.topology.stock_scopes.is_empty() || context.state.hosts(context.topology.root);
-        let position = context.state.position().filter(|_| context.state.hosts(self.scope) && has_listings);
+            current.topology.stock_scopes.is_empty() || current.state.hosts(current.topology.root);
+        let position = current.state.position().filter(|_| current.state.hosts(self.scope) && has_listings);
         let (Some(term), Some(position)) = (node.leading_term(), position) else {
             (self.leader, self.successors) = (None, None);
             return Ok(None);
         };
         let (scope, reign) = (self.scope, (self.charter.epoch, term));
-        let mark = context.state.mark(scope, self.charter.writer)?;
+        let mark = current.state.mark(scope, self.charter.writer)?;
         node.compact(mark);
-        self.emitted = emit(node, self.emitted.max(mark), post, context)?;
+        self.emitted = emit(node, self.emitted.max(mark), post, current)?;
 
         // A decision in the cut that this leader has not committed is a successor's.
         let committed = node.memory().log.sequence_at(node.committed_index());
         self.leader.take_if(|leader| leader.reign() != reign || mark > committed.max(leader.settled()));
         if self.leader.is_none() && node.is_all_committed() && mark >= committed {
-            if Charter::load(context.state, scope)?.is_some_and(|latest| latest.epoch > self.charter.epoch) {
+            if Charter::load(current.state, scope)?.is_some_and(|latest| latest.epoch > self.charter.epoch) {
                 return Ok(None);
             }
             tracing::info!(%scope, term, "leading the seam");
-            self.leader = Some(with_rows(context.state, context.topology, scope, |rows| {
+            self.leader = Some(with_rows(current.state, current.topology, scope, |rows| {
                 Leader::new(scope, &self.charter, term, mark, rows).tuned(
                     tuning,
-                    servers_near(context.me, context.topology),
+                    servers_near(current.me, current.topology),
                     self.spells,
                 )
             })?);
             self.spells += 1;
-            for &server in context.topology.servers.keys() {
+            for &server in current.topology.servers.keys() {
                 post.send(server, scope, Body::Answers(Answers { reign, ..Answers::default() }));
             }
         }
         let Some(leader) = self.leader.as_mut().filter(|_| !node.is_transferring()) else { return Ok(None) };
 
-        leader.settle(context.now, mark);
+        leader.settle(current.now, mark);
         let in_flight = &node.memory().log.entries;
         let has_room = in_flight.len() < DECISIONS_IN_FLIGHT_MAX
             && in_flight.iter().map(|entry| entry.data.len()).sum::<usize>() < BYTES_IN_FLIGHT_MAX;
         let decision = if let Some((voters, topology_version)) = self.successors.take() {
             let next = Charter { voters, topology_version, ..self.charter.clone() };
-            with_rows(context.state, context.topology, scope, |rows| leader.hand_over(next, rows))?
-        } else if has_room && leader.due_at().is_some_and(|at| at <= context.now) {
-            with_rows(context.state, context.topology, scope, |rows| leader.decide(context.now, rows))?
+            with_rows(current.state, current.topology, scope, |rows| leader.hand_over(next, rows))?
+        } else if has_room && leader.due_at().is_some_and(|at| at <= current.now) {
+            with_rows(current.state, current.topology, scope, |rows| leader.decide(current.now, rows))?
         } else {
             None
         };
         if let Some(group) = decision {
             node.propose(group.dot.sequence, &(position, &group));
-            context.output.counters.seam_entries += 1;
+            post.outbox.counts.seam_entries += 1;
         }
-        for (router, answers) in leader.take_answers(context.now) {
+        for (router, answers) in leader.take_answers(current.now) {
             post.send(router, scope, Body::Answers(answers));
         }
-        post.send_trims(scope, leader.take_trims(), context.topology);
+        post.send_trims(scope, leader.take_trims(), current.topology);
         Ok(leader.due_at().filter(|_| has_room))
     }
 
@@ -360,13 +359,15 @@ fn servers_near(server: ServerId, topology: &Topology) -> BTreeSet<ServerId> {
 }
 
 /// Hands the lane the committed decisions that follow `emitted` and may go now. Returns the last one.
-fn emit(node: &Node, mut emitted: u64, post: &mut Post, context: &mut Context) -> Result<u64> {
+fn emit(node: &Node, mut emitted: u64, post: &mut Post, current: &Current) -> Result<u64> {
     let committed = node.memory().log.through(node.committed_index());
     for (sequence, decision) in committed.filter_map(|entry| entry.decision()) {
         if sequence == emitted + 1 {
             let (made_at, group) =
                 codec::decode_front::<Position>(decision).map_err(Volume::Seams.damaged())?;
-            if !fail_point!("decision-before-its-causes") && !context.await_position(made_at) {
+            if !fail_point!("decision-before-its-causes")
+                && !post.outbox.await_position(made_at, current.state)
+            {
                 break;
             }
             post.groups

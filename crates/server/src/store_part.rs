@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use seamline_cluster::{
-    ClusterMap, Context, Counters, Output, Phase, SessionId, Settings, TICK_INTERVAL, Tuning,
+    ClusterMap, Counters, Current, Outbox, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
 };
 use seamline_control::{
     BackupRequest, BackupStep, Backups, BulkJob, BulkResult, CopyMessage, Order, Overview, PlacementMessage,
-    Placing, Retention, Verdict, genesis, has_news, next_step,
+    Placing, Retention, Verdict, genesis, has_news,
 };
 use seamline_core::protocol::Goodbye;
 use seamline_core::{LaneId, Moment, Scope, ServerId, Topology, fail_point};
@@ -21,7 +21,7 @@ use seamline_store::{Frontier, State};
 use seamline_sync::{DeviceAnswer, DeviceCall, DeviceRefusal, Sessions, read_page};
 
 use crate::message::Topic;
-use crate::{Action, Event, Finding, Inquiry, Status};
+use crate::{Action, Event, Finding, Inquiry, PeerMessage, Status};
 
 /// A step takes all the batches that are safe, up to this many times [`Tuning::causes_bytes`].
 const STEP_CREDITS: usize = 4;
@@ -44,8 +44,9 @@ pub(crate) struct StorePart {
     backups: Backups,
     /// What the start found in the logs.
     damage: Vec<DiskError>,
-    actions: Vec<Action>,
-    output: Output,
+    post: Post,
+    /// What the merges have counted. Each part counts the rest for itself.
+    counters: Counters,
     tick_at: Moment,
 }
 
@@ -58,18 +59,30 @@ pub(crate) struct StoreTurn {
     pub wake_at: Moment,
 }
 
-/// Borrows all that the parts share, and leaves the parts themselves free to be borrowed beside it.
-macro_rules! context {
+/// What has been taken from the parts' outboxes, in order.
+#[derive(Default)]
+struct Post {
+    actions: Vec<Action>,
+    /// Forgotten at every tick.
+    awaited: Frontier,
+    probe: Box<dyn Probe>,
+}
+
+impl Post {
+    fn collect<Message, Counts>(&mut self, outbox: &mut Outbox<Message, Counts>)
+    where
+        PeerMessage: From<Message>,
+    {
+        self.actions.extend(outbox.actions.drain(..).map(|action| action.widen()));
+        self.awaited.extend(std::mem::take(&mut outbox.awaited).positions());
+        outbox.waits.drain(..).for_each(|(wait, time)| self.probe.waited(wait, time));
+    }
+}
+
+/// Borrows what the parts read, and leaves the parts themselves free to be borrowed beside it.
+macro_rules! current {
     ($server:ident, $now:expr) => {
-        Context {
-            now: $now,
-            me: $server.id,
-            cluster_map: &$server.cluster_map,
-            topology: $server.cluster_map.topology(),
-            state: &$server.state,
-            actions: &mut $server.actions,
-            output: &mut $server.output,
-        }
+        Current::new($now, $server.id, &$server.cluster_map, &$server.state)
     };
 }
 
@@ -94,8 +107,8 @@ impl StorePart {
             root_leader: None,
             sessions: Sessions::new(lane, &tuning),
             seams,
-            actions: Vec::new(),
-            output: Output::default(),
+            post: Post::default(),
+            counters: Counters::default(),
             tick_at: now,
             retention,
             backups: Backups::default(),
@@ -122,13 +135,18 @@ impl StorePart {
 
     /// What it tells where its time goes. A shell may replace it, and tell it of its own phases.
     #[cfg(feature = "shell")]
-    pub fn probe(&mut self) -> &mut Box<dyn seamline_cluster::Probe> {
-        &mut self.output.probe
+    pub fn probe(&mut self) -> &mut Box<dyn Probe> {
+        &mut self.post.probe
     }
 
     /// What it has counted since it started.
-    pub fn counters(&self) -> &Counters {
-        &self.output.counters
+    pub fn counters(&self) -> Counters {
+        let mut totals = self.counters.clone();
+        self.sessions.add_counts(&mut totals);
+        self.seams.add_counts(&mut totals);
+        self.retention.add_counts(&mut totals);
+        self.placing.add_counts(&mut totals);
+        totals
     }
 
     /// The damage that the start found in the logs. The server mends it as it runs, but the disk is not to be trusted.
@@ -140,8 +158,9 @@ impl StorePart {
         mail.into_iter().for_each(|mail| self.log.on_mail(mail));
     }
 
-    pub fn on_bulk(&mut self, result: BulkResult, now: Moment) {
-        self.retention.on_bulk(result, &mut context!(self, now));
+    pub fn on_bulk(&mut self, result: BulkResult) {
+        self.retention.on_bulk(result);
+        self.collect();
     }
 
     /// Takes in one event that was [routed](Event::route) here.
@@ -152,89 +171,86 @@ impl StorePart {
                 let unfitness =
                     unfitness.or(self.log.is_in_doubt(self.topology(), now).then_some(Goodbye::Isolated));
                 match unfitness.filter(|_| self.topology().is_host(self.id, identity.home)) {
-                    None => {
-                        self.sessions.on_connected(session, identity, presented, &mut context!(self, now))
-                    }
-                    Some(reason) => self.sessions.dismiss(session, reason, &mut context!(self, now)),
+                    None => self.sessions.on_connected(session, identity, presented, &current!(self, now)),
+                    Some(reason) => self.sessions.dismiss(session, reason),
                 }
             }
             Event::Device(session, message) => {
-                self.sessions.on_message(session, message, &mut self.seams, &mut context!(self, now))?
+                self.sessions.on_message(session, message, &mut self.seams, &current!(self, now))?
             }
             Event::Disconnected(session) => {
                 self.sessions.forget(session);
                 self.backups.forget(session);
             }
-            Event::Enrol(session, enrolment) => {
-                self.seams.on_enrol(session, enrolment, &mut context!(self, now))
-            }
+            Event::Enrol(session, enrolment) => self.seams.on_enrol(session, enrolment, &current!(self, now)),
             Event::Peer(from, message) => match message.0 {
                 // A server whose disk and configuration are both old may know none of today's members.
                 Topic::Placement(PlacementMessage::ClusterMap(cluster_map)) => {
                     self.learn(Some(*cluster_map), now)?
                 }
                 Topic::Placement(PlacementMessage::Report(standing)) => {
-                    self.placing.on_report(from, standing, &mut context!(self, now))
+                    self.placing.on_report(from, standing, &current!(self, now))
                 }
                 _ if !self.cluster_map.knows(from) => {}
                 Topic::Placement(PlacementMessage::Vouch(start)) => {
                     self.placing.on_vouch(start, &mut self.seams)
                 }
                 Topic::Lanes(_) => unreachable!("that is for the log"),
-                Topic::Seam(message) => self.seams.on_message(from, message, &context!(self, now)),
+                Topic::Seam(message) => self.seams.on_message(from, message, &current!(self, now)),
                 Topic::Copies(CopyMessage::Ask { scope, ask }) => {
-                    self.retention.on_ask(from, scope, ask, &mut context!(self, now))
+                    self.retention.on_ask(from, scope, ask, &current!(self, now))
                 }
-                Topic::Copies(message) => {
-                    let is_done = self.retention.on_answer(from, message, &mut self.state, now)?;
-                    self.output.counters.scopes_copied += u64::from(is_done);
-                }
+                Topic::Copies(message) => self.retention.on_answer(from, message, &mut self.state, now)?,
                 Topic::Reads(message) => self.sessions.on_read_message(from, message, now),
             },
             Event::Synced(Volume::Lanes) => unreachable!("that is for the log"),
             Event::Synced(Volume::Seams) => self.seams.on_synced()?,
             Event::Synced(Volume::State) => self.retention.on_checkpoint(),
         }
+        self.collect();
         Ok(())
     }
 
     /// Does a bounded amount of what is due.
     pub fn poll(&mut self, now: Moment) -> Result<StoreTurn> {
-        self.output.probe.enter(Phase::Upkeep);
+        self.post.probe.enter(Phase::Upkeep);
         let retention_at = self.keep(now)?;
         // Before the step, which an isolated log may have made safe without its neighbours.
         if let Some(reason) = self.unfitness() {
-            self.sessions.dismiss_all(&reason, &mut context!(self, now));
+            self.sessions.dismiss_all(&reason);
         }
         let stepped = self.apply_step(now)?;
         let is_tick = self.tick_at <= now;
         if is_tick {
-            self.output.probe.enter(Phase::Upkeep);
+            self.post.probe.enter(Phase::Upkeep);
             self.tick(now)?;
         }
-        self.output.probe.enter(Phase::Devices);
-        let bulk_at = self.sessions.spend_credit(&mut self.seams, &mut context!(self, now))?;
-        self.output.probe.enter(Phase::Cuts);
-        let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &mut context!(self, now))?;
-        self.output.probe.enter(Phase::Seams);
+        self.post.probe.enter(Phase::Devices);
+        let bulk_at = self.sessions.spend_credit(&mut self.seams, &current!(self, now))?;
+        self.post.probe.enter(Phase::Cuts);
+        let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &current!(self, now))?;
+        self.collect();
+        self.post.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none();
-        let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &mut context!(self, now))?;
+        let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &current!(self, now))?;
+        self.collect();
         for (device, trims) in self.seams.take_trims() {
-            self.sessions.send_trims(device, trims, &mut context!(self, now));
+            self.sessions.send_trims(device, trims);
         }
 
-        self.output.probe.enter(Phase::Send);
+        self.post.probe.enter(Phase::Send);
+        self.collect();
         if self.has_parcel() {
             let mut groups = self.seams.take_groups(self.tuning.batch_bytes);
             groups.extend(self.sessions.take_groups(self.tuning.batch_bytes));
             let parcel = self.log.hand_over(groups, &self.state);
             self.sessions.on_handed_over(parcel);
         }
-        if stepped || is_tick || !self.told_awaited.covers(&self.output.awaited) {
-            self.told_awaited.clone_from(&self.output.awaited);
+        if stepped || is_tick || !self.told_awaited.covers(&self.post.awaited) {
+            self.told_awaited.clone_from(&self.post.awaited);
             self.log.send_summary(self.summary());
         }
-        let actions = std::mem::take(&mut self.actions);
+        let actions = std::mem::take(&mut self.post.actions);
         self.sessions.on_sent(&actions, now);
         let has_more =
             self.log.has_unread() || self.has_parcel() || (stepped && self.retention.is_arriving());
@@ -245,15 +261,20 @@ impl StorePart {
 
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
-        let checkpoints = self.retention.checkpoints(&self.log, &context!(self, now));
-        let verdict =
-            self.placing.on_order(order, &checkpoints, &mut self.seams, &mut context!(self, now))?;
-        Ok((verdict, self.placing.overview(&context!(self, now))))
+        let checkpoints = self.retention.checkpoints(&self.log, &current!(self, now));
+        let verdict = self.placing.on_order(order, &checkpoints, &mut self.seams, &current!(self, now))?;
+        self.collect();
+        Ok((verdict, self.placing.overview(&current!(self, now))))
     }
 
     /// Does a step of a backup. Call [`Self::poll`] afterwards, and report the session's end like a device's.
     pub fn back_up(&mut self, session: SessionId, request: BackupRequest, now: Moment) -> BackupStep {
-        self.backups.answer((session, request), self.tuning.page_bytes, &mut context!(self, now))
+        self.backups.answer(
+            (session, request),
+            self.tuning.page_bytes,
+            &current!(self, now),
+            &mut self.post.awaited,
+        )
     }
 
     /// Answers an operator's call about the devices of one home. Call [`Self::poll`] afterwards.
@@ -261,7 +282,7 @@ impl StorePart {
         if self.unfitness().is_some() {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)));
         }
-        call.answer(home, self.sessions.clerk(), &context!(self, now))
+        call.answer(home, self.sessions.clerk(), &current!(self, now))
     }
 
     /// Answers a console's question.
@@ -277,7 +298,7 @@ impl StorePart {
             }
             Inquiry::Read(_) | Inquiry::Search(_) => Finding::NotAHost,
             Inquiry::Contacts => Finding::Contacts(self.sessions.contacts(&self.seams, now)),
-            Inquiry::Overview => Finding::Overview(self.placing.overview(&context!(self, now)).into()),
+            Inquiry::Overview => Finding::Overview(self.placing.overview(&current!(self, now)).into()),
         })
     }
 
@@ -298,10 +319,10 @@ impl StorePart {
             self.log.send_summary(self.summary());
         }
         if self.topology().version != version {
-            self.sessions.on_topology(&mut context!(self, now));
+            self.sessions.on_topology(&current!(self, now));
         }
         if has_changed {
-            self.sessions.review_entitlements(&mut context!(self, now));
+            self.sessions.review_entitlements(&current!(self, now));
         }
         Ok(())
     }
@@ -312,7 +333,7 @@ impl StorePart {
         let progress =
             self.retention.advance(&self.kept, &self.cluster_map, &mut self.log, &mut self.state, now)?;
         if progress.has_dropped {
-            self.sessions.dismiss_homeless(&mut context!(self, now));
+            self.sessions.dismiss_homeless(&current!(self, now));
         }
         if progress.has_gained {
             self.learn(None, now)?;
@@ -320,31 +341,41 @@ impl StorePart {
         if progress.has_dropped || progress.has_gained {
             self.log.send_summary(self.summary());
         }
-        let copy_at = self.retention.poll(&self.log, &mut context!(self, now));
+        let copy_at = self.retention.poll(&self.log, &current!(self, now));
+        self.collect();
         Ok(if progress.has_more { Some(now) } else { copy_at })
     }
 
     /// Moves to the next cut, if a batch has become safe.
     fn apply_step(&mut self, now: Moment) -> Result<bool> {
-        self.output.probe.enter(Phase::Merge);
+        self.post.probe.enter(Phase::Merge);
         let Some(step) = self.log.take_step(&self.state, STEP_CREDITS * self.tuning.causes_bytes)? else {
             return Ok(false);
         };
         let applied = self.state.apply(step)?;
-        self.output.counters.applied_groups += applied.groups;
-        self.output.counters.double_spends += applied.double_spends;
+        self.counters.applied_groups += applied.groups;
+        self.counters.double_spends += applied.double_spends;
         if let Some((scope, dot)) = applied.forged.first() {
             tracing::error!(%scope, %dot, "alarm: a device has given one name to two groups");
-            self.output.counters.digests_differed += 1;
+            self.counters.digests_differed += 1;
         }
         self.retention.on_cut(&applied, self.cluster_map.topology().root)?;
         self.seams.on_cut(&applied, now);
-        self.output.probe.enter(Phase::Cuts);
-        self.sessions.on_cut(&applied, self.log.merged_parcel(), &mut context!(self, now))?;
+        self.post.probe.enter(Phase::Cuts);
+        self.sessions.on_cut(&applied, self.log.merged_parcel(), &current!(self, now))?;
+        self.collect();
         if has_news(&applied) {
             self.learn(None, now)?;
         }
         Ok(true)
+    }
+
+    /// Empties the parts' outboxes. It is called between one part's work and another's, to keep what they say in order.
+    fn collect(&mut self) {
+        self.post.collect(self.sessions.outbox());
+        self.post.collect(self.seams.outbox());
+        self.post.collect(self.retention.outbox());
+        self.post.collect(self.placing.outbox());
     }
 
     fn has_parcel(&self) -> bool {
@@ -355,40 +386,42 @@ impl StorePart {
         let (floor, checkpoint) = (self.retention.floor(), self.retention.checkpoint());
         let mut summary = StoreSummary::new(&self.state, self.cluster_map.clone(), floor, checkpoint);
         summary.root_leader = self.root_leader;
-        summary.awaited.clone_from(&self.output.awaited);
+        summary.awaited.clone_from(&self.post.awaited);
         summary
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {
         self.tick_at = now + TICK_INTERVAL;
-        self.output.awaited = Frontier::default();
+        self.post.awaited = Frontier::default();
         self.seams.health = self.log.health().clone();
-        self.sessions.follow_leaders(&self.seams.leaders(), self.log.health(), &mut context!(self, now));
-        self.sessions.tick(&mut context!(self, now))?;
-        self.retention.tick(
-            &mut self.log,
-            &mut self.state,
-            &mut self.output.counters,
-            &mut self.actions,
-            now,
-        )?;
+        self.sessions.follow_leaders(&self.seams.leaders(), self.log.health(), &current!(self, now));
+        self.sessions.tick(&current!(self, now))?;
+        self.retention.tick(&mut self.log, &mut self.state, now)?;
         if self.sessions.clerk().note.is_none() {
-            self.sessions.clerk().note = self.retention.mend(&self.log, &context!(self, now))?;
+            let has_met_forgery = self.counters.digests_differed > 0;
+            self.sessions.clerk().note =
+                self.retention.mend(&self.log, has_met_forgery, &current!(self, now))?;
         }
-        self.govern(now)
+        self.govern(now)?;
+        self.collect();
+        Ok(())
     }
 
     /// Does this server's part in changing the cluster, and as the root's leader, raises the floor.
     fn govern(&mut self, now: Moment) -> Result<()> {
         let (root, is_serving) = (self.topology().root, self.unfitness().is_none());
         let unsound = self.unsoundness();
-        let overview = self.placing.tick(is_serving, unsound, &mut self.seams, &mut context!(self, now))?;
+        let overview = self.placing.tick(is_serving, unsound, &mut self.seams, &current!(self, now))?;
         self.root_leader = overview.leader(root);
         if self.seams.leads(root) {
-            let checkpoints = self.retention.checkpoints(&self.log, &context!(self, now));
-            let step = next_step(&overview, self.retention.floor(), &checkpoints, &mut context!(self, now))?;
-            if let Some(decree) =
-                step.or_else(|| self.retention.raise_floor(&self.log, &mut context!(self, now)))
+            let checkpoints = self.retention.checkpoints(&self.log, &current!(self, now));
+            let step = self.placing.next_step(
+                &overview,
+                self.retention.floor(),
+                &checkpoints,
+                &current!(self, now),
+            )?;
+            if let Some(decree) = step.or_else(|| self.retention.raise_floor(&self.log, &current!(self, now)))
             {
                 self.seams.decree(root, &decree, &self.cluster_map);
             }
@@ -436,7 +469,7 @@ impl StorePart {
 
     /// The same, for a caller that has the log's counts at first hand.
     pub fn status_with(&self, counts: Counts, now: Moment) -> Status {
-        let mut counters = self.output.counters.clone();
+        let mut counters = self.counters();
         counts.add_to(&mut counters);
         let peers = || self.topology().servers.keys().copied().filter(|&peer| peer != self.id);
         Status {

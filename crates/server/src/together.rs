@@ -5,7 +5,7 @@
 
 use std::mem::take;
 
-use seamline_cluster::{Actions, Counters, SessionId, Settings};
+use seamline_cluster::{Counters, SessionId, Settings};
 use seamline_control::{
     BackupAnswer, BackupRequest, BackupStep, BulkJob, BulkResult, Order, Overview, Verdict,
 };
@@ -73,11 +73,10 @@ impl Server {
         self.read_mail(part, now)?;
         match part {
             Part::Log => {
-                let (turn, mut actions) = (self.log.poll(now)?, Vec::new());
+                let turn = self.log.poll(now)?;
                 self.for_store.extend(turn.mail);
                 self.log_wakes_at = turn.wake_at;
-                turn.actions.into_iter().for_each(|action| Actions::push(&mut actions, action));
-                Ok(actions)
+                Ok(turn.actions.into_iter().map(|action| action.widen()).collect())
             }
             Part::Store => {
                 let turn = self.store.poll(now)?;
@@ -111,7 +110,7 @@ impl Server {
             Part::Store => {
                 self.store_wakes_at = now;
                 self.store.on_mail(take(&mut self.for_store));
-                take(&mut self.results).into_iter().for_each(|result| self.store.on_bulk(result, now));
+                take(&mut self.results).into_iter().for_each(|result| self.store.on_bulk(result));
                 Ok(())
             }
             Part::Bulk => {
@@ -153,7 +152,7 @@ impl Server {
     }
 
     /// What its store has counted since it started.
-    pub fn counters(&self) -> &Counters {
+    pub fn counters(&self) -> Counters {
         self.store.counters()
     }
 

@@ -11,6 +11,7 @@
 mod access;
 mod credit;
 mod cuts;
+mod outbox;
 mod sessions;
 
 pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Unsold};

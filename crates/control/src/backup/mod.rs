@@ -23,14 +23,12 @@ pub use course::Course;
 #[cfg(feature = "rocksdb")]
 pub use file::Writer;
 pub use restore::Backup;
-use seamline_cluster::SessionId;
+use seamline_cluster::{Current, SessionId};
 use seamline_core::{Group, Incarnation, LaneId, Position, Scope, ServerId, Topology};
 use seamline_log::LogPart;
 use seamline_store::disk::Result;
 use seamline_store::{Digest, Entries, Frontier, ScopeSnapshot};
 use serde::{Deserialize, Serialize};
-
-use crate::retention::Context;
 
 /// A step of a backup, for `Server::back_up`. Opaque outside this crate.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -112,16 +110,18 @@ pub fn genesis(incarnation: Incarnation) -> Position {
 pub struct Backups(BTreeMap<SessionId, Arc<ScopeSnapshot>>);
 
 impl Backups {
+    /// Adds to `awaited` what a cut must include before the request can be met.
     pub fn answer(
         &mut self,
         (session, BackupRequest(ask)): (SessionId, BackupRequest),
         page_bytes: usize,
-        context: &mut Context,
+        current: &Current,
+        awaited: &mut Frontier,
     ) -> BackupStep {
         match (ask, self.0.get(&session).cloned()) {
-            (Ask::Snapshot { scope, including }, _) => {
-                BackupStep::Answer(BackupAnswer(self.take_snapshot(session, scope, &including, context)))
-            }
+            (Ask::Snapshot { scope, including }, _) => BackupStep::Answer(BackupAnswer(
+                self.take_snapshot(session, scope, &including, current, awaited),
+            )),
             (Ask::Rows { after }, Some(snapshot)) => {
                 BackupStep::FromSnapshot(RowsPage { snapshot, after, bytes_max: page_bytes })
             }
@@ -137,14 +137,15 @@ impl Backups {
         session: SessionId,
         scope: Scope,
         including: &Frontier,
-        context: &mut Context,
+        current: &Current,
+        awaited: &mut Frontier,
     ) -> Option<Answer> {
-        context.output.awaited.extend(including.beyond(context.state.frontier()));
+        awaited.extend(including.beyond(current.state.frontier()));
         let snapshot =
-            context.state.frontier().covers(including).then(|| context.state.snapshot(scope))??;
+            current.state.frontier().covers(including).then(|| current.state.snapshot(scope))??;
         let (at, frontier, digest) = (snapshot.at, snapshot.frontier.clone(), snapshot.digest);
         self.0.insert(session, snapshot.into());
-        Some(Answer::Snapshot { at, frontier, digest, topology: context.topology.clone() })
+        Some(Answer::Snapshot { at, frontier, digest, topology: current.topology.clone() })
     }
 
     pub fn forget(&mut self, session: SessionId) {

@@ -25,8 +25,8 @@ use std::time::Duration;
 pub use orders::{Order, OrderRefusal};
 pub use overview::{Overview, Standing};
 use seamline_cluster::{
-    CHARTER_KEY, Charter, Checkpoint, ClusterMap, Epoch, Floor, PLACEMENT_KEY, Placement, Progress,
-    ratification,
+    CHARTER_KEY, Charter, Checkpoint, ClusterMap, Counters, Current, Epoch, Floor, PLACEMENT_KEY, Placement,
+    Progress, ratification,
 };
 use seamline_core::{Moment, Scope, ServerId, fail_point};
 use seamline_escrow::{Decree, Guard};
@@ -36,7 +36,13 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 pub use vouch::Start;
 
-pub(crate) type Context<'a> = seamline_cluster::Context<'a, PlacementMessage>;
+pub(crate) type Outbox = seamline_cluster::Outbox<PlacementMessage, Counts>;
+
+/// The placement's share of the server's [`Counters`].
+#[derive(Default)]
+pub struct Counts {
+    overruled_decisions: u64,
+}
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that has not reported for this long is absent.
@@ -73,20 +79,39 @@ pub struct Placing {
     /// For each seam, the last epoch that this server has forced an end to.
     forced: BTreeMap<Scope, Epoch>,
     seed: u64,
+    outbox: Outbox,
 }
 
 impl Placing {
     pub fn new(seed: u64, now: Moment) -> Self {
-        let (own, reports, silent_since, leaderless_since, forced) = Default::default();
-        Self { own, report_at: now, reports, silent_since, leaderless_since, ticked_at: now, forced, seed }
+        let (own, reports, silent_since, leaderless_since, forced, outbox) = Default::default();
+        Self {
+            own,
+            report_at: now,
+            reports,
+            silent_since,
+            leaderless_since,
+            ticked_at: now,
+            forced,
+            seed,
+            outbox,
+        }
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+
+    pub fn add_counts(&self, totals: &mut Counters) {
+        totals.overruled_decisions += self.outbox.counts.overruled_decisions;
     }
 
     /// Notes a report, and sends the cluster map to a server that may be behind.
-    pub fn on_report(&mut self, from: ServerId, standing: Standing, context: &mut Context) {
-        if standing.edition != context.cluster_map.edition() {
-            context.tell_peer(from, PlacementMessage::ClusterMap(Box::new(context.cluster_map.clone())));
+    pub fn on_report(&mut self, from: ServerId, standing: Standing, current: &Current) {
+        if standing.edition != current.cluster_map.edition() {
+            self.outbox.tell_peer(from, PlacementMessage::ClusterMap(Box::new(current.cluster_map.clone())));
         }
-        self.reports.insert(from, (standing, context.now));
+        self.reports.insert(from, (standing, current.now));
     }
 
     /// Lets the seams that are waiting go on from this server's disk, if the vouch is for this start.
@@ -114,28 +139,28 @@ impl Placing {
         is_serving: bool,
         unsound: Option<Unsound>,
         seams: &mut Seams,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<Overview> {
-        let now = context.now;
+        let now = current.now;
         let waiting = seams.waiting().map(|(scope, own)| (scope, own.or(unsound))).collect();
         let start = Start(self.seed);
-        self.report(Standing { start, waiting, ..standing(is_serving, seams, context) }, context);
+        self.report(Standing { start, waiting, ..standing(is_serving, seams, current) }, current);
         self.reports.retain(|_, (_, heard_at)| now - *heard_at < SILENCE_MAX);
         self.discount_own_absence(now);
         self.silent_since.retain(|server, _| is_serving && !self.reports.contains_key(server));
-        for peer in context.peers().into_iter().filter(|peer| !self.reports.contains_key(peer)) {
+        for peer in current.peers().into_iter().filter(|peer| !self.reports.contains_key(peer)) {
             self.silent_since.entry(peer).or_insert(now);
         }
-        let overview = self.overview(context);
+        let overview = self.overview(current);
         self.leaderless_since.retain(|&scope, _| is_serving && overview.leader(scope).is_none());
         for &scope in overview.charters.keys() {
             if overview.leader(scope).is_none() {
                 self.leaderless_since.entry(scope).or_insert(now);
             } else if let Some(voters) = overview.successors(scope) {
-                seams.hand_over(scope, voters, context.topology.version);
+                seams.hand_over(scope, voters, current.topology.version);
             }
         }
-        count_overruled_decisions(context)?;
+        self.count_overruled_decisions(current)?;
         Ok(overview)
     }
 
@@ -148,34 +173,34 @@ impl Placing {
         }
     }
 
-    fn report(&mut self, standing: Standing, context: &mut Context) {
-        if self.report_at <= context.now || standing != self.own {
-            for peer in context.peers() {
-                context.tell_peer(peer, PlacementMessage::Report(standing.clone()));
+    fn report(&mut self, standing: Standing, current: &Current) {
+        if self.report_at <= current.now || standing != self.own {
+            for peer in current.peers() {
+                self.outbox.tell_peer(peer, PlacementMessage::Report(standing.clone()));
                 // With an empty disk and an old configuration, it may know of nobody who is still here to report to.
                 let is_silent =
                     self.silent_since.contains_key(&peer) && !fail_point!("no-map-for-silent-member");
-                if is_silent && self.report_at <= context.now {
-                    context
-                        .tell_peer(peer, PlacementMessage::ClusterMap(Box::new(context.cluster_map.clone())));
+                if is_silent && self.report_at <= current.now {
+                    self.outbox
+                        .tell_peer(peer, PlacementMessage::ClusterMap(Box::new(current.cluster_map.clone())));
                 }
             }
-            (self.own, self.report_at) = (standing, context.now + REPORT_INTERVAL);
+            (self.own, self.report_at) = (standing, current.now + REPORT_INTERVAL);
         }
     }
 
-    pub fn overview(&self, context: &Context) -> Overview {
+    pub fn overview(&self, current: &Current) -> Overview {
         let (mut present, mut absent) = (BTreeMap::new(), BTreeMap::new());
-        for (server, _) in context.cluster_map.participants() {
+        for (server, _) in current.cluster_map.participants() {
             let report = self.reports.get(&server).map(|(standing, _)| standing);
-            if let Some(standing) = if server == context.me { Some(&self.own) } else { report } {
+            if let Some(standing) = if server == current.me { Some(&self.own) } else { report } {
                 present.insert(server, standing.clone());
             } else {
                 let since = self.silent_since.get(&server);
-                absent.insert(server, since.map_or(Duration::ZERO, |&since| context.now - since));
+                absent.insert(server, since.map_or(Duration::ZERO, |&since| current.now - since));
             }
         }
-        let ClusterMap { placement, charters } = context.cluster_map.clone();
+        let ClusterMap { placement, charters } = current.cluster_map.clone();
         Overview { placement, charters, present, absent }
     }
 
@@ -185,24 +210,24 @@ impl Placing {
         order: &Order,
         checkpoints: &BTreeMap<ServerId, Checkpoint>,
         seams: &mut Seams,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<Verdict> {
-        let overview = self.overview(context);
-        if !self.own.is_serving || !context.topology.servers.contains_key(&context.me) {
+        let overview = self.overview(current);
+        if !self.own.is_serving || !current.topology.servers.contains_key(&current.me) {
             // It knows too little to refuse anything, or to say that anything is agreed.
             return Ok(Ok(Progress::Submitted));
         }
         match *order {
-            Order::ForceSeam(scope, epoch) => self.force(scope, epoch, &overview, seams, context),
+            Order::ForceSeam(scope, epoch) => self.force(scope, epoch, &overview, seams, current),
             Order::Vouch(server, start) => {
-                if server == context.me {
+                if server == current.me {
                     self.on_vouch(start, seams);
                 } else if overview.present.contains_key(&server) {
-                    context.tell_peer(server, PlacementMessage::Vouch(start));
+                    self.outbox.tell_peer(server, PlacementMessage::Vouch(start));
                 }
                 Ok(vouch::verdict(server, start, &overview))
             }
-            _ => Ok(change(order, &overview, checkpoints, seams, context)),
+            _ => Ok(change(order, &overview, checkpoints, seams, current)),
         }
     }
 
@@ -212,7 +237,7 @@ impl Placing {
         epoch: Epoch,
         overview: &Overview,
         seams: &mut Seams,
-        context: &Context,
+        current: &Current,
     ) -> Result<Verdict> {
         let Some(charter) = overview.charters.get(&scope) else {
             return Ok(Err(OrderRefusal::UnknownScope(scope)));
@@ -221,29 +246,64 @@ impl Placing {
             return Ok(Ok(Progress::Agreed));
         } else if let Some(leader) = overview.leader(scope) {
             return Ok(Err(OrderRefusal::SeamWorks(scope, leader)));
-        } else if !context.state.hosts(scope) {
-            return Ok(Err(OrderRefusal::NotAHost(context.me, scope)));
+        } else if !current.state.hosts(scope) {
+            return Ok(Err(OrderRefusal::NotAHost(current.me, scope)));
         } else if let (true, Err(refusal)) =
-            (scope == context.topology.root, orders::check_majority(overview))
+            (scope == current.topology.root, orders::check_majority(overview))
         {
             return Ok(Err(refusal));
         }
         let is_stuck =
-            self.leaderless_since.get(&scope).is_some_and(|&at| context.now - at >= LEADERLESS_MIN);
-        let is_in_cut = Charter::load(context.state, scope)?.map_or(Epoch::default(), |it| it.epoch) == epoch;
+            self.leaderless_since.get(&scope).is_some_and(|&at| current.now - at >= LEADERLESS_MIN);
+        let is_in_cut = Charter::load(current.state, scope)?.map_or(Epoch::default(), |it| it.epoch) == epoch;
         if is_stuck && is_in_cut && self.forced.insert(scope, epoch) != Some(epoch) {
-            let hosts = context.topology.voters(scope).iter().copied();
+            let hosts = current.topology.voters(scope).iter().copied();
             let mut voters: Vec<_> = hosts.filter(|&host| overview.serves(host, scope)).collect();
             if voters.is_empty() {
-                voters.push(context.me);
+                voters.push(current.me);
             }
             tracing::warn!(%scope, ?voters, "forcing a new epoch on a seam");
-            let next = charter.forced_epoch(context.state, scope, self.seed)?;
+            let next = charter.forced_epoch(current.state, scope, self.seed)?;
             // A forced root keeps its voters until it is ratified, which gives the placement this version.
-            let version = if scope == context.topology.root { next.0 } else { context.topology.version };
-            seams.emit(charter.force((context.state, scope), (voters, version), next)?);
+            let version = if scope == current.topology.root { next.0 } else { current.topology.version };
+            seams.emit(charter.force((current.state, scope), (voters, version), next)?);
         }
         Ok(Ok(Progress::Submitted))
+    }
+
+    /// The root leader's next decree about the placement, if any.
+    ///
+    /// A step of the steward holds only while the floor is the one that the checkpoints are above.
+    pub fn next_step(
+        &mut self,
+        overview: &Overview,
+        floor: &Floor,
+        checkpoints: &BTreeMap<ServerId, Checkpoint>,
+        current: &Current,
+    ) -> Result<Option<Decree>> {
+        let cluster_map = current.cluster_map;
+        if !cluster_map.is_ratified() {
+            return ratification(checkpoints, current, &mut self.outbox);
+        }
+        let is_durable = |server, scope| {
+            let is_above = |at: &&Checkpoint| at.frontier.covers(&floor.frontier);
+            checkpoints.get(&server).filter(is_above).is_some_and(|at| at.backs(cluster_map.mandate(), scope))
+        };
+        Ok(decree(cluster_map, steward::next(overview, is_durable), Some(floor.guard())))
+    }
+
+    fn count_overruled_decisions(&mut self, current: &Current) -> Result<()> {
+        let hosted = current.cluster_map.charters.iter().filter(|(scope, _)| current.state.hosts(**scope));
+        let late = hosted.map(|(&scope, charter)| charter.overruled_decisions(current.state, scope));
+        let decisions = late.sum::<Result<u64>>()?;
+        if decisions > self.outbox.counts.overruled_decisions && !fail_point!("no-alarm-for-overruled") {
+            tracing::error!(
+                decisions,
+                "alarm: a forced seam's old voters decided more; units may be sold twice"
+            );
+            self.outbox.counts.overruled_decisions = decisions;
+        }
+        Ok(())
     }
 }
 
@@ -253,38 +313,18 @@ fn change(
     overview: &Overview,
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
     seams: &mut Seams,
-    context: &mut Context,
+    current: &Current,
 ) -> Verdict {
-    let cluster_map = context.cluster_map;
+    let cluster_map = current.cluster_map;
     let Some(decree) = decree(cluster_map, order.apply(overview)?, None) else { return Ok(Progress::Agreed) };
     if order.needs_majority() || !cluster_map.is_ratified() {
         orders::check_majority(overview)?;
     }
-    let is_backed = !order.needs_majority() || cluster_map.mandate().is_backed(checkpoints, context.topology);
+    let is_backed = !order.needs_majority() || cluster_map.mandate().is_backed(checkpoints, current.topology);
     if cluster_map.is_ratified() && is_backed {
-        seams.decree(context.topology.root, &decree, context.cluster_map);
+        seams.decree(current.topology.root, &decree, current.cluster_map);
     }
     Ok(Progress::Submitted)
-}
-
-/// The root leader's next decree about the placement, if any.
-///
-/// A step of the steward holds only while the floor is the one that the checkpoints are above.
-pub fn next_step(
-    overview: &Overview,
-    floor: &Floor,
-    checkpoints: &BTreeMap<ServerId, Checkpoint>,
-    context: &mut Context,
-) -> Result<Option<Decree>> {
-    let cluster_map = context.cluster_map;
-    if !cluster_map.is_ratified() {
-        return ratification(checkpoints, context);
-    }
-    let is_durable = |server, scope| {
-        let is_above = |at: &&Checkpoint| at.frontier.covers(&floor.frontier);
-        checkpoints.get(&server).filter(is_above).is_some_and(|at| at.backs(cluster_map.mandate(), scope))
-    };
-    Ok(decree(cluster_map, steward::next(overview, is_durable), Some(floor.guard())))
 }
 
 /// Whether a cut may have brought a new placement or charter.
@@ -304,29 +344,18 @@ fn decree(cluster_map: &ClusterMap, mut next: Placement, guard: Option<Guard>) -
     })
 }
 
-fn standing(is_serving: bool, seams: &Seams, context: &Context) -> Standing {
-    let copying = context.state.statuses().filter(|status| !status.hosted).map(|status| {
+fn standing(is_serving: bool, seams: &Seams, current: &Current) -> Standing {
+    let copying = current.state.statuses().filter(|status| !status.hosted).map(|status| {
         let percent = |total: u64| (100 * status.bytes / total.max(1)).min(100) as u8;
         (status.scope, status.copying_bytes.map_or(100, percent))
     });
     Standing {
-        version: context.topology.version,
-        edition: context.cluster_map.edition(),
+        version: current.topology.version,
+        edition: current.cluster_map.edition(),
         is_serving,
-        hosted: context.state.scopes().collect(),
+        hosted: current.state.scopes().collect(),
         copying: copying.collect(),
-        leading: context.state.scopes().filter(|&scope| seams.leads(scope)).collect(),
+        leading: current.state.scopes().filter(|&scope| seams.leads(scope)).collect(),
         ..Standing::default()
     }
-}
-
-fn count_overruled_decisions(context: &mut Context) -> Result<()> {
-    let hosted = context.cluster_map.charters.iter().filter(|(scope, _)| context.state.hosts(**scope));
-    let late = hosted.map(|(&scope, charter)| charter.overruled_decisions(context.state, scope));
-    let decisions = late.sum::<Result<u64>>()?;
-    if decisions > context.output.counters.overruled_decisions && !fail_point!("no-alarm-for-overruled") {
-        tracing::error!(decisions, "alarm: a forced seam's old voters decided more; units may be sold twice");
-        context.output.counters.overruled_decisions = decisions;
-    }
-    Ok(())
 }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_cluster::Current;
 use seamline_core::{Moment, Position, Scope, ServerId};
 use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{Digest, Entries, Frontier, Readiness, State};
 use serde::{Deserialize, Serialize};
 
-use crate::retention::Context;
+use crate::retention::Outbox;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// How much of a lull may be made up for afterwards.
@@ -127,9 +128,10 @@ impl Copier {
         wanted: &[Scope],
         preferred: impl Fn(Scope) -> Option<ServerId>,
         log: &LogLink,
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Option<Moment> {
-        let (now, state) = (context.now, context.state);
+        let (now, state) = (current.now, current.state);
         let needs_copy =
             |scope: &Scope| matches!(state.copy_readiness(*scope), None | Some(Readiness::Copying { .. }));
         let mut scopes = wanted.iter().copied().filter(needs_copy);
@@ -154,8 +156,8 @@ impl Copier {
         let copy = self.copy.as_mut()?;
         if copy.ask_at <= now {
             copy.ask_at = now.max(copy.paid_until) + RETRY_INTERVAL;
-            if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), log, context) {
-                context.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask });
+            if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), log, current) {
+                outbox.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask });
             }
         }
         Some(copy.ask_at)
@@ -179,14 +181,14 @@ impl Copy {
         &mut self,
         preferred: Option<ServerId>,
         log: &LogLink,
-        context: &Context,
+        current: &Current,
     ) -> Option<(ServerId, Ask)> {
-        if let Some(Readiness::Copying { source, at, through, .. }) = context.state.copy_readiness(self.scope)
+        if let Some(Readiness::Copying { source, at, through, .. }) = current.state.copy_readiness(self.scope)
         {
             return Some((*source, Ask::Next { at: *at, after: through.clone() }));
         }
-        let mut hosts = log.hosts_of(self.scope, context.now);
-        hosts.sort_by_key(|&host| (preferred != Some(host), !context.topology.are_near(context.me, host)));
+        let mut hosts = log.hosts_of(self.scope, current.now);
+        hosts.sort_by_key(|&host| (preferred != Some(host), !current.topology.are_near(current.me, host)));
         // Each host is asked twice: the first time, it may have had to seal for the position.
         let host = *hosts.get(self.attempts / 2 % hosts.len().max(1))?;
         self.attempts += 1;

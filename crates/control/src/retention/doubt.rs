@@ -9,12 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use seamline_cluster::Current;
 use seamline_core::{Bytes, Edit, Moment, Op, Scope};
 use seamline_log::LogLink;
 use seamline_store::DOUBTED_KEY;
 use seamline_store::disk::Result;
-
-use crate::retention::Context;
 
 /// The pause after lifting a scope's doubt doubles each time, so that a device cannot keep the others reloading.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -30,21 +29,21 @@ pub(super) struct Doubts {
 
 impl Doubts {
     /// The edit that raises or lifts a doubt, if one is due.
-    pub fn tick(&mut self, log: &LogLink, context: &Context) -> Result<Option<Edit>> {
-        for scope in context.state.scopes() {
-            let (hosts, own) = (context.topology.hosts(scope), context.state.digest(scope));
-            let others = hosts.iter().filter(|&&host| host != context.me);
+    pub fn tick(&mut self, log: &LogLink, current: &Current) -> Result<Option<Edit>> {
+        for scope in current.state.scopes() {
+            let (hosts, own) = (current.topology.hosts(scope), current.state.digest(scope));
+            let others = hosts.iter().filter(|&&host| host != current.me);
             let mut digests = others.map(|&host| log.digest_at(host, scope));
             let differs = digests
                 .clone()
                 .filter_map(|it| it.zip(own))
                 .any(|(it, own)| it.marks == own.marks && it != own);
-            let may_lift = hosts.first() == Some(&context.me) && digests.all(|digest| digest == own);
+            let may_lift = hosts.first() == Some(&current.me) && digests.all(|digest| digest == own);
 
-            let replaces = context.state.row(scope, DOUBTED_KEY)?.dots();
+            let replaces = current.state.row(scope, DOUBTED_KEY)?.dots();
             let op = if self.unwritten.remove(&scope) || (differs && replaces.is_empty()) {
                 Op::Write { replaces, value: Bytes::new() }
-            } else if may_lift && !replaces.is_empty() && self.take_turn(scope, context.now) {
+            } else if may_lift && !replaces.is_empty() && self.take_turn(scope, current.now) {
                 Op::Remove { replaces }
             } else {
                 continue;

@@ -15,13 +15,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::Checkpoint;
+use seamline_cluster::{Checkpoint, Current};
 use seamline_core::{Bytes, Edit, Moment, Op, Scope, ServerId, fail_point};
 use seamline_log::LogLink;
 use seamline_store::disk::Result;
 use seamline_store::{Applied, Digest, MENDED_KEY, State};
-
-use crate::retention::Context;
 
 /// The pause after one mending doubles with each, so that a device cannot keep a server copying.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
@@ -56,12 +54,12 @@ impl Mender {
         &mut self,
         log: &LogLink,
         checkpoints: &BTreeMap<ServerId, Checkpoint>,
-        context: &Context,
+        current: &Current,
     ) -> Result<Option<Edit>> {
-        let (state, now) = (context.state, context.now);
+        let (state, now) = (current.state, current.now);
         let Some(Mending { scope, step, .. }) = &mut self.mending else {
             if self.resume_at <= now {
-                self.begin(log, checkpoints, context);
+                self.begin(log, checkpoints, current);
             }
             return Ok(None);
         };
@@ -74,13 +72,13 @@ impl Mender {
         Ok(Some(Edit { scope: *scope, key: MENDED_KEY.to_owned(), op }))
     }
 
-    fn begin(&mut self, log: &LogLink, checkpoints: &BTreeMap<ServerId, Checkpoint>, context: &Context) {
+    fn begin(&mut self, log: &LogLink, checkpoints: &BTreeMap<ServerId, Checkpoint>, current: &Current) {
         let outvoted =
-            |scope| Some((scope, winner_over(context.me, &poll(scope, log, checkpoints, context)?)?));
-        let Some((scope, source)) = context.state.scopes().find_map(outvoted) else { return };
+            |scope| Some((scope, winner_over(current.me, &poll(scope, log, checkpoints, current)?)?));
+        let Some((scope, source)) = current.state.scopes().find_map(outvoted) else { return };
         tracing::error!(%scope, %source, "alarm: this host's rows are outvoted; copying the scope afresh");
         self.pause = (2 * self.pause).clamp(PAUSE_MIN, PAUSE_MAX);
-        self.resume_at = context.now + self.pause;
+        self.resume_at = current.now + self.pause;
         self.mending = Some(Mending { scope, source, step: Step::Copying });
     }
 
@@ -122,15 +120,15 @@ fn poll(
     scope: Scope,
     log: &LogLink,
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
-    context: &Context,
+    current: &Current,
 ) -> Option<BTreeMap<ServerId, Digest>> {
-    let (hosts, own) = (context.topology.hosts(scope), context.state.digest(scope)?);
+    let (hosts, own) = (current.topology.hosts(scope), current.state.digest(scope)?);
     let digest_of = |&host: &ServerId| {
-        let digest = if host == context.me { own } else { log.digest_at(host, scope)? };
+        let digest = if host == current.me { own } else { log.digest_at(host, scope)? };
         (digest.marks == own.marks && checkpoints.get(&host)?.scopes.contains(&scope))
             .then_some((host, digest))
     };
-    let present = hosts.iter().filter(|&&host| host == context.me || log.is_present(host, context.now));
+    let present = hosts.iter().filter(|&&host| host == current.me || log.is_present(host, current.now));
     let digests: BTreeMap<_, _> = present.map(digest_of).collect::<Option<_>>()?;
     (digests.len() >= hosts.len().min(HOSTS_MIN)).then_some(digests)
 }

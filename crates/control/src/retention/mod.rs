@@ -23,7 +23,7 @@ use std::time::Duration;
 
 pub use copy::CopyMessage;
 pub(crate) use copy::Page;
-use seamline_cluster::{Action, Actions, Checkpoint, ClusterMap, Counters, Floor, Mandate, Tuning};
+use seamline_cluster::{Action, Checkpoint, ClusterMap, Counters, Current, Floor, Mandate, Tuning};
 use seamline_core::{Edit, Moment, Scope, ServerId, Topology, fail_point, invariant};
 use seamline_escrow::Decree;
 use seamline_log::LogLink;
@@ -37,7 +37,14 @@ use self::scrub::Scrub;
 use self::source::Source;
 use crate::bulk::{BulkJob, BulkResult, Done};
 
-pub(crate) type Context<'a> = seamline_cluster::Context<'a, CopyMessage>;
+pub(crate) type Outbox = seamline_cluster::Outbox<CopyMessage, Counts>;
+
+/// Retention's share of the server's [`Counters`].
+#[derive(Default)]
+pub struct Counts {
+    scopes_copied: u64,
+    scrubs: u64,
+}
 
 /// The least time between two attempts to raise the floor.
 const RAISE_INTERVAL: Duration = Duration::from_secs(1);
@@ -61,6 +68,7 @@ pub struct Retention {
     doubts: Doubts,
     scrub: Scrub,
     jobs: Vec<BulkJob>,
+    outbox: Outbox,
     tuning: Tuning,
 }
 
@@ -91,8 +99,18 @@ impl Retention {
             doubts: Doubts::default(),
             scrub: Scrub::Resting { until: now + tuning.scrub_pause },
             jobs: Vec::new(),
+            outbox: Outbox::default(),
             tuning,
         })
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+
+    pub fn add_counts(&self, totals: &mut Counters) {
+        totals.scopes_copied += self.outbox.counts.scopes_copied;
+        totals.scrubs += self.outbox.counts.scrubs;
     }
 
     pub fn floor(&self) -> &Floor {
@@ -200,45 +218,48 @@ impl Retention {
     }
 
     /// Does the part of the work that talks to others. Returns when it next wants to be called.
-    pub fn poll(&mut self, log: &LogLink, context: &mut Context) -> Option<Moment> {
+    pub fn poll(&mut self, log: &LogLink, current: &Current) -> Option<Moment> {
         let arriving = self.arriving();
         for &scope in &arriving {
-            if let Some(Readiness::Replaying(frontier)) = context.state.copy_readiness(scope) {
-                context.output.awaited.extend(frontier.beyond(context.state.frontier()));
+            if let Some(Readiness::Replaying(frontier)) = current.state.copy_readiness(scope) {
+                self.outbox.awaited.extend(frontier.beyond(current.state.frontier()));
             }
         }
         self.source.poll(self.tuning.page_bytes, &mut self.jobs);
-        self.copier.poll(&arriving, |scope| self.mender.source_of(scope), log, context)
+        self.copier.poll(&arriving, |scope| self.mender.source_of(scope), log, current, &mut self.outbox)
     }
 
     pub fn take_jobs(&mut self) -> Vec<BulkJob> {
         std::mem::take(&mut self.jobs)
     }
 
-    pub fn on_bulk(&mut self, BulkResult(done): BulkResult, context: &mut Context) {
+    pub fn on_bulk(&mut self, BulkResult(done): BulkResult) {
         match done {
-            Done::Copy { to, scope, page } => self.source.on_read(to, scope, page, context),
+            Done::Copy { to, scope, page } => self.source.on_read(to, scope, page, &mut self.outbox),
             Done::Scrub(rest) => self.scrub.on_read(rest),
         }
     }
 
-    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) {
-        self.source.on_ask(from, scope, ask, context);
+    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, current: &Current) {
+        self.source.on_ask(from, scope, ask, current, &mut self.outbox);
     }
 
-    /// Returns whether that completed a copy.
     pub fn on_answer(
         &mut self,
         from: ServerId,
         answer: CopyMessage,
         state: &mut State,
         now: Moment,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         match answer {
-            CopyMessage::Page { scope, page } => self.copier.on_page(from, scope, page, state, now),
-            CopyMessage::Lost { scope, at } => self.copier.on_lost(scope, at, state).map(|()| false),
-            CopyMessage::Ask { .. } => Ok(false),
+            CopyMessage::Page { scope, page } => {
+                let is_done = self.copier.on_page(from, scope, page, state, now)?;
+                self.outbox.counts.scopes_copied += u64::from(is_done);
+            }
+            CopyMessage::Lost { scope, at } => self.copier.on_lost(scope, at, state)?,
+            CopyMessage::Ask { .. } => {}
         }
+        Ok(())
     }
 
     pub fn on_cut(&mut self, applied: &Applied, root: Scope) -> Result<()> {
@@ -253,17 +274,11 @@ impl Retention {
         self.checkpoint = checkpoint;
     }
 
-    pub fn tick(
-        &mut self,
-        log: &mut LogLink,
-        state: &mut State,
-        counters: &mut Counters,
-        actions: &mut dyn Actions<CopyMessage>,
-        now: Moment,
-    ) -> Result<()> {
+    pub fn tick(&mut self, log: &mut LogLink, state: &mut State, now: Moment) -> Result<()> {
         self.source.tick(now);
         self.copier.tick(state, now)?;
-        counters.scrubs += u64::from(self.scrub.tick(log, state, &self.tuning, &mut self.jobs, now));
+        self.outbox.counts.scrubs +=
+            u64::from(self.scrub.tick(log, state, &self.tuning, &mut self.jobs, now));
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
         let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
@@ -272,7 +287,7 @@ impl Retention {
             let (frontier, scopes) = (state.frontier().clone(), state.scopes().collect());
             self.syncing = Some(Checkpoint { frontier, scopes, mandate: self.mandate });
             self.checkpoint_at = now + self.tuning.checkpoint_interval;
-            actions.push(Action::Sync(Volume::State));
+            self.outbox.actions.push(Action::Sync(Volume::State));
         }
         // A scope on its way here will replay the log from an earlier cut, and so may one whose arrival a crash undoes.
         if self.arriving().is_empty() && !has_new_scope {
@@ -282,34 +297,34 @@ impl Retention {
     }
 
     /// The edit that announces a [`mend`], or raises or lifts a [`doubt`], if a scope here needs one.
-    pub fn mend(&mut self, log: &LogLink, context: &Context) -> Result<Option<Edit>> {
-        let edit = self.doubts.tick(log, context)?;
-        if edit.is_some() || context.output.counters.digests_differed + log.counts().digests_differed == 0 {
+    pub fn mend(&mut self, log: &LogLink, has_met_forgery: bool, current: &Current) -> Result<Option<Edit>> {
+        let edit = self.doubts.tick(log, current)?;
+        if edit.is_some() || !(has_met_forgery || log.counts().digests_differed > 0) {
             return Ok(edit);
         }
-        self.mender.tick(log, &self.checkpoints(log, context), context)
+        self.mender.tick(log, &self.checkpoints(log, current), current)
     }
 
     /// The decree that raises the floor, if it is time for one. Only the root seam's leader need ask.
-    pub fn raise_floor(&mut self, log: &LogLink, context: &mut Context) -> Option<Decree> {
-        let cluster_map = context.cluster_map;
-        if context.now < self.raise_at
-            || !context.state.hosts(context.topology.root)
+    pub fn raise_floor(&mut self, log: &LogLink, current: &Current) -> Option<Decree> {
+        let cluster_map = current.cluster_map;
+        if current.now < self.raise_at
+            || !current.state.hosts(current.topology.root)
             || !cluster_map.is_ratified()
         {
             return None;
         }
-        self.raise_at = context.now + RAISE_INTERVAL;
+        self.raise_at = current.now + RAISE_INTERVAL;
         // With its own checkpoint among them, the decree comes after all that it lets servers forget.
-        let checkpoints = self.checkpoints(log, context);
+        let checkpoints = self.checkpoints(log, current);
         // At the first attempt, a far server's report on this edition may merely be on its way.
         let edition = self.floor.edition.number;
         let has_waited = std::mem::replace(&mut self.tried_edition, edition) == edition;
         let is_pressed = has_waited && log.log_bytes() > self.tuning.log_bytes_max;
         let writes = self.floor.raise(
             &checkpoints,
-            context.me,
-            (context.topology, cluster_map.mandate()),
+            current.me,
+            (current.topology, cluster_map.mandate()),
             is_pressed,
         )?;
         let writes = writes.into_iter().map(|(key, value)| (key, Some(value))).collect();
@@ -321,9 +336,9 @@ impl Retention {
     }
 
     /// This server's checkpoint, and those that its peers have reported against the same floor.
-    pub fn checkpoints(&self, log: &LogLink, context: &Context) -> BTreeMap<ServerId, Checkpoint> {
-        let mut checkpoints = log.checkpoints(&self.floor, context.now);
-        checkpoints.insert(context.me, self.checkpoint.clone());
+    pub fn checkpoints(&self, log: &LogLink, current: &Current) -> BTreeMap<ServerId, Checkpoint> {
+        let mut checkpoints = log.checkpoints(&self.floor, current.now);
+        checkpoints.insert(current.me, self.checkpoint.clone());
         checkpoints
     }
 }

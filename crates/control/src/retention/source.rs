@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_cluster::Current;
 use seamline_core::{Moment, Scope, ServerId};
 use seamline_store::ScopeSnapshot;
 
 use super::copy::{Ask, CopyMessage, Page};
 use crate::bulk::{BulkJob, Job};
-use crate::retention::Context;
+use crate::retention::Outbox;
 
 /// How long a snapshot is kept for a server that has stopped asking. Long enough for it to restart.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -32,21 +33,21 @@ struct Giving {
 }
 
 impl Source {
-    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, context: &mut Context) {
+    pub fn on_ask(&mut self, from: ServerId, scope: Scope, ask: Ask, current: &Current, outbox: &mut Outbox) {
         let key = (from, scope);
         let after = match ask {
             Ask::First { no_older_than } => {
                 if !self.0.get(&key).is_some_and(|giving| giving.snapshot.frontier.includes(no_older_than)) {
                     // Saying nothing is enough: the other server asks again, here or elsewhere.
-                    let is_ready = context.await_position(no_older_than);
-                    let Some(snapshot) = is_ready.then(|| context.state.snapshot(scope)).flatten() else {
+                    let is_ready = outbox.await_position(no_older_than, current.state);
+                    let Some(snapshot) = is_ready.then(|| current.state.snapshot(scope)).flatten() else {
                         return;
                     };
                     self.0.insert(
                         key,
                         Giving {
                             snapshot: snapshot.into(),
-                            asked_at: context.now,
+                            asked_at: current.now,
                             in_flight: VecDeque::new(),
                             next: None,
                             is_reading: false,
@@ -59,7 +60,7 @@ impl Source {
                 after
             }
             Ask::Next { at, .. } => {
-                return context.tell_peer(from, CopyMessage::Lost { scope, at });
+                return outbox.tell_peer(from, CopyMessage::Lost { scope, at });
             }
         };
         let giving = self.0.get_mut(&key).expect("the snapshot was just found or made");
@@ -68,7 +69,7 @@ impl Source {
             // No news of those that were sent, so they were lost.
             None => (giving.in_flight, giving.next) = (VecDeque::new(), Some(after)),
         }
-        giving.asked_at = context.now;
+        giving.asked_at = current.now;
     }
 
     /// Has the next page read, for each copy that has room.
@@ -84,7 +85,7 @@ impl Source {
     }
 
     /// Sends a page that has been read, unless the copy has meanwhile begun again or gone back.
-    pub fn on_read(&mut self, to: ServerId, scope: Scope, page: Page, context: &mut Context) {
+    pub fn on_read(&mut self, to: ServerId, scope: Scope, page: Page, outbox: &mut Outbox) {
         let Some(giving) = self.0.get_mut(&(to, scope)).filter(|it| it.snapshot.at == page.at) else {
             return;
         };
@@ -92,7 +93,7 @@ impl Source {
         if giving.next.as_ref() == Some(&page.after) {
             giving.in_flight.extend(page.through.clone());
             giving.next.clone_from(&page.through);
-            context.tell_peer(to, CopyMessage::Page { scope, page });
+            outbox.tell_peer(to, CopyMessage::Page { scope, page });
         }
     }
 

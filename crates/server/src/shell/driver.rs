@@ -106,7 +106,7 @@ impl Driver<'_> {
         });
         match input {
             Input::Event(event) => self.server.handle(event, now)?,
-            Input::Bulk(result) => self.server.on_bulk(result, now),
+            Input::Bulk(result) => self.server.on_bulk(result),
             Input::Log(mail) => self.server.on_mail(mail),
             Input::Newcomer(session, reply, event) => {
                 self.newcomers.insert(session, reply);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use seamline_cluster::SessionId;
+use seamline_cluster::{Current, SessionId};
 use seamline_core::limits::{CLAIMS_MAX, CONNECTIONS_MAX};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::{Claim, ClaimId, RIGHT_PREFIX, Refusal, Right, TopUp};
@@ -15,7 +15,7 @@ use seamline_core::{DeviceId, HolderId, Identity, Moment, Permissions, Row, Scop
 use seamline_store::Applied;
 use seamline_store::disk::Result;
 
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 /// How long an unanswered claim counts as held, and a departed device is remembered. A router gives up sooner.
 const LINGER: Duration = Duration::from_secs(10);
@@ -138,15 +138,16 @@ impl Allowances {
         &mut self,
         (session, identity, holder): (SessionId, &Identity, HolderId),
         asks: Vec<T>,
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Result<Vec<T>> {
-        let (now, permit) = (context.now, context.topology.permit(identity));
+        let (now, permit) = (current.now, current.topology.permit(identity));
         let permissions = permit.permissions;
         let asks: Vec<Asked> = asks.into_iter().map(T::into_asked).collect();
         let is_limited = |asked: &Asked| permissions.units_max.is_some() || asked.is_firm();
         let mut holdings = None;
         if asks.iter().any(is_limited) {
-            holdings = Some(Holdings::of(identity, &mut self.holdings, context)?);
+            holdings = Some(Holdings::of(identity, &mut self.holdings, current)?);
         }
         let allowance = self.devices.entry(identity.device).or_default();
         let cost = BURST.checked_div(permissions.claim_rate()).unwrap_or(Duration::MAX);
@@ -172,8 +173,8 @@ impl Allowances {
         if !refused.is_empty() {
             // A basket is judged whole. The device withdraws its other claims when it hears the refusal.
             passed.retain(|asked| !refused_baskets.contains(&asked.basket()));
-            context.output.counters.screened_claims += refused.len() as u64;
-            context.tell_device(session, ToDevice::Refused(refused));
+            outbox.counts.screened_claims += refused.len() as u64;
+            outbox.tell_device(session, ToDevice::Refused(refused));
         }
         Ok(passed.into_iter().filter_map(T::from_asked).collect())
     }
@@ -253,18 +254,18 @@ impl Holdings {
     fn of<'a>(
         identity: &Identity,
         all: &'a mut BTreeMap<String, Self>,
-        context: &Context,
+        current: &Current,
     ) -> Result<&'a mut Self> {
         let prefix = Right::prefix_of_device(identity.device);
         if !all.contains_key(&prefix) {
             let holdings = all.entry(prefix.clone()).or_default();
-            context.state.scan(identity.home, &prefix, None, |stored| {
+            current.state.scan(identity.home, &prefix, None, |stored| {
                 holdings.note(stored.key, &stored.decode()?);
                 Ok(ControlFlow::Continue(()))
             })?;
         }
         let holdings = all.entry(prefix).or_default();
-        holdings.asked.retain(|_, (_, asked_at)| context.now - *asked_at < LINGER);
+        holdings.asked.retain(|_, (_, asked_at)| current.now - *asked_at < LINGER);
         Ok(holdings)
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use seamline_cluster::{Progress, Ruling};
+use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::limits::GROUP_DOTS_MAX;
 use seamline_core::rights::Enrolment;
 use seamline_core::{DeviceId, Dot, Edit, Group, Identity, Op, Scope, codec, key};
@@ -10,7 +10,6 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Clerk, QuarantinedRun, Unsold, quarantine, release};
-use crate::cuts::Context;
 
 /// How much of a quarantine is shown, or accepted, at a time.
 const PAGE_BYTES: usize = 512 << 10;
@@ -68,24 +67,24 @@ pub enum DeviceRefusal {
 }
 
 impl DeviceCall {
-    pub fn answer(self, home: Scope, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
-        let state = context.state;
+    pub fn answer(self, home: Scope, clerk: &mut Clerk, current: &Current) -> Result<DeviceAnswer> {
+        let state = current.state;
         Ok(match self {
             _ if !state.hosts(home) => DeviceAnswer::Refused(DeviceRefusal::NotAHost(home)),
-            Self::Roster => DeviceAnswer::Roster(roster(home, context)?),
+            Self::Roster => DeviceAnswer::Roster(roster(home, current)?),
             Self::Quarantine => DeviceAnswer::Quarantine(quarantine::runs(state, home)?),
             Self::Groups(after) => DeviceAnswer::Groups(quarantine::groups(state, home, after, PAGE_BYTES)?),
-            Self::Accept(through) => accept(home, through, clerk, context)?,
-            Self::Unsold(device) => DeviceAnswer::Unsold(release::unsold(home, device, context)?),
-            Self::Release(device) => release::release(home, device, clerk, context)?,
-            Self::RemoveRow(key) => remove_row(home, key, clerk, context)?,
+            Self::Accept(through) => accept(home, through, clerk, current)?,
+            Self::Unsold(device) => DeviceAnswer::Unsold(release::unsold(home, device, current)?),
+            Self::Release(device) => release::release(home, device, clerk, current)?,
+            Self::RemoveRow(key) => remove_row(home, key, clerk, current)?,
         })
     }
 }
 
-fn roster(home: Scope, context: &Context) -> Result<Vec<Identity>> {
+fn roster(home: Scope, current: &Current) -> Result<Vec<Identity>> {
     let mut identities = Vec::new();
-    context.state.scan(home, Enrolment::PREFIX, None, |stored| {
+    current.state.scan(home, Enrolment::PREFIX, None, |stored| {
         let enrolment = stored.decode()?.value().and_then(|value| codec::decode::<Enrolment>(value).ok());
         identities.extend(enrolment.map(|enrolment| enrolment.identity));
         Ok(ControlFlow::Continue(()))
@@ -94,11 +93,11 @@ fn roster(home: Scope, context: &Context) -> Result<Vec<Identity>> {
 }
 
 /// Removes some versions as a device would that had seen them, so hosts converge and concurrent writes survive.
-fn remove_row(scope: Scope, key: String, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
+fn remove_row(scope: Scope, key: String, clerk: &mut Clerk, current: &Current) -> Result<DeviceAnswer> {
     if key::is_system(&key) {
         return Ok(DeviceAnswer::Refused(DeviceRefusal::SystemKey));
     }
-    let replaces = context.state.dots(scope, &key, GROUP_DOTS_MAX)?;
+    let replaces = current.state.dots(scope, &key, GROUP_DOTS_MAX)?;
     if replaces.is_empty() {
         return Ok(DeviceAnswer::RemoveRow(Progress::Agreed));
     }
@@ -106,21 +105,21 @@ fn remove_row(scope: Scope, key: String, clerk: &mut Clerk, context: &Context) -
     Ok(DeviceAnswer::RemoveRow(Progress::Submitted))
 }
 
-fn accept(home: Scope, through: Dot, clerk: &mut Clerk, context: &Context) -> Result<DeviceAnswer> {
-    let merged = Dot { sequence: context.state.last_merged(home, through.writer)?, ..through };
+fn accept(home: Scope, through: Dot, clerk: &mut Clerk, current: &Current) -> Result<DeviceAnswer> {
+    let merged = Dot { sequence: current.state.last_merged(home, through.writer)?, ..through };
     if merged.sequence >= through.sequence {
         return Ok(DeviceAnswer::Accept(Progress::Agreed));
     }
-    let runs = quarantine::runs(context.state, home)?;
+    let runs = quarantine::runs(current.state, home)?;
     // Another host may have listed it before it came here.
     if let Some(run) = runs.iter().find(|run| run.writer == through.writer) {
         let device = run.identity.device;
-        if context.cluster_map.placement.rulings.on(device) == Some(Ruling::Discarded) {
+        if current.cluster_map.placement.rulings.on(device) == Some(Ruling::Discarded) {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::Discarded(device)));
         } else if runs.iter().any(|earlier| Some(earlier.writer) == run.follows) {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::OutOfOrder(device)));
         } else if clerk.accepted.is_empty() {
-            let groups = quarantine::groups(context.state, home, merged, PAGE_BYTES)?;
+            let groups = quarantine::groups(current.state, home, merged, PAGE_BYTES)?;
             clerk.accepted.extend(groups.into_iter().filter(|group| group.dot.sequence <= through.sequence));
         }
     }

@@ -12,10 +12,11 @@
 //! This only decides what enters a lane. Merging knows nothing of it, so hosts converge whatever each has seen. The
 //! price is that a server cannot defend a row that it does not have: one of another scope, or one that is still on its way.
 
+use seamline_cluster::Current;
 use seamline_core::{Dot, Edit, Forbidden, Identity};
 use seamline_store::disk;
 
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 /// No honest key is created this often. It bounds what is read of one that has been.
 const VERSIONS_MAX: usize = 16;
@@ -25,11 +26,12 @@ pub(crate) fn check_creations(
     creations: &[&Edit],
     dot: Dot,
     identity: &Identity,
-    context: &mut Context,
+    current: &Current,
+    outbox: &mut Outbox,
 ) -> disk::Result<Result<(), Forbidden>> {
     let mut created_twice = None;
-    for Edit { scope, key, .. } in creations.iter().filter(|edit| context.state.hosts(edit.scope)) {
-        let versions = context.state.dots(*scope, key, VERSIONS_MAX)?;
+    for Edit { scope, key, .. } in creations.iter().filter(|edit| current.state.hosts(edit.scope)) {
+        let versions = current.state.dots(*scope, key, VERSIONS_MAX)?;
         let is_replaced = |version: &Dot| version.writer == dot.writer && version.sequence != dot.sequence;
         if versions.len() >= VERSIONS_MAX || versions.iter().any(is_replaced) {
             return Ok(Err(Forbidden::Change(identity.role, *scope, key.clone())));
@@ -40,7 +42,7 @@ pub(crate) fn check_creations(
     }
     if let Some((scope, key)) = created_twice {
         tracing::error!(device = %identity.device, %scope, ?key, "alarm: a device has created a key that exists");
-        context.output.counters.second_creations += 1;
+        outbox.counts.second_creations += 1;
     }
     Ok(Ok(()))
 }

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use seamline_cluster::{Placement, Ruling};
+use seamline_cluster::{Current, Placement, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::{Edit, Forbidden, Identity, Issuance, Moment, Permit};
 
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 /// A certificate is renewed once this fraction of its life has passed, so a device that goes offline has the rest.
 const RENEWAL_DIVISOR: u32 = 10;
@@ -37,31 +37,31 @@ pub(crate) struct Entitlement {
 
 impl Entitlement {
     /// The entitlement for a device that has just connected, unless it is not let in at all.
-    pub fn new(identity: &Identity, presented: Presented, context: &Context) -> Result<Self, Goodbye> {
+    pub fn new(identity: &Identity, presented: Presented, current: &Current) -> Result<Self, Goodbye> {
         let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.issuance.issued_unix_s));
         Ok(Self {
-            bar: bar(identity, presented, &context.cluster_map.placement)?,
-            edition: context.topology.roles.edition(identity.role),
-            age: (age, context.now),
+            bar: bar(identity, presented, &current.cluster_map.placement)?,
+            edition: current.topology.roles.edition(identity.role),
+            age: (age, current.now),
             is_outdated: false,
             presented,
         })
     }
 
     /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
-    pub fn still_holds(&self, identity: &Identity, context: &Context) -> bool {
-        let bar = bar(identity, self.presented, &context.cluster_map.placement);
+    pub fn still_holds(&self, identity: &Identity, current: &Current) -> bool {
+        let bar = bar(identity, self.presented, &current.cluster_map.placement);
         (bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
-            && context.topology.roles.edition(identity.role) == self.edition
+            && current.topology.roles.edition(identity.role) == self.edition
     }
 
     /// Whether to renew the device's certificate now. If so, it counts as renewed.
-    pub fn take_renewal(&mut self, context: &Context) -> bool {
+    pub fn take_renewal(&mut self, current: &Current) -> bool {
         let (age, known_at) = self.age;
-        let life = context.cluster_map.placement.rulings.certificate_life;
-        let is_due = self.bar.is_none() && age + (context.now - known_at) > life / RENEWAL_DIVISOR;
+        let life = current.cluster_map.placement.rulings.certificate_life;
+        let is_due = self.bar.is_none() && age + (current.now - known_at) > life / RENEWAL_DIVISOR;
         if is_due {
-            self.age = (Duration::ZERO, context.now);
+            self.age = (Duration::ZERO, current.now);
         }
         is_due
     }
@@ -72,23 +72,24 @@ impl Entitlement {
         &mut self,
         identity: &Identity,
         edits: &'e [Edit],
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Result<Vec<&'e Edit>, Forbidden> {
-        let current = context.topology.permit(identity);
-        let verdict = current.check_group(edits);
+        let permit = current.topology.permit(identity);
+        let verdict = permit.check_group(edits);
         if verdict.as_ref().is_ok_and(Vec::is_empty) {
             return verdict;
         }
         let known =
-            context.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
+            current.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
         let earlier =
-            known.rev().skip(1).map(|permissions| Permit { permissions, ..current }.check_group(edits));
+            known.rev().skip(1).map(|permissions| Permit { permissions, ..permit }.check_group(edits));
         match (verdict, earlier.flatten().min_by_key(Vec::len)) {
             (Err(forbidden), Some(creations)) => {
                 if !std::mem::replace(&mut self.is_outdated, true) {
                     tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
                 }
-                context.output.counters.outdated_groups += 1;
+                outbox.counts.outdated_groups += 1;
                 Ok(creations)
             }
             // What it may now only create, it may have rewritten while that was allowed.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use seamline_cluster::{Progress, Ruling};
+use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::rights::{Grant, Return, Right};
 use seamline_core::{DeviceId, Edit, Op, Scope, Units, codec};
 use seamline_store::disk::Result;
@@ -15,7 +15,6 @@ use seamline_store::may_be_lost;
 use serde::{Deserialize, Serialize};
 
 use super::{Clerk, DeviceAnswer, DeviceRefusal, quarantine};
-use crate::cuts::Context;
 
 /// About how much is handed back in one group.
 const GROUP_BYTES: usize = 128 << 10;
@@ -31,9 +30,9 @@ pub struct Unsold {
     pub count: u64,
 }
 
-pub(super) fn unsold(home: Scope, device: DeviceId, context: &Context) -> Result<Vec<Unsold>> {
+pub(super) fn unsold(home: Scope, device: DeviceId, current: &Current) -> Result<Vec<Unsold>> {
     let mut counts = BTreeMap::<_, u64>::new();
-    for (Grant { scope, item, .. }, units) in unsold_rights(home, device, context)? {
+    for (Grant { scope, item, .. }, units) in unsold_rights(home, device, current)? {
         *counts.entry((scope, item)).or_default() += units.len();
     }
     Ok(counts.into_iter().map(|((scope, item), count)| Unsold { scope, item, count }).collect())
@@ -44,23 +43,23 @@ pub(super) fn release(
     home: Scope,
     device: DeviceId,
     clerk: &mut Clerk,
-    context: &Context,
+    current: &Current,
 ) -> Result<DeviceAnswer> {
     let is_its_own = |run: &quarantine::QuarantinedRun| run.identity.device == device;
-    match context.cluster_map.placement.rulings.on(device) {
+    match current.cluster_map.placement.rulings.on(device) {
         None | Some(Ruling::Reinstated(_)) => {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotRevoked(device)));
         }
-        Some(Ruling::Revoked) if quarantine::runs(context.state, home)?.iter().any(is_its_own) => {
+        Some(Ruling::Revoked) if quarantine::runs(current.state, home)?.iter().any(is_its_own) => {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::HasQuarantine(device)));
         }
         Some(Ruling::Revoked | Ruling::Discarded) => {}
     }
-    if clerk.is_releasing(context.state)? {
+    if clerk.is_releasing(current.state)? {
         return Ok(DeviceAnswer::Release(Progress::Submitted));
     }
     let (mut edits, mut bytes) = (Vec::new(), 0);
-    for (grant, units) in unsold_rights(home, device, context)? {
+    for (grant, units) in unsold_rights(home, device, current)? {
         let using = Edit { scope: home, key: grant.right_key(), op: Op::HandBack(units.clone()) };
         let pair = [Return::new(grant, units, true).edit(), using];
         bytes += codec::encoded_len(&pair);
@@ -77,13 +76,13 @@ pub(super) fn release(
 }
 
 /// The rights of all of a device's lives that have units left, but for those whose units a restore has frozen.
-fn unsold_rights(home: Scope, device: DeviceId, context: &Context) -> Result<Vec<(Grant, Units)>> {
+fn unsold_rights(home: Scope, device: DeviceId, current: &Current) -> Result<Vec<(Grant, Units)>> {
     let mut rights = Vec::new();
-    context.state.scan(home, &Right::prefix_of_device(device), None, |stored| {
+    current.state.scan(home, &Right::prefix_of_device(device), None, |stored| {
         if let Some((right, left)) = Right::from_row(&stored.decode()?)
             && right.device == device
             && !left.is_empty()
-            && !may_be_lost(stored.key, context.topology.incarnation)
+            && !may_be_lost(stored.key, current.topology.incarnation)
         {
             rights.push((right.grant, left));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_cluster::{SessionId, Wait};
+use seamline_cluster::{Current, SessionId, Wait};
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
@@ -11,7 +11,7 @@ use super::follower::{Age, Follower, Next};
 use super::late::LateGroups;
 use super::watches::Watches;
 use super::window::Window;
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 /// One step can change far more than a page, in each of several shapes. Past this much, a cut's rows are staged first,
 /// a shape at a time, so that every message fits a frame.
@@ -87,7 +87,8 @@ impl Feed {
         watches: &Watches,
         latest: &Age,
         page_bytes: usize,
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Served {
         let mut served = Served { has_more: false, needs_scan: false };
         let (mut ready, mut stages, mut is_whole) = (Vec::new(), Vec::new(), true);
@@ -99,7 +100,7 @@ impl Feed {
             }
             match follower.next(
                 watches.get(&follower.shape),
-                context.state,
+                current.state,
                 latest,
                 page_bytes,
                 &mut room_bytes,
@@ -116,9 +117,9 @@ impl Feed {
             }
             is_whole &= !follower.is_held || fail_point!("cut-leaves-a-shape-behind");
         }
-        stages.into_iter().for_each(|stage| self.send_stage(stage, context));
+        stages.into_iter().for_each(|stage| self.send_stage(stage, current, outbox));
         if is_whole {
-            self.send_cut(ready, latest, context);
+            self.send_cut(ready, latest, current, outbox);
         }
         served
     }
@@ -129,28 +130,35 @@ impl Feed {
         watches: &mut Watches,
         latest: &Age,
         budget_bytes: &mut usize,
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Result<()> {
         let behind =
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
-            && let Some(stage) = follower.scan(watches, context.state, latest, budget_bytes)?
+            && let Some(stage) = follower.scan(watches, current.state, latest, budget_bytes)?
         {
-            self.send_stage(stage, context);
+            self.send_stage(stage, current, outbox);
         }
         Ok(())
     }
 
-    fn send_stage(&mut self, stage: Stage, context: &mut Context) {
-        self.window.on_sent(context.now);
-        context.output.counters.rows_sent += stage.rows.len() as u64;
-        context.tell_device(self.session, ToDevice::Stage(stage));
+    fn send_stage(&mut self, stage: Stage, current: &Current, outbox: &mut Outbox) {
+        self.window.on_sent(current.now);
+        outbox.counts.rows_sent += stage.rows.len() as u64;
+        outbox.tell_device(self.session, ToDevice::Stage(stage));
     }
 
-    fn send_cut(&mut self, mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>, latest: &Age, context: &mut Context) {
+    fn send_cut(
+        &mut self,
+        mut shapes: Vec<(ShapeId, Vec<KeyedRow>)>,
+        latest: &Age,
+        current: &Current,
+        outbox: &mut Outbox,
+    ) {
         // The server's cuts only move forward, and so those of a device do.
         invariant!(
-            context.state.position() == Some(latest.bookmark.position),
+            current.state.position() == Some(latest.bookmark.position),
             "a device is sent the latest cut"
         );
         let held = self.followers.values().filter(|follower| follower.is_held).count();
@@ -163,7 +171,7 @@ impl Feed {
             has_news
         });
         if let Some(news_at) = self.news_at.take() {
-            context.output.probe.waited(Wait::MergeToCut, context.now - news_at);
+            outbox.waited(Wait::MergeToCut, current.now - news_at);
         }
         if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {
             return;
@@ -171,14 +179,14 @@ impl Feed {
         let marks =
             std::mem::take(&mut self.marks).into_iter().map(|(writer, sequence)| Dot { writer, sequence });
         let cut = Cut { bookmark: (*latest.bookmark).clone(), marks: marks.collect(), shapes };
-        let counters = &mut context.output.counters;
-        counters.cuts_sent += 1;
-        counters.cut_metadata_bytes += codec::encoded_len(&(&cut.bookmark, &cut.marks)) as u64;
-        counters.rows_sent += cut.shapes.iter().map(|(_, rows)| rows.len() as u64).sum::<u64>();
-        self.window.on_sent(context.now);
-        self.cut_at = context.now;
+        let counts = &mut outbox.counts;
+        counts.cuts_sent += 1;
+        counts.cut_metadata_bytes += codec::encoded_len(&(&cut.bookmark, &cut.marks)) as u64;
+        counts.rows_sent += cut.shapes.iter().map(|(_, rows)| rows.len() as u64).sum::<u64>();
+        self.window.on_sent(current.now);
+        self.cut_at = current.now;
         self.is_owed = false;
-        context.tell_device(self.session, ToDevice::Cut(cut));
-        self.after_cut.drain(..).for_each(|answer| context.tell_device(self.session, answer));
+        outbox.tell_device(self.session, ToDevice::Cut(cut));
+        self.after_cut.drain(..).for_each(|answer| outbox.tell_device(self.session, answer));
     }
 }

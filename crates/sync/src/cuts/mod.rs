@@ -26,7 +26,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 pub(crate) use reads::Reads;
 pub use reads::{ReadMessage, read_page};
-use seamline_cluster::{SessionId, Tuning};
+use seamline_cluster::{Current, SessionId, Tuning};
 use seamline_core::limits::SHAPES_MAX;
 use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
 use seamline_core::rights::RIGHT_PREFIX;
@@ -40,8 +40,7 @@ use self::late::LateGroups;
 use self::wake::Wake;
 use self::watches::Watches;
 use self::window::Pace;
-
-pub(crate) type Context<'a> = seamline_cluster::Context<'a, ReadMessage>;
+use crate::outbox::Outbox;
 
 /// A device whose shapes never change still gets a cut this often, so that its bookmark stays usable.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
@@ -101,19 +100,19 @@ impl Cuts {
         home: Scope,
         mut writers: Vec<WriterId>,
         late_runs: Vec<Range<u64>>,
-        context: &Context,
+        current: &Current,
     ) -> Result<()> {
         let late = LateGroups::new(&writers, late_runs);
         writers.sort_unstable();
         writers.dedup();
-        let mut feed = Feed::new(session, home, writers, late, context.now);
+        let mut feed = Feed::new(session, home, writers, late, current.now);
         for &writer in &feed.writers {
             self.listeners.entry(writer).or_default().push(session);
-            let mark = context.state.mark(home, writer)?;
+            let mark = current.state.mark(home, writer)?;
             feed.marks.extend((mark > 0 && !feed.late.has_run(writer)).then_some((writer, mark)));
         }
         self.feeds.insert(session, feed);
-        self.serve_by(session, context.now);
+        self.serve_by(session, current.now);
         Ok(())
     }
 
@@ -137,12 +136,12 @@ impl Cuts {
         session: SessionId,
         watched: Watched,
         shown: Option<&Bookmark>,
-        context: &Context,
+        current: &Current,
     ) -> std::result::Result<(), String> {
         let feed = self.feeds.get_mut(&session).expect("the session has a feed");
         let (id, shape) = (watched.id, &watched.shape);
         let overlaps = |prefix: &&str| shape.covers(shape.scope, prefix) || shape.prefix.starts_with(prefix);
-        if !context.topology.can_watch(feed.home, shape.scope) {
+        if !current.topology.can_watch(feed.home, shape.scope) {
             return Err(format!("a device of {} cannot watch scope {}", feed.home, shape.scope));
         } else if UNWATCHABLE_PREFIXES.iter().any(overlaps) {
             return Err("that prefix cannot be watched".into());
@@ -156,18 +155,18 @@ impl Cuts {
         let least =
             if shape.prefix.starts_with(RIGHT_PREFIX) { ECHO_INTERVAL } else { self.tuning.cut_interval };
         let interval = watched.interval.min(REFRESH_INTERVAL).max(least);
-        self.watches.add(shape, (session, id), interval, context.state.stamp());
+        self.watches.add(shape, (session, id), interval, current.state.stamp());
         let follower =
-            feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, context.state));
+            feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, current.state));
         if let Some(since) =
-            follower.since().filter(|&since| context.state.horizon(follower.shape.scope) <= since)
+            follower.since().filter(|&since| current.state.horizon(follower.shape.scope) <= since)
             && feed.reached_back_rows < REACHED_BACK_ROWS_MAX
         {
             let rows = self.watches.reach_back(&follower.shape, since, &self.wake);
             feed.reached_back_rows += rows;
-            context.state.meter.count(rows, 0);
+            current.state.meter.count(rows, 0);
         }
-        self.serve_by(session, context.now);
+        self.serve_by(session, current.now);
         Ok(())
     }
 
@@ -231,10 +230,10 @@ impl Cuts {
     }
 
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
-    pub fn on_cut(&mut self, applied: &Applied, has_backlog: impl Fn(SessionId) -> bool, context: &Context) {
+    pub fn on_cut(&mut self, applied: &Applied, has_backlog: impl Fn(SessionId) -> bool, current: &Current) {
         self.latest.clear();
         self.has_stepped = true;
-        let (now, stamp) = (context.now, context.state.stamp());
+        let (now, stamp) = (current.now, current.state.stamp());
         let Self { feeds, watches, schedule, tuning, .. } = self;
         let mut notify = |session, interval| {
             let feed = feeds.get_mut(&session).expect("watchers have feeds");
@@ -265,9 +264,9 @@ impl Cuts {
         }
     }
 
-    pub fn tick(&mut self, context: &Context) {
-        let now = context.now;
-        self.watches.tick(context.state.stamp());
+    pub fn tick(&mut self, current: &Current) {
+        let now = current.now;
+        self.watches.tick(current.state.stamp());
         for (&session, feed) in self.feeds.iter_mut().filter(|(_, feed)| now - feed.cut_at > REFRESH_INTERVAL)
         {
             feed.is_owed = true;
@@ -276,9 +275,9 @@ impl Cuts {
     }
 
     /// Sends what is due, and returns when more will be.
-    pub fn poll(&mut self, context: &mut Context) -> Result<Option<Moment>> {
-        let (now, page_bytes) = (context.now, self.tuning.page_bytes);
-        self.scan(context)?;
+    pub fn poll(&mut self, current: &Current, outbox: &mut Outbox) -> Result<Option<Moment>> {
+        let (now, page_bytes) = (current.now, self.tuning.page_bytes);
+        self.scan(current, outbox)?;
         for session in self.behind.drain(..self.behind.len().min(PIECES_PER_POLL)) {
             if let Some(feed) = self.feeds.get_mut(&session) {
                 feed.is_behind = false;
@@ -294,15 +293,15 @@ impl Cuts {
             let feed = self.feeds.get_mut(&session).expect("scheduled sessions have feeds");
             feed.due_at = None;
             // A cut waits for its marks, or the device would count a group's additions twice.
-            if !feed.late.advance(context.state, feed.home, &mut feed.marks)? {
+            if !feed.late.advance(current.state, feed.home, &mut feed.marks)? {
                 reschedule(&mut self.schedule, session, feed, now + ECHO_INTERVAL);
                 continue;
             }
             // A feed with no room is scheduled again when its device makes some.
             if feed.has_room() {
-                let latest = latest(&mut self.latest, feed.home, context);
+                let latest = latest(&mut self.latest, feed.home, current);
                 let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
-                let served = feed.serve(&self.watches, latest, share_bytes, context);
+                let served = feed.serve(&self.watches, latest, share_bytes, current, outbox);
                 if served.has_more && !std::mem::replace(&mut feed.is_behind, true) {
                     self.behind.push_back(session);
                 }
@@ -329,7 +328,7 @@ impl Cuts {
     }
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.
-    fn scan(&mut self, context: &mut Context) -> Result<()> {
+    fn scan(&mut self, current: &Current, outbox: &mut Outbox) -> Result<()> {
         let page_bytes = self.tuning.page_bytes.div_ceil(STAGED_PAGE_DIVISOR);
         let mut spent_bytes = 0;
         while spent_bytes < SCAN_PAGES_PER_POLL * page_bytes
@@ -338,14 +337,14 @@ impl Cuts {
             let Some(feed) = self.feeds.get_mut(&session) else { continue };
             feed.is_scanning = false;
             if feed.has_room() {
-                let (latest, mut left_bytes) = (latest(&mut self.latest, feed.home, context), page_bytes);
-                let state = context.state;
+                let (latest, mut left_bytes) = (latest(&mut self.latest, feed.home, current), page_bytes);
+                let state = current.state;
                 let skipped_bytes = state.measure_skipping();
-                feed.scan(&mut self.watches, latest, &mut left_bytes, context)?;
+                feed.scan(&mut self.watches, latest, &mut left_bytes, current, outbox)?;
                 self.skipping.push((session, skipped_bytes()));
                 spent_bytes += skipped_bytes();
                 spent_bytes += (page_bytes - left_bytes).max(page_bytes.div_ceil(SHORT_SCANS_PER_PAGE));
-                reschedule(&mut self.schedule, session, feed, context.now);
+                reschedule(&mut self.schedule, session, feed, current.now);
             }
         }
         Ok(())
@@ -367,7 +366,7 @@ fn reschedule(schedule: &mut BTreeSet<(Moment, SessionId)>, session: SessionId, 
     }
 }
 
-fn latest<'a>(cache: &'a mut BTreeMap<Scope, Age>, home: Scope, context: &Context) -> &'a Age {
-    let bookmark = || Arc::new(context.state.bookmark(home, context.topology));
-    cache.entry(home).or_insert_with(|| Age { stamp: context.state.stamp(), bookmark: bookmark() })
+fn latest<'a>(cache: &'a mut BTreeMap<Scope, Age>, home: Scope, current: &Current) -> &'a Age {
+    let bookmark = || Arc::new(current.state.bookmark(home, current.topology));
+    cache.entry(home).or_insert_with(|| Age { stamp: current.state.stamp(), bookmark: bookmark() })
 }

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_cluster::SessionId;
+use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
 use seamline_core::{Dot, Moment, Position, Row, ServerId, WriterId, fail_point, key};
 use seamline_store::State;
@@ -17,7 +17,7 @@ use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Cuts;
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(600);
 const ATTEMPTS_MAX: usize = 6;
@@ -82,17 +82,18 @@ impl Reads {
         (session, request): (SessionId, RequestId),
         read: Read,
         cuts: &mut Cuts,
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Result<()> {
         let writers = cuts.feeds.get(&session).map(|feed| feed.writers.clone()).unwrap_or_default();
-        if context.state.hosts(read.scope) {
-            let page = read_marked_page(&read, &writers, context.state, self.page_bytes)?;
-            cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), context.now);
-        } else if !context.topology.scopes.contains_key(&read.scope) {
-            context.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
+        if current.state.hosts(read.scope) {
+            let page = read_marked_page(&read, &writers, current.state, self.page_bytes)?;
+            cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), current.now);
+        } else if !current.topology.scopes.contains_key(&read.scope) {
+            outbox.tell_device(session, ToDevice::Read(request, Err(ReadError::UnknownScope(read.scope))));
         } else {
             self.ids_issued += 1;
-            let after = context.state.position().expect("devices are served only once there is a cut");
+            let after = current.state.position().expect("devices are served only once there is a cut");
             let id = ReadId { after, number: self.ids_issued };
             let asked = Asked {
                 id,
@@ -101,7 +102,7 @@ impl Reads {
                 read,
                 writers,
                 attempts: 0,
-                retry_at: context.now,
+                retry_at: current.now,
                 answer: None,
             };
             self.asked.insert(id.number, asked);
@@ -129,26 +130,27 @@ impl Reads {
         &mut self,
         is_present: impl Fn(ServerId) -> bool,
         cuts: &mut Cuts,
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Result<bool> {
-        let (now, state) = (context.now, context.state);
+        let (now, state) = (current.now, current.state);
         self.guests.retain(|guest| now < guest.until && state.hosts(guest.read.scope));
         let (read_bytes, bytes_max) = (state.meter.start(), GUEST_PAGES_PER_POLL * self.page_bytes);
         if let Some(at) = state.position() {
             while read_bytes() < bytes_max
                 && let Some(ready) =
-                    self.guests.iter().position(|guest| context.await_position(guest.id.after))
+                    self.guests.iter().position(|guest| outbox.await_position(guest.id.after, current.state))
             {
                 let Guest { from, id, read, writers, .. } = self.guests.remove(ready);
                 let page = read_marked_page(&read, &writers, state, self.page_bytes)?;
-                context.tell_peer(from, ReadMessage::Answer { id, page, at });
+                outbox.tell_peer(from, ReadMessage::Answer { id, page, at });
             }
         }
         self.asked.retain(|_, asked| {
             let Asked { session, request, id, .. } = *asked;
-            if let Some((page, _)) =
-                asked.answer.take_if(|(_, at)| fail_point!("read-before-cut") || context.await_position(*at))
-            {
+            if let Some((page, _)) = asked.answer.take_if(|(_, at)| {
+                fail_point!("read-before-cut") || outbox.await_position(*at, current.state)
+            }) {
                 cuts.tell_after_cut(session, ToDevice::Read(request, Ok(page)), now);
                 return false;
             }
@@ -156,17 +158,17 @@ impl Reads {
                 return true;
             }
             if asked.attempts == ATTEMPTS_MAX {
-                context.tell_device(
+                outbox.tell_device(
                     session,
                     ToDevice::Read(request, Err(ReadError::Unavailable(asked.read.scope))),
                 );
                 return false;
             }
-            let mut hosts = context.topology.hosts(asked.read.scope);
-            hosts.retain(|&host| host != context.me && is_present(host));
+            let mut hosts = current.topology.hosts(asked.read.scope);
+            hosts.retain(|&host| host != current.me && is_present(host));
             if let Some(&host) = hosts.get((id.number as usize + asked.attempts) % hosts.len().max(1)) {
                 let ask = ReadMessage::Ask { id, read: asked.read.clone(), writers: asked.writers.clone() };
-                context.tell_peer(host, ask);
+                outbox.tell_peer(host, ask);
             }
             (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
             true

@@ -1,12 +1,11 @@
 //! Letting a device in, with the entitlement that [`crate::access`] sets, and sending it out when that changes.
 
-use seamline_cluster::SessionId;
+use seamline_cluster::{Current, SessionId};
 use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, Watched};
 use seamline_core::{Identity, WriterId};
 
 use super::{Phase, Session, Sessions, Trouble};
 use crate::access::{Custody, Entitlement, Presented};
-use crate::cuts::Context;
 
 impl Sessions {
     pub fn on_connected(
@@ -14,15 +13,15 @@ impl Sessions {
         id: SessionId,
         identity: Identity,
         presented: Presented,
-        context: &mut Context,
+        current: &Current,
     ) {
-        let entitlement = match Entitlement::new(&identity, presented, context) {
+        let entitlement = match Entitlement::new(&identity, presented, current) {
             Ok(entitlement) => entitlement,
-            Err(reason) => return self.dismiss(id, reason, context),
+            Err(reason) => return self.dismiss(id, reason),
         };
-        let now = context.now;
+        let now = current.now;
         if let Some(oldest) = self.allowances.open(identity.device, id, now) {
-            self.dismiss(oldest, Goodbye::Replaced, context);
+            self.dismiss(oldest, Goodbye::Replaced);
         }
         self.sessions.insert(
             id,
@@ -30,21 +29,21 @@ impl Sessions {
                 identity,
                 entitlement,
                 phase: Phase::Connected,
-                lead: context.me,
+                lead: current.me,
                 connected_at: now,
                 heard_at: now,
                 told_at: now,
             },
         );
-        self.dismiss_if_homeless(id, context);
+        self.dismiss_if_homeless(id, current);
     }
 
     /// Ends the sessions whose device has been revoked, reinstated or given other permissions. Each calls again, so
     /// no feed, read or claim has to change its entitlement half way.
-    pub fn review_entitlements(&mut self, context: &mut Context) {
-        let stale = self.sessions.iter().filter(|(_, it)| !it.entitlement.still_holds(&it.identity, context));
+    pub fn review_entitlements(&mut self, current: &Current) {
+        let stale = self.sessions.iter().filter(|(_, it)| !it.entitlement.still_holds(&it.identity, current));
         for id in stale.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.dismiss(id, Goodbye::TermsChanged, context);
+            self.dismiss(id, Goodbye::TermsChanged);
         }
     }
 
@@ -54,29 +53,29 @@ impl Sessions {
         &mut self,
         id: SessionId,
         hello: &Hello,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<Option<Vec<WriterId>>, Trouble> {
         let session = self.sessions.get_mut(&id).expect("the session was waiting");
         let writers: Vec<_> =
             hello.runs.iter().map(|&run| WriterId::of_run(session.identity.device, run)).collect();
         if let Some(bar) = session.entitlement.bar {
             session.phase = Phase::Barred;
-            context.tell_device(id, ToDevice::Barred(bar));
+            self.outbox.tell_device(id, ToDevice::Barred(bar));
             let custody = (bar == Bar::Revoked).then(|| Custody { writers: writers.clone() });
             self.uploads.open(id, &writers, hello.late_runs.len(), custody);
             return Ok(None);
         }
-        let permit = context.topology.permit(&session.identity);
+        let permit = current.topology.permit(&session.identity);
         let check = |Watched { shape, .. }: &Watched| permit.check_watch(shape.scope, &shape.prefix);
         match hello.shapes.iter().try_for_each(check) {
             // It has just been sent the role as it is now, and will drop those shapes.
-            Err(_) if hello.topology_version < context.topology.version => {
-                self.dismiss(id, Goodbye::TermsChanged, context);
+            Err(_) if hello.topology_version < current.topology.version => {
+                self.dismiss(id, Goodbye::TermsChanged);
                 return Ok(None);
             }
             verdict => verdict?,
         }
-        context.tell_device(id, ToDevice::Welcome);
+        self.outbox.tell_device(id, ToDevice::Welcome);
         self.uploads.open(id, &writers, hello.late_runs.len(), None);
         Ok(Some(writers))
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use seamline_core::{DeviceId, Dot, Identity, WriterId};
 use seamline_store::Applied;
 
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 /// How many runs are remembered. Each opening of a device is one.
 const RUNS_MAX: usize = 1 << 15;
@@ -39,18 +39,18 @@ impl Forgers {
     }
 
     /// Blames the devices whose forgeries got into the lanes, through two connections at once.
-    pub fn on_cut(&mut self, applied: &Applied, context: &mut Context) {
+    pub fn on_cut(&mut self, applied: &Applied, outbox: &mut Outbox) {
         for same_dot in applied.forged.chunk_by(|one, other| one.1 == other.1) {
-            self.catch(same_dot[0].1, context);
+            self.catch(same_dot[0].1, outbox);
         }
     }
 
     /// Blames the device whose dot this is, if it has uploaded here.
-    pub fn catch(&mut self, dot: Dot, context: &mut Context) {
+    pub fn catch(&mut self, dot: Dot, outbox: &mut Outbox) {
         let Some(identity) = self.devices.get(&dot.writer) else { return };
         let Identity { device, name, .. } = identity;
         tracing::error!(%device, name, %dot, "alarm: this device gave one dot to two groups: revoke it");
-        context.output.counters.forged_groups += 1;
+        outbox.counts.forged_groups += 1;
         if self.caught.len() < CAUGHT_MAX {
             self.caught.insert(*device, identity.clone());
         }

@@ -9,13 +9,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seamline_cluster::Current;
 use seamline_core::protocol::ToDevice;
 use seamline_core::{Scope, ServerId, fail_point};
 use seamline_log::Health;
 
 use super::{Phase, Sessions};
 use crate::credit::LIVE_GROUPS_MAX;
-use crate::cuts::Context;
 
 /// A device that has just come may be fleeing a leader that has failed. By this time, that leader's heartbeats are missed here.
 const STAY_MIN: Duration = Duration::from_millis(300);
@@ -28,12 +28,12 @@ impl Sessions {
         &mut self,
         leaders: &BTreeMap<Scope, ServerId>,
         health: &Health,
-        context: &mut Context,
+        current: &Current,
     ) {
-        let (me, root) = (context.me, context.topology.root);
+        let (me, root) = (current.me, current.topology.root);
         // Every server hosts the root, so devices whose home it is stay spread out, and leave only a degraded server.
-        let mut neighbours = context.topology.hosts(root);
-        neighbours.retain(|&host| context.topology.are_near(me, host));
+        let mut neighbours = current.topology.hosts(root);
+        neighbours.retain(|&host| current.topology.are_near(me, host));
         let refuge = health.better_host(me, root, &neighbours).filter(|_| health.is_degraded);
 
         let mut moves_left = if health.is_degraded { usize::MAX } else { MOVES_PER_TICK };
@@ -44,11 +44,11 @@ impl Sessions {
             let lead = lead.filter(|_| !fail_point!("devices-ignore-the-lead")).unwrap_or(me);
             self.has_stray_backlog |= lead != me && self.credit.waiting_groups(id) > LIVE_GROUPS_MAX;
             let is_settled =
-                matches!(session.phase, Phase::Open(_)) && context.now - session.connected_at >= STAY_MIN;
+                matches!(session.phase, Phase::Open(_)) && current.now - session.connected_at >= STAY_MIN;
             if lead != session.lead && is_settled && (moves_left > 0 || lead == me) {
                 moves_left -= usize::from(lead != me);
                 session.lead = lead;
-                context.tell_device(id, ToDevice::Lead(lead));
+                self.outbox.tell_device(id, ToDevice::Lead(lead));
             }
         }
     }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use contacts::{Contact, Presence};
-use seamline_cluster::{Action, SessionId, TICK_INTERVAL, Tuning};
+use seamline_cluster::{Action, Counters, Current, SessionId, TICK_INTERVAL, Tuning};
 use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::rights::Trim;
@@ -33,7 +33,8 @@ use self::contacts::Departures;
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
 use crate::credit::{Cost, Credit};
-use crate::cuts::{Context, Cuts, ReadMessage, Reads};
+use crate::cuts::{Cuts, ReadMessage, Reads};
+use crate::outbox::Outbox;
 
 const SILENCE_MAX: Duration = DEVICE_HEARTBEAT_INTERVAL.saturating_mul(3);
 
@@ -51,6 +52,7 @@ pub struct Sessions {
     /// When bulk last went in, and when those that wait for credit were last told so.
     moved_at: Moment,
     reassured_at: Moment,
+    outbox: Outbox,
 }
 
 struct Session {
@@ -117,9 +119,18 @@ impl Sessions {
             has_stray_backlog: false,
             moved_at: Moment::default(),
             reassured_at: Moment::default(),
+            outbox: Outbox::default(),
             cuts: Cuts::new(tuning.clone()),
             reads: Reads::new(tuning.page_bytes),
         }
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+
+    pub fn add_counts(&self, totals: &mut Counters) {
+        self.outbox.counts.add_to(totals);
     }
 
     pub fn count(&self) -> usize {
@@ -139,27 +150,27 @@ impl Sessions {
     }
 
     /// Sends away the devices that this server can no longer serve, now that it hosts less.
-    pub fn dismiss_homeless(&mut self, context: &mut Context) {
+    pub fn dismiss_homeless(&mut self, current: &Current) {
         self.allowances.forget_holdings();
         let ids: Vec<_> = self.sessions.keys().copied().collect();
-        ids.into_iter().for_each(|id| self.dismiss_if_homeless(id, context));
+        ids.into_iter().for_each(|id| self.dismiss_if_homeless(id, current));
     }
 
     /// Tells every device of a new topology, and sends on those whose home has left.
-    pub fn on_topology(&mut self, context: &mut Context) {
-        self.dismiss_homeless(context);
+    pub fn on_topology(&mut self, current: &Current) {
+        self.dismiss_homeless(current);
         for (&id, _) in self.sessions.iter().filter(|(_, session)| matches!(session.phase, Phase::Open(_))) {
-            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+            self.outbox.tell_device(id, ToDevice::Topology(current.topology.clone()));
         }
     }
 
-    fn dismiss_if_homeless(&mut self, id: SessionId, context: &mut Context) {
-        let (home, topology) = (self.sessions[&id].identity.home, context.topology);
-        if !topology.is_host(context.me, home) {
-            context.tell_device(id, ToDevice::Topology(topology.clone()));
-            self.dismiss(id, Goodbye::NotAHost, context);
-        } else if !context.state.hosts(home) || !context.state.hosts(topology.root) {
-            self.dismiss(id, Goodbye::CatchingUp, context);
+    fn dismiss_if_homeless(&mut self, id: SessionId, current: &Current) {
+        let (home, topology) = (self.sessions[&id].identity.home, current.topology);
+        if !topology.is_host(current.me, home) {
+            self.outbox.tell_device(id, ToDevice::Topology(topology.clone()));
+            self.dismiss(id, Goodbye::NotAHost);
+        } else if !current.state.hosts(home) || !current.state.hosts(topology.root) {
+            self.dismiss(id, Goodbye::CatchingUp);
         }
     }
 
@@ -174,30 +185,25 @@ impl Sessions {
         self.cuts.close(id);
     }
 
-    pub fn dismiss(&mut self, id: SessionId, reason: Goodbye, context: &mut Context) {
+    pub fn dismiss(&mut self, id: SessionId, reason: Goodbye) {
         self.forget(id);
-        context.tell_device(id, ToDevice::Goodbye(reason));
-        context.actions.push(Action::Close(id));
+        self.outbox.tell_device(id, ToDevice::Goodbye(reason));
+        self.outbox.actions.push(Action::Close(id));
     }
 
-    pub fn dismiss_all(&mut self, reason: &Goodbye, context: &mut Context) {
+    pub fn dismiss_all(&mut self, reason: &Goodbye) {
         while let Some((&id, _)) = self.sessions.first_key_value() {
-            self.dismiss(id, reason.clone(), context);
+            self.dismiss(id, reason.clone());
         }
     }
 
-    fn settle(
-        &mut self,
-        id: SessionId,
-        outcome: Result<(), Trouble>,
-        context: &mut Context,
-    ) -> disk::Result<()> {
+    fn settle(&mut self, id: SessionId, outcome: Result<(), Trouble>) -> disk::Result<()> {
         match outcome {
             Ok(()) => {}
             Err(Trouble::Disk(error)) => return Err(error),
             Err(Trouble::Rejected(reason)) => {
                 tracing::warn!(device = %self.sessions[&id].identity.device, reason, "rejected a device's message");
-                self.dismiss(id, Goodbye::Rejected(reason), context);
+                self.dismiss(id, Goodbye::Rejected(reason));
             }
         }
         Ok(())
@@ -208,21 +214,21 @@ impl Sessions {
         id: SessionId,
         message: ToServer,
         seams: &mut Seams,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<(), Trouble> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         match (&session.phase, message) {
             (_, ToServer::Heartbeat) => {}
             (Phase::Connected, ToServer::Hello(hello))
-                if hello.incarnation != context.topology.incarnation =>
+                if hello.incarnation != current.topology.incarnation =>
             {
-                context.tell_device(id, ToDevice::Topology(context.topology.clone()));
-                self.dismiss(id, Goodbye::OtherIncarnation, context);
+                self.outbox.tell_device(id, ToDevice::Topology(current.topology.clone()));
+                self.dismiss(id, Goodbye::OtherIncarnation);
             }
             (Phase::Connected, ToServer::Hello(hello)) => {
                 session.phase = Phase::Waiting(Box::new(hello));
                 self.waiting.insert(id);
-                self.try_to_open(id, context)?;
+                self.try_to_open(id, current)?;
             }
             (Phase::Connected | Phase::Waiting(_), _) => {
                 return Err("a device must wait for its welcome".into());
@@ -231,37 +237,54 @@ impl Sessions {
             (_, ToServer::Upload(_)) => unreachable!("uploads go their own way"),
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {
-                context.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
+                current.topology.permit(&session.identity).check_watch(shape.scope, &shape.prefix)?;
                 self.cuts.check_nesting(id, shape_id, &shape).map_err(|error| error.to_string())?;
                 let watched = Watched { id: shape_id, shape, interval, held: false, staged: None };
-                self.cuts.watch(id, watched, None, context)?;
+                self.cuts.watch(id, watched, None, current)?;
             }
-            (Phase::Open(_), ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, context.now),
+            (Phase::Open(_), ToServer::Unwatch(shape_id)) => self.cuts.unwatch(id, shape_id, current.now),
             (Phase::Open(_), ToServer::Applied(count)) => {
-                self.cuts.on_applied_by_device(id, count, context.now)
+                self.cuts.on_applied_by_device(id, count, current.now)
             }
-            (Phase::Open(_), ToServer::Read(request, read)) => self.start_read(id, request, read, context)?,
+            (Phase::Open(_), ToServer::Read(request, read)) => self.start_read(id, request, read, current)?,
             (&Phase::Open(holder), ToServer::Claims(claims)) => {
                 let Identity { device, home, .. } = session.identity;
-                let claims = self.allowances.screen((id, &session.identity, holder), claims, context)?;
-                seams.on_claims(id, Claimant { device, holder, home }, claims, context)?;
+                let claims = self.allowances.screen(
+                    (id, &session.identity, holder),
+                    claims,
+                    current,
+                    &mut self.outbox,
+                )?;
+                let answers = seams.on_claims(id, Claimant { device, holder, home }, claims, current)?;
+                self.answer(id, answers);
             }
             (&Phase::Open(holder), ToServer::TopUps(top_ups)) => {
                 let Identity { device, home, .. } = session.identity;
-                let top_ups = self.allowances.screen((id, &session.identity, holder), top_ups, context)?;
-                seams.on_top_ups(id, Claimant { device, holder, home }, top_ups, context)?;
+                let top_ups = self.allowances.screen(
+                    (id, &session.identity, holder),
+                    top_ups,
+                    current,
+                    &mut self.outbox,
+                )?;
+                let refusals = seams.on_top_ups(id, Claimant { device, holder, home }, top_ups, current)?;
+                self.answer(id, refusals);
             }
             (&Phase::Open(holder), ToServer::Cancel(scope, before)) => {
                 let Identity { device, home, .. } = session.identity;
-                if self.allowances.admit_cancellation(device, context.now) {
-                    seams.on_cancel(scope, Claimant { device, holder, home }, before, context);
+                if self.allowances.admit_cancellation(device, current.now) {
+                    seams.on_cancel(scope, Claimant { device, holder, home }, before, current);
                 }
             }
             (Phase::Open(_), ToServer::Stock(request)) => {
-                seams.on_stock(id, &session.identity, request, context)
+                let refusal = seams.on_stock(id, &session.identity, request, current);
+                self.answer(id, refusal);
             }
         }
         Ok(())
+    }
+
+    fn answer(&mut self, id: SessionId, answers: impl IntoIterator<Item = ToDevice>) {
+        answers.into_iter().for_each(|answer| self.outbox.tell_device(id, answer));
     }
 
     fn start_read(
@@ -269,52 +292,53 @@ impl Sessions {
         id: SessionId,
         request: RequestId,
         read: Read,
-        context: &mut Context,
+        current: &Current,
     ) -> Result<(), Trouble> {
         let under_way = self.reads.under_way(id) + self.cuts.waiting_answers(id);
         if under_way >= READS_MAX {
             return Err("too many detached reads".into());
         }
-        match context.topology.permit(&self.sessions[&id].identity).check_read(&read) {
-            Ok(()) => self.reads.start((id, request), read, &mut self.cuts, context)?,
-            Err(error) => context.tell_device(id, ToDevice::Read(request, Err(ReadError::Forbidden(error)))),
+        match current.topology.permit(&self.sessions[&id].identity).check_read(&read) {
+            Ok(()) => self.reads.start((id, request), read, &mut self.cuts, current, &mut self.outbox)?,
+            Err(error) => {
+                self.outbox.tell_device(id, ToDevice::Read(request, Err(ReadError::Forbidden(error))))
+            }
         }
         Ok(())
     }
 
     /// Welcomes a waiting device if the latest cut includes all that it has seen, staged rows too.
-    fn try_to_open(&mut self, id: SessionId, context: &mut Context) -> Result<(), Trouble> {
+    fn try_to_open(&mut self, id: SessionId, current: &Current) -> Result<(), Trouble> {
         let session = self.sessions.get_mut(&id).expect("waiting sessions exist");
         let Phase::Waiting(hello) = &session.phase else { unreachable!("the session is waiting") };
         let staged = hello.shapes.iter().filter_map(|watched| Some(watched.staged.as_ref()?.latest));
         let mut seen = hello.shown.iter().map(|shown| shown.position).chain(staged);
-        let is_behind =
-            !fail_point!("cut-behind-device") && !seen.all(|position| context.await_position(position));
+        let is_behind = !fail_point!("cut-behind-device")
+            && !seen.all(|position| self.outbox.await_position(position, current.state));
         // A device that knows a later topology may have edited scopes that this server has never heard of.
         if (is_behind && !fail_point!("upload-before-causes"))
-            || hello.topology_version > context.topology.version
+            || hello.topology_version > current.topology.version
         {
             return Ok(());
         }
         let open = Phase::Open(HolderId::of_life(session.identity.device, hello.life));
         let Phase::Waiting(hello) = std::mem::replace(&mut session.phase, open) else { unreachable!() };
         self.waiting.remove(&id);
-        if !hello.late_runs.is_empty() && !context.topology.incarnation.is_restored() {
+        if !hello.late_runs.is_empty() && !current.topology.incarnation.is_restored() {
             return Err("no run is late in a cluster that was never restored".into());
         }
-        context.output.counters.uploaded_metadata_bytes +=
-            codec::encoded_len(&(&hello.shown, &hello.runs)) as u64;
-        if hello.topology_version < context.topology.version {
-            context.tell_device(id, ToDevice::Topology(context.topology.clone()));
+        self.outbox.counts.uploaded_metadata_bytes += codec::encoded_len(&(&hello.shown, &hello.runs)) as u64;
+        if hello.topology_version < current.topology.version {
+            self.outbox.tell_device(id, ToDevice::Topology(current.topology.clone()));
         }
         let home = session.identity.home;
-        let Some(writers) = self.answer_hello(id, &hello, context)? else { return Ok(()) };
+        let Some(writers) = self.answer_hello(id, &hello, current)? else { return Ok(()) };
         if fail_point!("upload-before-causes") && is_behind {
             return Ok(());
         }
-        self.cuts.open(id, home, writers, hello.late_runs, context)?;
+        self.cuts.open(id, home, writers, hello.late_runs, current)?;
         for watched in hello.shapes {
-            self.cuts.watch(id, watched, hello.shown.as_ref(), context)?;
+            self.cuts.watch(id, watched, hello.shown.as_ref(), current)?;
         }
         Ok(())
     }
@@ -336,27 +360,22 @@ impl Sessions {
         self.uploads.on_handed_over(parcel);
     }
 
-    pub fn on_cut(
-        &mut self,
-        applied: &Applied,
-        merged: ParcelNumber,
-        context: &mut Context,
-    ) -> disk::Result<()> {
+    pub fn on_cut(&mut self, applied: &Applied, merged: ParcelNumber, current: &Current) -> disk::Result<()> {
         let has_bulk = self.credit.has_bulk_under_way();
-        self.uploads.on_cut(merged, &mut self.credit, context);
-        self.uploads.forgers.on_cut(applied, context);
+        self.uploads.on_cut(merged, &mut self.credit, current, &mut self.outbox);
+        self.uploads.forgers.on_cut(applied, &mut self.outbox);
         self.allowances.on_cut(applied);
-        self.credit.budgets.surcharge(&applied.surcharges, context.now);
-        self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), context);
+        self.credit.budgets.surcharge(&applied.surcharges, current.now);
+        self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
         if has_bulk {
-            self.credit.note_merge(self.has_stray_backlog || self.cuts.are_gates_behind(context.now));
+            self.credit.note_merge(self.has_stray_backlog || self.cuts.are_gates_behind(current.now));
         }
-        self.open_waiting(context)
+        self.open_waiting(current)
     }
 
-    fn open_waiting(&mut self, context: &mut Context) -> disk::Result<()> {
+    fn open_waiting(&mut self, current: &Current) -> disk::Result<()> {
         for id in self.waiting.clone() {
-            self.charged(id, context, |sessions, context| sessions.try_to_open(id, context))?;
+            self.charged(id, current, |sessions, current| sessions.try_to_open(id, current))?;
         }
         Ok(())
     }
@@ -365,27 +384,27 @@ impl Sessions {
     pub fn poll(
         &mut self,
         is_present: impl Fn(ServerId) -> bool,
-        context: &mut Context,
+        current: &Current,
     ) -> disk::Result<Option<Moment>> {
-        let has_more = self.reads.poll(is_present, &mut self.cuts, context)?;
-        let cuts_at = self.cuts.poll(context)?;
+        let has_more = self.reads.poll(is_present, &mut self.cuts, current, &mut self.outbox)?;
+        let cuts_at = self.cuts.poll(current, &mut self.outbox)?;
         for (id, bytes) in self.cuts.skipping.drain(..) {
             self.credit.budgets.charge(
                 self.sessions[&id].identity.device,
                 Cost::of_reading(bytes),
-                context.now,
+                current.now,
             );
         }
-        Ok(if has_more { Some(context.now) } else { cuts_at })
+        Ok(if has_more { Some(current.now) } else { cuts_at })
     }
 
     /// Passes a seam's trims on to a device, if it is connected here.
-    pub fn send_trims(&mut self, device: DeviceId, trims: Vec<Trim>, context: &mut Context) {
+    pub fn send_trims(&mut self, device: DeviceId, trims: Vec<Trim>) {
         let is_open =
             |id: &SessionId| self.sessions.get(id).is_some_and(|it| matches!(it.phase, Phase::Open(_)));
         if let Some(id) = self.allowances.newest_session(device).filter(is_open) {
-            context.output.counters.trims += trims.len() as u64;
-            context.tell_device(id, ToDevice::Trims(trims));
+            self.outbox.counts.trims += trims.len() as u64;
+            self.outbox.tell_device(id, ToDevice::Trims(trims));
         }
     }
 
@@ -410,12 +429,12 @@ impl Sessions {
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context) -> disk::Result<()> {
-        let now = context.now;
+    pub fn tick(&mut self, current: &Current) -> disk::Result<()> {
+        let now = current.now;
         let mut silent = Vec::new();
         for (&id, session) in &mut self.sessions {
-            if matches!(session.phase, Phase::Open(_)) && session.entitlement.take_renewal(context) {
-                context.actions.push(Action::Renew(id));
+            if matches!(session.phase, Phase::Open(_)) && session.entitlement.take_renewal(current) {
+                self.outbox.actions.push(Action::Renew(id));
             }
             if now - session.heard_at > SILENCE_MAX {
                 silent.push(id);
@@ -425,17 +444,17 @@ impl Sessions {
                     continue;
                 }
                 let is_waiting = matches!(session.phase, Phase::Waiting(_));
-                context.tell_device(id, if is_waiting { ToDevice::Waiting } else { ToDevice::Heartbeat });
+                self.outbox.tell_device(id, if is_waiting { ToDevice::Waiting } else { ToDevice::Heartbeat });
             }
         }
         for id in silent {
             self.forget(id);
-            context.actions.push(Action::Close(id));
+            self.outbox.actions.push(Action::Close(id));
         }
-        self.cuts.tick(context);
+        self.cuts.tick(current);
         self.allowances.tick(now);
         self.credit.budgets.tick(now);
-        self.reassure(context);
-        self.open_waiting(context)
+        self.reassure(current);
+        self.open_waiting(current)
     }
 }

@@ -1,6 +1,6 @@
 //! The way in for a device's messages: past their limits, and then by [credit](crate::credit).
 
-use seamline_cluster::SessionId;
+use seamline_cluster::{Current, SessionId};
 use seamline_core::Moment;
 use seamline_core::limits::HEARTBEAT_INTERVAL;
 use seamline_core::protocol::{ToDevice, ToServer};
@@ -9,7 +9,6 @@ use seamline_store::disk;
 
 use super::{Sessions, Trouble};
 use crate::credit::{Admitted, Cost, SlowedDevice};
-use crate::cuts::Context;
 
 impl Sessions {
     pub fn on_message(
@@ -17,57 +16,52 @@ impl Sessions {
         id: SessionId,
         mut message: ToServer,
         seams: &mut Seams,
-        context: &mut Context,
+        current: &Current,
     ) -> disk::Result<()> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
-        session.heard_at = context.now;
+        session.heard_at = current.now;
         let device = session.identity.device;
-        self.charged(id, context, |sessions, context| {
+        self.charged(id, current, |sessions, current| {
             message.check().map_err(|error| error.to_string())?;
             if let ToServer::Hello(hello) = &mut message {
-                hello.trim_bookmarks(context.topology.servers.len());
+                hello.trim_bookmarks(current.topology.servers.len());
             }
-            match sessions.credit.offer((id, device), message, context.now) {
-                Ok(Some(admitted)) => sessions.act_on(admitted, seams, context),
+            match sessions.credit.offer((id, device), message, current.now) {
+                Ok(Some(admitted)) => sessions.act_on(admitted, seams, current),
                 Ok(None) => {
-                    let is_slowed = sessions.credit.is_slowed((id, device), context.now);
-                    context.output.counters.held_messages += u64::from(is_slowed);
+                    let is_slowed = sessions.credit.is_slowed((id, device), current.now);
+                    sessions.outbox.counts.held_messages += u64::from(is_slowed);
                     Ok(())
                 }
                 Err(flooded) => Err(flooded.to_string().into()),
             }
         })?;
-        self.admit_bulk(seams, context)
+        self.admit_bulk(seams, current)
     }
 
     /// Spends the credit that has come back, once a turn. Returns when more bulk can go in, short of a merge.
-    pub fn spend_credit(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<Option<Moment>> {
-        self.admit_bulk(seams, context)?;
-        Ok(self.credit.end_turn(context.now))
+    pub fn spend_credit(&mut self, seams: &mut Seams, current: &Current) -> disk::Result<Option<Moment>> {
+        self.admit_bulk(seams, current)?;
+        Ok(self.credit.end_turn(current.now))
     }
 
-    fn admit_bulk(&mut self, seams: &mut Seams, context: &mut Context) -> disk::Result<()> {
-        while let Some(admitted) = self.credit.take_bulk(context.now) {
-            self.moved_at = context.now;
-            self.charged(admitted.session, context, |sessions, context| {
-                sessions.act_on(admitted, seams, context)
+    fn admit_bulk(&mut self, seams: &mut Seams, current: &Current) -> disk::Result<()> {
+        while let Some(admitted) = self.credit.take_bulk(current.now) {
+            self.moved_at = current.now;
+            self.charged(admitted.session, current, |sessions, current| {
+                sessions.act_on(admitted, seams, current)
             })?;
         }
         Ok(())
     }
 
-    fn act_on(
-        &mut self,
-        admitted: Admitted,
-        seams: &mut Seams,
-        context: &mut Context,
-    ) -> Result<(), Trouble> {
+    fn act_on(&mut self, admitted: Admitted, seams: &mut Seams, current: &Current) -> Result<(), Trouble> {
         let Admitted { session: id, message, work, arrived_at } = admitted;
-        let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, context) };
+        let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, current) };
         let session = self.sessions.get_mut(&id).expect("only sessions' messages are admitted");
         let uploader = (&session.identity, &mut session.entitlement);
         self.uploads
-            .admit(id, uploader, upload, (work, arrived_at), context)
+            .admit(id, uploader, upload, (work, arrived_at), current, &mut self.outbox)
             .inspect_err(|_| self.credit.repay(work))
     }
 
@@ -75,32 +69,32 @@ impl Sessions {
     pub(super) fn charged(
         &mut self,
         id: SessionId,
-        context: &mut Context,
-        work: impl FnOnce(&mut Self, &mut Context) -> Result<(), Trouble>,
+        current: &Current,
+        work: impl FnOnce(&mut Self, &Current) -> Result<(), Trouble>,
     ) -> disk::Result<()> {
-        let (device, state) = (self.sessions[&id].identity.device, context.state);
+        let (device, state) = (self.sessions[&id].identity.device, current.state);
         let read_bytes = state.meter.start();
-        let outcome = work(self, context);
+        let outcome = work(self, current);
         if read_bytes() > 0 {
             let cost = Cost::of_reading(read_bytes());
-            self.credit.budgets.charge(device, cost, context.now);
+            self.credit.budgets.charge(device, cost, current.now);
             self.credit.spend(cost);
         }
-        self.settle(id, outcome, context)
+        self.settle(id, outcome)
     }
 
     /// Tells the devices in the queue that their turn will come. If they gave up, they would send it all again to a host
     /// with the same groups to merge. A server whose queue has stopped says nothing, so they leave as they should.
-    pub(super) fn reassure(&mut self, context: &mut Context) {
-        if context.now < self.reassured_at + HEARTBEAT_INTERVAL {
+    pub(super) fn reassure(&mut self, current: &Current) {
+        if current.now < self.reassured_at + HEARTBEAT_INTERVAL {
             return;
         }
         if self.moved_at > self.reassured_at || self.credit.has_room() {
             for id in self.credit.waiting() {
-                context.tell_device(id, ToDevice::Credit(self.uploads.window(id)));
+                self.outbox.tell_device(id, ToDevice::Credit(self.uploads.window(id)));
             }
         }
-        self.reassured_at = context.now;
+        self.reassured_at = current.now;
     }
 
     pub fn slowed(&self) -> Vec<SlowedDevice> {

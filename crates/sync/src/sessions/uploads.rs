@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use seamline_cluster::{SessionId, Wait};
+use seamline_cluster::{Current, SessionId, Wait};
 use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{ToDevice, Upload};
 use seamline_core::{Dot, Edit, Group, Identity, Moment, WriterId, check_edits, codec, invariant};
@@ -20,7 +20,7 @@ use super::forgers::Forgers;
 use super::uses::Uses;
 use crate::access::{Clerk, Custody, Entitlement, check_creations};
 use crate::credit::{Credit, LIVE_GROUPS_MAX, Work};
-use crate::cuts::Context;
+use crate::outbox::Outbox;
 
 pub(super) struct Uploads {
     pub clerk: Clerk,
@@ -88,7 +88,8 @@ impl Uploads {
         (identity, entitlement): (&Identity, &mut Entitlement),
         upload: Upload,
         (work, arrived_at): (Work, Moment),
-        context: &mut Context,
+        current: &Current,
+        outbox: &mut Outbox,
     ) -> Result<(), Trouble> {
         let uploader = self.uploaders.get_mut(&session).ok_or("a device must wait for its welcome")?;
         if upload.groups.is_empty() {
@@ -96,7 +97,7 @@ impl Uploads {
         }
         let (writer, home) = (WriterId::of_run(identity.device, upload.run), identity.home);
         let admitted = uploader.admitted.get_mut(&writer).ok_or("the run was not named in the greeting")?;
-        let mark = context.state.mark(home, writer)?;
+        let mark = current.state.mark(home, writer)?;
         // Marks only work if no group can overtake an earlier one of its writer.
         // A late run may, since a restore has lost groups that its device saw in a cut. It is merged without marks.
         let is_late = uploader.late.contains(&writer);
@@ -110,27 +111,25 @@ impl Uploads {
             return Err(format!("group {} of run {writer} came twice on one connection", upload.first).into());
         }
         self.forgers.note_run(writer, identity);
-        let counters = &mut context.output.counters;
-        counters.uploaded_groups += upload.groups.len() as u64;
-        counters.uploaded_metadata_bytes += codec::encoded_len(&(upload.run, upload.first)) as u64;
+        outbox.counts.uploaded_groups += upload.groups.len() as u64;
+        outbox.counts.uploaded_metadata_bytes += codec::encoded_len(&(upload.run, upload.first)) as u64;
 
         let count = upload.groups.len();
         let mut groups = Vec::with_capacity(count);
         let mut upload_bytes = 0;
         for (mut edits, sequence) in upload.groups.into_iter().zip(upload.first..) {
-            let bytes = check_edits(&edits, home, context.topology).map_err(|error| error.to_string())?;
-            let creations = entitlement.check_group(identity, &edits, context)?;
+            let bytes = check_edits(&edits, home, current.topology).map_err(|error| error.to_string())?;
+            let creations = entitlement.check_group(identity, &edits, current, outbox)?;
             let dot = Dot { writer, sequence };
-            let is_merged = context.state.is_merged(home, dot)?;
+            let is_merged = current.state.is_merged(home, dot)?;
             if !is_merged {
-                uploader.uses.check(&edits, identity, context)?;
+                uploader.uses.check(&edits, identity, current)?;
             }
             // Refusing would keep the rest of a revoked device's outbox from the operator, who judges it anyway.
             if !is_merged && uploader.custody.is_none() {
-                check_creations(&creations, dot, identity, context)??;
+                check_creations(&creations, dot, identity, current, outbox)??;
             }
-            context.output.counters.uploaded_metadata_bytes +=
-                edits.iter().map(Edit::metadata_bytes).sum::<u64>();
+            outbox.counts.uploaded_metadata_bytes += edits.iter().map(Edit::metadata_bytes).sum::<u64>();
             upload_bytes += bytes;
             uploader.unreceived_groups += 1;
             uploader.unreceived_bytes += bytes;
@@ -142,13 +141,13 @@ impl Uploads {
             *admitted = sequence;
             edits.extend(is_late.then(|| late_marker(home)));
             let mut group = Group { dot, home, edits };
-            if is_merged && context.state.has_namesake(&group) {
-                self.forgers.catch(dot, context);
+            if is_merged && current.state.has_namesake(&group) {
+                self.forgers.catch(dot, outbox);
                 return Err(format!("a different group has already been merged as {dot}").into());
             }
             if let Some(custody) = &uploader.custody {
-                group.edits = custody.wrap(identity, dot, &group.edits, context.state)?;
-                context.output.counters.quarantined_groups += u64::from(!group.edits.is_empty());
+                group.edits = custody.wrap(identity, dot, &group.edits, current.state)?;
+                outbox.counts.quarantined_groups += u64::from(!group.edits.is_empty());
             }
             groups.extend((!is_merged).then_some(group));
         }
@@ -205,7 +204,13 @@ impl Uploads {
     }
 
     /// Gives receipts for the parcels up to `merged`, which are on two disks, and repays their credit.
-    pub fn on_cut(&mut self, merged: ParcelNumber, credit: &mut Credit, context: &mut Context) {
+    pub fn on_cut(
+        &mut self,
+        merged: ParcelNumber,
+        credit: &mut Credit,
+        current: &Current,
+        outbox: &mut Outbox,
+    ) {
         let mut receipts = BTreeMap::new();
         while self.handed.front().is_some_and(|(parcel, _)| *parcel <= merged) {
             for owed in self.handed.pop_front().into_iter().flat_map(|(_, owed)| owed) {
@@ -215,7 +220,7 @@ impl Uploads {
                 let could_use_more = uploader.unreceived_groups > LIVE_GROUPS_MAX;
                 if window < uploader.window || (window > uploader.window && could_use_more) {
                     uploader.window = window;
-                    context.tell_device(owed.session, ToDevice::Credit(window));
+                    outbox.tell_device(owed.session, ToDevice::Credit(window));
                 }
                 uploader.unreceived_groups -= owed.groups;
                 uploader.unreceived_bytes -= owed.bytes;
@@ -223,11 +228,10 @@ impl Uploads {
                     uploader.uses = Uses::default();
                 }
                 let wait = if owed.work.is_bulk() { Wait::BacklogToReceipt } else { Wait::UploadToReceipt };
-                (0..owed.groups)
-                    .for_each(|_| context.output.probe.waited(wait, context.now - owed.arrived_at));
+                (0..owed.groups).for_each(|_| outbox.waited(wait, current.now - owed.arrived_at));
                 receipts.insert(owed.session, owed.dot);
             }
         }
-        receipts.into_iter().for_each(|(session, dot)| context.tell_device(session, ToDevice::Receipt(dot)));
+        receipts.into_iter().for_each(|(session, dot)| outbox.tell_device(session, ToDevice::Receipt(dot)));
     }
 }

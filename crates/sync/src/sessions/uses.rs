@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seamline_cluster::Current;
 use seamline_core::limits::{GROUP_SCATTER_MAX, SCATTER_MAX};
 use seamline_core::rights::{REFUND_PREFIX, RETURN_PREFIX, Return, Right};
 use seamline_core::{Edit, Identity, Op, Permit, Units, codec, fail_point};
@@ -16,7 +17,6 @@ use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
 
 use super::Trouble;
-use crate::cuts::Context;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
 const RUN_BYTES: usize = 12;
@@ -30,7 +30,7 @@ pub(super) struct Uses {
 
 impl Uses {
     /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
-    pub fn check(&mut self, edits: &[Edit], identity: &Identity, context: &Context) -> Result<(), Trouble> {
+    pub fn check(&mut self, edits: &[Edit], identity: &Identity, current: &Current) -> Result<(), Trouble> {
         let (mut used, mut scatter) = (BTreeSet::new(), 0);
         for Edit { key, op, .. } in edits {
             match op {
@@ -41,7 +41,7 @@ impl Uses {
                     return Err(format!("a use of {key} names no units").into());
                 }
                 Op::Spend(units) | Op::HandBack(units) => {
-                    scatter += self.check_use(key, units, identity, context)?;
+                    scatter += self.check_use(key, units, identity, current)?;
                     if scatter > GROUP_SCATTER_MAX {
                         return Err(
                             "the rights that one group uses are split into too many runs of units".into()
@@ -52,7 +52,7 @@ impl Uses {
                     if key.starts_with(RETURN_PREFIX) && !key.starts_with(REFUND_PREFIX) =>
                 {
                     let returned = codec::decode(value).map_err(|error| error.to_string())?;
-                    check_return(&returned, identity, context)?;
+                    check_return(&returned, identity, current)?;
                 }
                 _ => {}
             }
@@ -66,22 +66,22 @@ impl Uses {
         key: &str,
         units: &Units,
         identity: &Identity,
-        context: &Context,
+        current: &Current,
     ) -> Result<usize, Trouble> {
-        let row = context.state.row(identity.home, key)?;
+        let row = current.state.row(identity.home, key)?;
         let right = row.value().map(|value| codec::decode::<Right>(value));
         let granted_runs = match right.transpose().map_err(Volume::State.damaged())? {
             Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
                 right.units.ranges().len()
             }
-            None if may_be_gone(key, identity, context)? => 1,
+            None if may_be_gone(key, identity, current)? => 1,
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
         let stored = row.usage.iter().flat_map(|usage| [&usage.spent, &usage.handed_back, &usage.twice]);
         let stored = stored.map(|units| units.ranges().len().saturating_sub(granted_runs));
         let (mut scatter, stored_scatter) = (stored.clone().max().unwrap_or(0), stored.sum::<usize>());
         // The merge will go through them all, several times.
-        context.state.meter.count(0, (granted_runs + stored_scatter) * RUN_BYTES);
+        current.state.meter.count(0, (granted_runs + stored_scatter) * RUN_BYTES);
         if let more @ 1.. = units.ranges().len().saturating_sub(granted_runs) {
             let unmerged = self.scatter.entry(key.to_owned()).or_default();
             *unmerged += more;
@@ -95,22 +95,22 @@ impl Uses {
 }
 
 /// Whether a device can have had a right under this key, which has since been retired, or lost by a restore.
-fn may_be_gone(key: &str, identity: &Identity, context: &Context) -> DiskResult<bool> {
+fn may_be_gone(key: &str, identity: &Identity, current: &Current) -> DiskResult<bool> {
     let has_lender =
-        Right::parse_key(key).is_some_and(|(lender, _)| context.topology.scopes.contains_key(&lender));
+        Right::parse_key(key).is_some_and(|(lender, _)| current.topology.scopes.contains_key(&lender));
     if !has_lender || !key.starts_with(&Right::prefix_of_device(identity.device)) {
         return Ok(false);
     }
-    Ok(may_be_lost(key, context.topology.incarnation)
+    Ok(may_be_lost(key, current.topology.incarnation)
         || !fail_point!("use-of-retired-right-rejected")
-            && context.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
+            && current.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
 }
 
 /// Every return is work for a seam, so it must come with a use, or tell of a sale from before a restore. No server can
 /// check such a sale, whose right is lost. But it can hold the device to its own name, and to items that it could sell
 /// out anyway.
-fn check_return(returned: &Return, identity: &Identity, context: &Context) -> Result<(), Trouble> {
-    let (Return { grant, units, closes, sold }, topology) = (returned, context.topology);
+fn check_return(returned: &Return, identity: &Identity, current: &Current) -> Result<(), Trouble> {
+    let (Return { grant, units, closes, sold }, topology) = (returned, current.topology);
     if sold.is_empty() {
         return if *closes || !units.is_empty() { Ok(()) } else { Err("a return says nothing".into()) };
     }

@@ -56,7 +56,7 @@ impl Threads {
                 continue;
             }
             let events = std::mem::take(&mut self.0.entry(part).or_default().inbox);
-            let (hearing, work_before) = (EVENT_TIME * events.len() as u32, work_time(server.counters()));
+            let (hearing, work_before) = (EVENT_TIME * events.len() as u32, work_time(&server.counters()));
             for event in events {
                 match &event {
                     Event::Peer(..) | Event::Synced(_) => tracing::trace!(?event),
@@ -65,7 +65,7 @@ impl Threads {
                 server.handle(event, clock_now)?;
             }
             actions.extend(server.turn(part, clock_now)?);
-            let work = hearing + work_time(server.counters()) - work_before;
+            let work = hearing + work_time(&server.counters()) - work_before;
             self.hold_up(part, now + work * machine.slowness);
             for (odds, longest) in STALLS.into_iter().filter(|_| may_stall) {
                 if dice.within(0..odds) == 0 {
