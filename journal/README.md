@@ -15,6 +15,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [One name for two groups](forged-dots.md)
 - [A tampered till, and the rights that it can lie about](a-tampered-till.md)
 - [Releasing stranded and frozen units](releasing-units.md)
+- [Idempotent changes of stock](idempotent-stock.md)
 - [A recall too large to commit, and two answers that came too soon](seam-limits.md)
 - [Identity: who may connect, and as whom](identity.md)
 

@@ -1,6 +1,6 @@
 //! A request's error: a code for programs, and a message for people.
 
-use seamline_device::{Error as DeviceError, ReadError};
+use seamline_device::{Error as DeviceError, ReadError, StockError};
 use seamline_tickets::Error as TicketError;
 use serde::Serialize;
 
@@ -18,6 +18,7 @@ pub enum Code {
     Unavailable,
     NotFound,
     Conflict,
+    KeyReused,
     Rejected,
     Failed,
 }
@@ -57,6 +58,7 @@ fn device_code(error: &DeviceError) -> Code {
         E::NotHeld { .. } => Code::NotHeld,
         E::InvalidArgument(_) => Code::BadRequest,
         E::Offline | E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_)) => Code::Unavailable,
+        E::Stock(StockError::KeyReused) => Code::KeyReused,
         E::Storage(_) | E::Stopped(_) => Code::Failed,
         _ => Code::Rejected,
     }

@@ -41,8 +41,8 @@ pub enum Op {
 
     CreateItems(Items),
     AddStock(Items),
-    Withdraw(Units),
-    Release(Units),
+    Withdraw(KeyedUnits),
+    Release(KeyedUnits),
     Import {
         path: PathBuf,
     },
@@ -214,9 +214,18 @@ pub struct Hold {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct KeyedUnits {
+    #[serde(flatten)]
+    pub units: Units,
+    pub key: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Items {
     pub scope: Option<Scope>,
     pub items: Vec<Item>,
+    pub key: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -132,7 +132,7 @@ mod tests {
         let (mut book, cut) = (Book::new(scope, 0), BTreeMap::<String, Row>::new());
         let creation = vec![("beer".to_owned(), StockChange::Create(Supply::Count(10)))];
         let mut draft = book.draft(&cut);
-        let request = StockRequest { id: RequestId(1), scope, changes: creation, dry_run: false };
+        let request = StockRequest { id: RequestId(1), scope, changes: creation, dry_run: false, key: None };
         draft.change_stock(DeviceId(1), &request).unwrap();
         draft.finish();
         for change in changes {

@@ -35,7 +35,7 @@ impl Site {
         let mut site =
             Self { book, rows: BTreeMap::new(), now: Moment::default(), ids: 0, trims: Vec::new() };
         let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(stock)))];
-        let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
+        let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
         site.decide(|draft| draft.change_stock(DeviceId(0), &request)).unwrap();
         site
     }

@@ -37,7 +37,8 @@ impl Seams {
             now: Moment::default(),
         };
         let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(stock)))];
-        let request = StockRequest { id: RequestId(1), scope: scopes()[0], changes, dry_run: false };
+        let request =
+            StockRequest { id: RequestId(1), scope: scopes()[0], changes, dry_run: false, key: None };
         seams.decide(scopes()[0], |draft| draft.change_stock(DeviceId(0), &request)).unwrap();
         seams
     }

@@ -5,7 +5,7 @@
 //! not treated as damage, for which a server would set its state aside.
 
 use seamline_core::rights::{
-    ClaimId, Deal, Enrolment, Item, Loan, Notice, Return, SeatMap, Slice, StockError, Totals,
+    ClaimId, Deal, Enrolment, Item, Loan, Notice, Return, SeatMap, Slice, StockOutcome, Totals,
 };
 use seamline_core::{Bytes, Units, codec};
 use serde::de::DeserializeOwned;
@@ -72,7 +72,7 @@ impl Booked for Restoration {}
 impl Booked for Return {}
 impl Booked for SeatMap {}
 impl Booked for Units {}
-impl Booked for Result<(), StockError> {}
+impl Booked for StockOutcome {}
 
 fn are_slices_sound<'a>(slices: impl Iterator<Item = &'a Slice> + Clone) -> bool {
     let is_sound = |slice: &Slice| slice.dealt.len() <= COUNT_MAX && slice.given_back.is_subset(&slice.dealt);

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::limits::SEATS_MAX;
-use seamline_core::rights::{Item, SeatMap, StockChange, StockError, StockRequest, Supply, Want};
+use seamline_core::rights::{
+    Item, SeatMap, StockChange, StockError, StockOutcome, StockRequest, Supply, Want,
+};
 use seamline_core::{DeviceId, Units, codec, fail_point};
 
 use super::Draft;
@@ -67,15 +69,11 @@ pub(super) fn is_label(label: &str) -> bool {
     (1..=LABEL_BYTES_MAX).contains(&label.len())
 }
 
-fn done_key(operator: DeviceId, request: &StockRequest) -> String {
-    format!("$stocked/{operator}/{:x}", request.id.0)
-}
-
 impl Draft<'_> {
     /// Gathers the slices of items from which a request withdraws more than is free here. Returns an item that the
     /// request should wait for, if there is one.
     pub fn gather_for(&mut self, operator: DeviceId, request: &StockRequest) -> Option<String> {
-        if self.value(&done_key(operator, request)).is_some() {
+        if self.value(&request.outcome_key(operator)).is_some() {
             return None;
         }
         let (mut withdrawn, mut awaited) = (BTreeMap::<&str, u64>::new(), None);
@@ -98,14 +96,14 @@ impl Draft<'_> {
 
     /// Makes all of a request's changes, once, or none of them.
     pub fn change_stock(&mut self, operator: DeviceId, request: &StockRequest) -> Result<(), StockError> {
-        let done_key = done_key(operator, request);
-        if let Some(outcome) = self.read(&done_key) {
-            return outcome;
+        let outcome_key = request.outcome_key(operator);
+        if let Some(earlier) = self.read::<StockOutcome>(&outcome_key) {
+            return earlier.answer(request);
         }
         let outcome = self.try_changes(request);
         // A failure is remembered too, or a late copy could succeed after the operator was told otherwise.
         if !(request.dry_run || fail_point!("refused-change-forgotten") && outcome.is_err()) {
-            self.write(done_key, &outcome);
+            self.write(outcome_key, &StockOutcome::new(request, outcome.clone()));
         }
         outcome
     }

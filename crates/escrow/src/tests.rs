@@ -77,7 +77,7 @@ impl Seam {
     fn request(&mut self, changes: Vec<StockChange>) -> StockRequest {
         self.counter += 1;
         let changes = changes.into_iter().map(|change| (ITEM.into(), change)).collect();
-        StockRequest { id: RequestId(self.counter), scope: scope(), changes, dry_run: false }
+        StockRequest { id: RequestId(self.counter), scope: scope(), changes, dry_run: false, key: None }
     }
 
     fn stock(&mut self, changes: Vec<StockChange>) -> Result<(), StockError> {
@@ -252,6 +252,23 @@ fn a_late_copy_of_a_stock_request_that_failed_fails_too() {
     seam.stock(vec![StockChange::Add(Supply::Count(5))]).unwrap();
     assert_eq!(seam.decide(|draft| draft.change_stock(OPERATOR, &request)), outcome);
     assert_eq!(seam.item().stock, 6);
+}
+
+#[test]
+fn a_key_has_one_outcome_whoever_asks_and_is_good_for_no_other_changes() {
+    let mut seam = Seam::with(Supply::Count(1));
+    let mut ask = |operator, key: &str, change| {
+        let request = StockRequest { key: Some(key.into()), ..seam.request(vec![change]) };
+        (seam.decide(|draft| draft.change_stock(DeviceId(operator), &request)), seam.item().stock)
+    };
+    let add = |count| StockChange::Add(Supply::Count(count));
+    let refused = ask(1, "breakage", StockChange::Withdraw(Want::Count(2))).0;
+    assert!(refused.is_err());
+    assert_eq!(ask(1, "delivery", add(100)), (Ok(()), 101));
+    assert_eq!(ask(2, "delivery", add(100)), (Ok(()), 101));
+    assert_eq!(ask(1, "delivery", add(10)), (Err(StockError::KeyReused), 101));
+    assert_eq!(ask(2, "breakage", StockChange::Withdraw(Want::Count(2))), (refused, 101));
+    assert_eq!(ask(1, "next delivery", add(100)), (Ok(()), 201));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_core::{Scope, codec};
 use seamline_device::{
-    self as device, Basket, Expect, Outcome, Refusal, SeatMap, Shortage, Spends, Supply, Want,
+    self as device, Basket, Expect, Outcome, Refusal, SeatMap, Shortage, Spends, StockChange, Supply, Want,
 };
 
 use crate::device::{RawCommit, RawDevice};
@@ -226,13 +226,20 @@ impl RawDevice {
         Ok(self.device()?.create_item(scope, &item, supply(stock, seats)?).await?)
     }
 
-    async fn add_stock(&self, scope: Scope, item: String, stock: i64, seats: Vec<Vec<String>>) -> Result<()> {
-        Ok(self.device()?.add_stock(scope, &item, supply(stock, seats)?).await?)
+    async fn add_stock(
+        &self,
+        scope: Scope,
+        item: String,
+        stock: i64,
+        seats: Vec<Vec<String>>,
+        key: Option<String>,
+    ) -> Result<()> {
+        change_stock(self.device()?, scope, key, (item, StockChange::Add(supply(stock, seats)?))).await
     }
 
-    async fn withdraw_stock(&self, units: Need) -> Result<()> {
+    async fn withdraw_stock(&self, units: Need, key: Option<String>) -> Result<()> {
         let device::Need { scope, item, want } = units.try_into()?;
-        Ok(self.device()?.withdraw_stock(scope, &item, want).await?)
+        change_stock(self.device()?, scope, key, (item, StockChange::Withdraw(want))).await
     }
 
     async fn stock_report(&self, scope: Scope, touched_only: bool) -> Result<Vec<ItemReport>> {
@@ -247,6 +254,18 @@ impl RawDevice {
 fn basket(needs: Vec<Need>, wait: Option<Duration>) -> Result<Basket> {
     let basket = Basket::new(needs.into_iter().map(TryInto::try_into).collect::<Result<Vec<_>>>()?);
     Ok(Basket { wait: wait.unwrap_or(basket.wait), ..basket })
+}
+
+async fn change_stock(
+    device: &device::Device,
+    scope: Scope,
+    key: Option<String>,
+    change: (String, StockChange),
+) -> Result<()> {
+    Ok(match key {
+        Some(key) => device.change_stock_once(scope, &key, vec![change]).await,
+        None => device.change_stock(scope, vec![change]).await,
+    }?)
 }
 
 fn supply(stock: i64, seats: Vec<Vec<String>>) -> Result<Supply> {

@@ -10,6 +10,8 @@ export type ErrorCode =
   | "not_found"
   /** It cannot be done to the sale as it stands: its name is in use, or it is refunded or still pending. */
   | "conflict"
+  /** That idempotency key belongs to other changes to stock. */
+  | "key_reused"
   /** The store or the device's role does not allow it. */
   | "rejected"
   /** The device's disk failed, or the device stopped meanwhile: open it again. */

@@ -1,5 +1,5 @@
 import type { Native } from "./native.js";
-import type { ItemReport, Need, Supply, Timeout } from "./types.js";
+import type { ItemReport, Need, Once, Supply, Timeout } from "./types.js";
 
 /** Items, and where their units are. Every call needs a server, and only an operator may make changes. */
 export class Stock {
@@ -16,17 +16,17 @@ export class Stock {
   }
 
   /** Adds units to items. */
-  async add(scope: string, items: readonly Supply[], options?: Timeout): Promise<void> {
+  async add(scope: string, items: readonly Supply[], options?: Once & Timeout): Promise<void> {
     await this.#native.ask({ op: "add_stock", scope, items, ...options });
   }
 
   /** Takes free units off sale for good. */
-  async withdraw(units: Need, options?: Timeout): Promise<void> {
+  async withdraw(units: Need, options?: Once & Timeout): Promise<void> {
     await this.#native.ask({ op: "withdraw", ...units, ...options });
   }
 
   /** Puts units that a restore froze back on sale. */
-  async release(units: Need, options?: Timeout): Promise<void> {
+  async release(units: Need, options?: Once & Timeout): Promise<void> {
     await this.#native.ask({ op: "release", ...units, ...options });
   }
 

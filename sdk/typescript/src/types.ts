@@ -13,6 +13,11 @@ export interface Timeout {
   timeout_ms?: number;
 }
 
+/** An idempotency key. However often a change to stock is repeated with it, by whichever device, it is made once. */
+export interface Once {
+  key?: string;
+}
+
 /** How long to wait for a seam if the device lacks the rights: by default four seconds. Offline, it doesn't wait. */
 export interface Wait {
   wait_ms?: number;

@@ -86,7 +86,7 @@ impl Handheld {
         let items = [("pass", Supply::Count(1000)), ("hall", Supply::Seats(seats))];
         let changes = Vec::from(items.map(|(name, supply)| (name.to_owned(), StockChange::Create(supply))));
         for scope in [root(), home()] {
-            self.replica.request_stock(now, scope, changes.clone(), false)?;
+            self.replica.request_stock(now, scope, changes.clone(), false, None)?;
         }
         Ok(())
     }

@@ -1,38 +1,55 @@
 //! What an operator does: changing stock, and seeing where it is.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use seamline_device::{Need, Scope, StockChange, Supply};
+use seamline_device::{Need, Scope, StockChange, StockChanges, Supply, Want};
+use seamline_tickets::Name;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
-use super::{Commands, Reply, done};
+use super::{Commands, Reply, done, within};
 use crate::failure::{Code, Failure};
 use crate::import;
-use crate::request::{Item, Items, Units};
+use crate::request::{Item, Items, KeyedUnits};
 use crate::show;
 
 impl Commands {
-    pub async fn supply(&self, Items { scope, items }: Items, change: fn(Supply) -> StockChange) -> Reply {
+    pub async fn supply(&self, items: Items, change: fn(Supply) -> StockChange, timeout: Duration) -> Reply {
+        let Items { scope, items, key } = items;
         let change = |item: Item| item.supply().map(|(item, supply)| (item, change(supply)));
         let changes = items.into_iter().map(change).collect::<Result<_, _>>()?;
-        Ok(self.device.change_stock(self.scope(scope), changes).await.map(done)?)
+        self.change_stock(self.scope(scope), key, changes, timeout).await
+    }
+
+    /// Withdraws or releases some units.
+    pub async fn take(&self, units: KeyedUnits, change: fn(Want) -> StockChange, timeout: Duration) -> Reply {
+        let Need { scope, item, want } = units.units.need(self.device.home())?;
+        self.change_stock(scope, units.key, vec![(item, change(want))], timeout).await
+    }
+
+    /// A request with no key is given one, so that whoever gets no answer can still retry safely.
+    async fn change_stock(
+        &self,
+        scope: Scope,
+        key: Option<String>,
+        changes: StockChanges,
+        timeout: Duration,
+    ) -> Reply {
+        let key = key.unwrap_or_else(|| Name::random().to_string());
+        let outcome = within(timeout, self.device.change_stock_once(scope, &key, changes)).await;
+        outcome.map(done).map_err(|failure| match failure.code {
+            Code::Unavailable => {
+                Failure::new(failure.code, format!("{}. Retry with the key {key}", failure.message))
+            }
+            _ => failure,
+        })
     }
 
     pub async fn held_by(&self, scope: Option<Scope>, names: Vec<String>) -> Reply {
         let life = |(holder, holdings)| show::holdings(holder, holdings);
         let devices = self.device.held_by(self.scope(scope), &names).await?;
         Ok(json!({ "devices": show::list(devices, |lives| show::list(lives, life)) }))
-    }
-
-    pub async fn withdraw(&self, units: Units) -> Reply {
-        let Need { scope, item, want } = units.need(self.device.home())?;
-        Ok(self.device.withdraw_stock(scope, &item, want).await.map(done)?)
-    }
-
-    pub async fn release(&self, units: Units) -> Reply {
-        let Need { scope, item, want } = units.need(self.device.home())?;
-        Ok(self.device.release_stock(scope, &item, want).await.map(done)?)
     }
 
     pub async fn import(&self, path: PathBuf) -> Reply {

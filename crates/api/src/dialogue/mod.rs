@@ -75,10 +75,10 @@ impl Dialogue {
             Op::Spend(spend) => commands.spend(spend).await,
             Op::Abandon { sale, scope, pending } => commands.abandon(sale, scope, pending).await,
 
-            Op::CreateItems(items) => within(timeout, commands.supply(items, StockChange::Create)).await,
-            Op::AddStock(items) => within(timeout, commands.supply(items, StockChange::Add)).await,
-            Op::Release(units) => within(timeout, commands.release(units)).await,
-            Op::Withdraw(units) => within(timeout, commands.withdraw(units)).await,
+            Op::CreateItems(items) => commands.supply(items, StockChange::Create, timeout).await,
+            Op::AddStock(items) => commands.supply(items, StockChange::Add, timeout).await,
+            Op::Release(units) => commands.take(units, StockChange::Release, timeout).await,
+            Op::Withdraw(units) => commands.take(units, StockChange::Withdraw, timeout).await,
             Op::Import { path } => commands.import(path).await,
             Op::Stock { scope, item, touched } => {
                 within(timeout, commands.stock(scope, item, touched == Some(true))).await

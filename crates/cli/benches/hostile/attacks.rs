@@ -289,5 +289,5 @@ fn arena() -> Supply {
 fn stock(number: u64, items: usize) -> Option<ToServer> {
     let changes = (0..items).map(|item| (format!("arena-{number}-{item}"), StockChange::Create(arena())));
     let (id, changes) = (RequestId(number), changes.collect());
-    Some(ToServer::Stock(StockRequest { id, scope: north(), changes, dry_run: false }))
+    Some(ToServer::Stock(StockRequest { id, scope: north(), changes, dry_run: false, key: None }))
 }

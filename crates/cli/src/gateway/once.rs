@@ -127,6 +127,14 @@ impl Once {
 }
 
 impl Attempt {
+    /// Its idempotency key, as a seam knows it. A change to stock is the seam's to make, so the seam keeps its answer.
+    pub fn stock_key(self, in_body: Option<String>) -> Result<Option<String>, Problem> {
+        match in_body {
+            Some(_) => Err(Problem::bad_request("send the key in the header `Idempotency-Key` alone")),
+            None => Ok(Some(self.key)),
+        }
+    }
+
     pub fn record(&self, transaction: &mut Transaction<'_>, answer: Value) -> Result<(), Error> {
         let record = Record { request_digest: self.request_digest.clone(), answer };
         transaction.put(

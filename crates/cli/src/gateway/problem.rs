@@ -103,7 +103,7 @@ fn status(code: Code) -> StatusCode {
         Code::BadRequest => StatusCode::BAD_REQUEST,
         Code::NotFound => StatusCode::NOT_FOUND,
         Code::Conflict => StatusCode::CONFLICT,
-        Code::Rejected => StatusCode::UNPROCESSABLE_ENTITY,
+        Code::Rejected | Code::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
         Code::NotHeld | Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         Code::Failed => StatusCode::INTERNAL_SERVER_ERROR,
     }

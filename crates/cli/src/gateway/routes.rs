@@ -14,9 +14,9 @@ use axum::routing::{MethodRouter, get, on};
 use axum::{Json, Router};
 use seamline_api::commands::within;
 use seamline_api::failure::{Code, Failure};
-use seamline_api::request::{Refund, Sell};
+use seamline_api::request::{Items, KeyedUnits, Refund, Sell};
 use seamline_api::show;
-use seamline_device::{Read, Refusal, Scope};
+use seamline_device::{Read, Refusal, Scope, StockChange};
 use seamline_server::shell::http;
 use seamline_tickets::{Name, SaleName};
 use serde::Deserialize;
@@ -68,7 +68,7 @@ struct RowsQuery {
     after: Option<String>,
 }
 
-fn routes() -> [Route; 10] {
+fn routes() -> [Route; 12] {
     [
         route(Method::POST, "/v1/sales", sell),
         route(Method::POST, "/v1/refunds", refund),
@@ -76,6 +76,8 @@ fn routes() -> [Route; 10] {
         route(Method::GET, "/v1/orders/{site}/{day}/{stall}/{id}/codes", codes),
         route(Method::GET, "/v1/takings", takings),
         route(Method::GET, "/v1/stock", stock),
+        route(Method::POST, "/v1/stock/additions", add_stock),
+        route(Method::POST, "/v1/stock/withdrawals", withdraw_stock),
         route(Method::GET, "/v1/rows", rows),
         route(Method::GET, "/v1/changes", changes::stream),
         route(Method::GET, "/v1/shortages", shortages),
@@ -179,6 +181,18 @@ async fn stock(
 ) -> Answer {
     let Query(StockQuery { scope, item }) = query?;
     Ok(Json(within(READ_TIME, gateway.commands.stock(scope, Some(item), false)).await?))
+}
+
+async fn add_stock(State(gateway): State<Arc<Gateway>>, request: Request) -> Answer {
+    let (attempt, mut items): (_, Items) = keyed(&gateway, "add_stock", request).await?;
+    items.key = attempt.stock_key(items.key)?;
+    Ok(Json(gateway.commands.supply(items, StockChange::Add, READ_TIME).await?))
+}
+
+async fn withdraw_stock(State(gateway): State<Arc<Gateway>>, request: Request) -> Answer {
+    let (attempt, mut units): (_, KeyedUnits) = keyed(&gateway, "withdraw", request).await?;
+    units.key = attempt.stock_key(units.key)?;
+    Ok(Json(gateway.commands.take(units, StockChange::Withdraw, READ_TIME).await?))
 }
 
 /// One page at a time, so that no request can ask for more than fits in memory.

@@ -111,6 +111,32 @@ async fn a_key_has_one_answer_whatever_happens_to_the_gateway() {
 }
 
 #[tokio::test]
+async fn stock_is_changed_once_for_each_key_and_only_if_the_role_allows() {
+    let cluster = Cluster::start(3).await;
+    let mut staff = Staff::open_shop(&cluster, "manager", north()).await;
+    let (gateway, shop) = Gateway::start(&cluster).await;
+    staff.ask(json!({ "op": "create_items", "items": [{ "item": "mug", "count": 1 }] })).await;
+    let add = |count| json!({ "items": [{ "item": "mug", "count": count }] });
+    assert_eq!(shop.post("/v1/stock/additions", "early", &add(100)).await.error(), (422, "rejected"));
+
+    let roles = fs::read_to_string(cluster.path("roles.toml")).unwrap();
+    let roles = roles.replace("[role.gateway]", "[role.gateway]\nchange_stock = true");
+    fs::write(cluster.path("roles.toml"), roles).unwrap();
+    cluster.order("set-roles roles.toml").await;
+    let is_added = async || shop.post("/v1/stock/additions", "note-17", &add(100)).await.status == 200;
+    eventually("the new role to arrive", is_added).await;
+    let _gateway = gateway.restart(&cluster, Signal::SIGKILL, async {}).await;
+    eventually("the same answer", is_added).await;
+    assert_eq!(shop.post("/v1/stock/additions", "note-17", &add(7)).await.error(), (422, "key_reused"));
+    for _ in 0..2 {
+        let broken = json!({ "item": "mug", "count": 3 });
+        assert_eq!(shop.post("/v1/stock/withdrawals", "broken", &broken).await.status, 200);
+    }
+    assert_eq!(shop.post("/v1/stock/additions", "last", &add(1000)).await.status, 200);
+    staff.until_stock("north", "mug", json!({ "stock": 1098 })).await;
+}
+
+#[tokio::test]
 async fn cut_off_it_says_what_is_not_yet_safe_and_keeps_no_answer_that_no_seam_gave() {
     let cluster = Cluster::start(3).await;
     let mut staff = Staff::open_shop(&cluster, "manager", north()).await;

@@ -94,7 +94,8 @@ async fn a_server_refuses_what_the_role_forbids_and_nothing_changes() {
         Read { scope: north(), keys: vec!["desk/a".into()], prefixes: vec!["safe/".into()], after: None };
     let answer = session.ask(ToServer::Read(RequestId(1), read), |it| matches!(it, ToDevice::Read(..))).await;
     assert!(matches!(answer, ToDevice::Read(_, Err(ReadError::Forbidden(_)))), "{answer:?}");
-    let request = StockRequest { id: RequestId(2), scope: north(), changes: Vec::new(), dry_run: false };
+    let request =
+        StockRequest { id: RequestId(2), scope: north(), changes: Vec::new(), dry_run: false, key: None };
     let answer = session.ask(ToServer::Stock(request), |it| matches!(it, ToDevice::Stock(..))).await;
     assert_eq!(answer, ToDevice::Stock(RequestId(2), Err(StockError::NotAnOperator)));
     assert_eq!(refusals(&mut session, vec![claim(1, tour(), 1)]).await, [(ClaimId(1), Refusal::NotAllowed)]);

@@ -1,5 +1,6 @@
 //! Items of the root whose books are kept by stock scopes.
 
+use seamline_api::show::merged;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -59,6 +60,35 @@ async fn apps_sell_refund_and_restock_a_kept_item_as_the_roots() {
     let reports = json!([{ "item": "cap", "stock": 20, "sold": 20 }, { "item": "final", "sold": 2 }]);
     ada.until(json!({ "op": "stock", "scope": "tour", "touched": true }), json!({ "items": reports })).await;
     ada.until(json!({ "op": "stock", "scope": "depot" }), json!({ "items": [] })).await;
+}
+
+#[tokio::test]
+async fn a_keyed_change_whose_answer_was_lost_is_made_once_by_any_device_under_any_leader() {
+    let (mut cluster, mut ada, mut ben) = open_sites().await;
+    ada.until(json!({ "op": "create_items", "items": [{ "item": "mug", "count": STOCK }] }), json!({})).await;
+    let items = [("tour", "cap"), ("north", "mug")];
+    let add = |(scope, item): (&str, &str), count: u64| json!({ "op": "add_stock", "scope": scope, "items": [{ "item": item, "count": count }], "key": "note-17" });
+    for item in items {
+        ada.send(add(item, 100)).await;
+        ben.until_stock(item.0, item.1, json!({ "stock": STOCK + 100 })).await;
+    }
+    // Each voter of each seam is down once, so whichever led it then has lost the lead.
+    for servers in [[1, 4], [2, 5], [3, 6]] {
+        for server in servers {
+            cluster.kill(server).await;
+        }
+        for item in items {
+            ben.until(add(item, 100), json!({})).await;
+        }
+        servers.into_iter().for_each(|server| cluster.restart(server));
+        cluster.until_all_serve().await;
+    }
+    for item in items {
+        ada.until(add(item, 100), json!({})).await;
+        assert_eq!(ada.error(add(item, 7)).await, "key_reused");
+        ada.until(merged(add(item, 1), json!({ "key": "note-18" })), json!({})).await;
+        ada.until_stock(item.0, item.1, json!({ "stock": STOCK + 101 })).await;
+    }
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
 //! | `$notice/<item> <scope>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
-//! | `$stocked/<device>/<request>` | the items | the seam | the outcome of that [`StockRequest`] |
+//! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
 //! A site's [`Slice`] of one of the root's items counts here as an item of that site. And an item that a stock
@@ -40,5 +40,5 @@ pub use right::{
     Right, Spend,
 };
 pub use slice::{Call, Deal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
-pub use stock::{StockChange, StockError, StockRequest, Supply};
+pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
 pub use top_up::{Demand, Level, TopUp, Trim};

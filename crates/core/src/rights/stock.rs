@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::SeatMap;
-use crate::Scope;
-use crate::id::RequestId;
+use crate::id::{RequestId, fingerprint};
 use crate::limits::{STOCK_CHANGES_MAX, STOCK_SEATS_MAX};
+use crate::{DeviceId, Scope, codec, fail_point};
 
 /// Changes to the items of one scope, made all together or not at all.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StockRequest {
-    /// Drawn at random. The seam remembers it, so that a retry adds stock once.
+    /// Drawn at random. The seam remembers it, so that the library can send the request again.
     pub id: RequestId,
     /// The scope.
     pub scope: Scope,
@@ -19,6 +19,18 @@ pub struct StockRequest {
     pub changes: Vec<(String, StockChange)>,
     /// Only say whether the changes could be made.
     pub dry_run: bool,
+    /// The app's idempotency key, which the seam remembers in place of `id`. So the app can ask again too, in another
+    /// run or from another device.
+    pub key: Option<String>,
+}
+
+/// What a seam remembers of a [`StockRequest`]. It is written in the decision that makes the changes, so every later
+/// leader has both or neither.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StockOutcome {
+    /// A fingerprint of the changes.
+    changes: [u8; 10],
+    outcome: Result<(), StockError>,
 }
 
 impl StockRequest {
@@ -26,6 +38,34 @@ impl StockRequest {
     pub fn is_too_large(&self) -> bool {
         self.changes.len() > STOCK_CHANGES_MAX
             || self.changes.iter().map(|(_, change)| change.seats()).sum::<usize>() > STOCK_SEATS_MAX
+    }
+
+    /// The key of the row that has its [`StockOutcome`].
+    pub fn outcome_key(&self, operator: DeviceId) -> String {
+        match self.key.as_ref().filter(|_| !fail_point!("idempotency-key-ignored")) {
+            Some(key) => {
+                let hex = fingerprint(&[key.as_bytes()]).map(|byte| format!("{byte:02x}"));
+                format!("$stocked/key/{}", hex.concat())
+            }
+            None => format!("$stocked/{operator}/{:x}", self.id.0),
+        }
+    }
+
+    /// It leaves out the scope, which changes when a request is sent on to a stock scope.
+    fn fingerprint(&self) -> [u8; 10] {
+        fingerprint(&[&codec::encode(&self.changes)])
+    }
+}
+
+impl StockOutcome {
+    /// What to remember of a request that has just been decided.
+    pub fn new(request: &StockRequest, outcome: Result<(), StockError>) -> Self {
+        Self { changes: request.fingerprint(), outcome }
+    }
+
+    /// The answer to a later request under the same [key](StockRequest::outcome_key).
+    pub fn answer(self, repeat: &StockRequest) -> Result<(), StockError> {
+        if self.changes == repeat.fingerprint() { self.outcome } else { Err(StockError::KeyReused) }
     }
 }
 
@@ -85,4 +125,6 @@ pub enum StockError {
         "these items are kept by different seams, so they cannot change together: send one request for each"
     )]
     KeptElsewhere(Vec<Scope>),
+    #[error("this idempotency key was used for other changes to stock: give each request its own")]
+    KeyReused,
 }

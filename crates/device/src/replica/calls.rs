@@ -191,17 +191,22 @@ impl<S: Storage> Replica<S> {
         self.uplink.request(now, id, ToServer::Read(id, read))
     }
 
-    /// Asks a scope's seam to make some changes to stock, all or none.
+    /// Asks a scope's seam to make some changes to stock, all or none, and once for each idempotency `key`.
     pub fn request_stock(
         &mut self,
         now: Moment,
         scope: Scope,
         changes: Vec<(String, StockChange)>,
         dry_run: bool,
+        key: Option<String>,
     ) -> Result<RequestId, Error> {
+        // Most likely a variable that was never set, which would give many requests one key.
+        if key.as_deref() == Some("") {
+            return Err(Error::InvalidArgument("an idempotency key cannot be empty".into()));
+        }
         self.uplink.check_not_barred()?;
         let id = RequestId(self.random.random());
-        let request = StockRequest { id, scope, changes, dry_run };
+        let request = StockRequest { id, scope, changes, dry_run, key };
         if request.is_too_large() || codec::encoded_len(&request) > MESSAGE_BYTES_MAX {
             return Err(StockError::TooLarge.into());
         }

@@ -35,7 +35,7 @@ impl Device {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Create(supply))]).await
     }
 
-    /// Adds units to an item.
+    /// Adds units to an item. To be able to retry after a lost answer, use [`Self::change_stock_once`].
     pub async fn add_stock(&self, scope: Scope, item: &str, supply: Supply) -> Result<(), Error> {
         self.change_stock(scope, vec![(item.to_owned(), StockChange::Add(supply))]).await
     }
@@ -53,7 +53,20 @@ impl Device {
     /// Makes up to 2,000 changes, all or none. That takes one seam: changes to existing items that different stock
     /// scopes keep fail with [`StockError::KeptElsewhere`]. [`Self::change_stock_in_bulk`] takes any.
     pub async fn change_stock(&self, scope: Scope, changes: StockChanges) -> Result<(), Error> {
-        self.request(|replica, now| replica.request_stock(now, scope, changes, false)).await.map(drop)
+        self.request(|replica, now| replica.request_stock(now, scope, changes, false, None)).await.map(drop)
+    }
+
+    /// Like [`Self::change_stock`], under an idempotency key of your choosing, such as a delivery note's number. However
+    /// often this is repeated, by whichever device, the changes are made once and the answer is the same, also if it
+    /// was a refusal. Other changes under a key that the scope has seen fail with [`StockError::KeyReused`].
+    pub async fn change_stock_once(
+        &self,
+        scope: Scope,
+        key: &str,
+        changes: StockChanges,
+    ) -> Result<(), Error> {
+        let key = Some(key.to_owned());
+        self.request(|replica, now| replica.request_stock(now, scope, changes, false, key)).await.map(drop)
     }
 
     /// Makes any number of changes, each to a different item, and tells `progress` how many are done.
@@ -91,7 +104,9 @@ impl Device {
         dry_run: bool,
     ) -> Result<(), Error> {
         let send = async |scope, changes| {
-            self.request(|replica, now| replica.request_stock(now, scope, changes, dry_run)).await.map(drop)
+            self.request(|replica, now| replica.request_stock(now, scope, changes, dry_run, None))
+                .await
+                .map(drop)
         };
         let keepers = match send(scope, changes.clone()).await {
             Err(Error::Stock(StockError::KeptElsewhere(keepers))) if keepers.len() == changes.len() => {

@@ -104,7 +104,7 @@ impl Fleet {
             is_leader_cut_off: false,
         };
         let changes = vec![(ITEM.into(), StockChange::Create(supply))];
-        let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false };
+        let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
         fleet.leader.take_request(
             fleet.now(),
             (ServerId(0), RequestNumber(u64::MAX)),

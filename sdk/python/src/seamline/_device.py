@@ -260,13 +260,15 @@ class Device:
         """Creates an item with a stock, or with rows of seats. Creating the same again does nothing."""
         wait_for(self._raw.create_item(scope, item, stock, [listed(row) for row in seats]))
 
-    def add_stock(self, scope: str, item: str, *, stock: int = 0, seats: Iterable[Sequence[str]] = ()) -> None:
-        """Adds units to an item."""
-        wait_for(self._raw.add_stock(scope, item, stock, [listed(row) for row in seats]))
+    def add_stock(
+        self, scope: str, item: str, *, stock: int = 0, seats: Iterable[Sequence[str]] = (), key: str | None = None
+    ) -> None:
+        """Adds units to an item. With an idempotency `key`, it adds them once however often it is repeated."""
+        wait_for(self._raw.add_stock(scope, item, stock, [listed(row) for row in seats], key))
 
-    def withdraw_stock(self, units: Need) -> None:
-        """Takes free units off sale for good."""
-        wait_for(self._raw.withdraw_stock(units))
+    def withdraw_stock(self, units: Need, *, key: str | None = None) -> None:
+        """Takes free units off sale for good, and with an idempotency `key` only once."""
+        wait_for(self._raw.withdraw_stock(units, key))
 
     def item_report(self, scope: str, item: str) -> ItemReport | None:
         """Where an item's units are. `None` if there is no such item."""

@@ -84,7 +84,7 @@ fn ask(draft: &mut Draft<'_>, scope: Scope, sequence: u64) {
     draft.share(Moment::default());
     let changes = [StockChange::Withdraw(Want::Count(1)), StockChange::Add(Supply::Count(1))];
     let changes = changes.map(|change| ("pass".to_owned(), change)).into();
-    let request = StockRequest { id: RequestId(sequence), scope, changes, dry_run: false };
+    let request = StockRequest { id: RequestId(sequence), scope, changes, dry_run: false, key: None };
     draft.gather_for(device, &request);
     draft.change_stock(device, &request).ok();
 }

@@ -148,6 +148,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("early-refund-dropped", General, &[NoLeak]),
     // A change to stock that was refused is refused again, if a late copy of it comes.
     Guard::seeds("refused-change-forgotten", General, &[NoLeak]),
+    // A change to stock that an app repeats under its idempotency key is made once.
+    Guard::seeds("idempotency-key-ignored", General, &[NoOversell, NoLeak]),
     // A right is retired only when its last unit is back.
     Guard::seeds("right-retired-early", General, &[NoOversell, NoLeak]),
     // A use of a right that has been retired is a second one.

@@ -87,7 +87,7 @@ impl App<'_> {
     pub fn create_item(&mut self, item: &str, supply: Supply) -> Result {
         let (scope, item) = parse_name(item, self.home())?;
         let changes = vec![(item.to_owned(), StockChange::Create(supply))];
-        self.waits.requests.push(self.replica.request_stock(self.now, scope, changes, false)?);
+        self.waits.requests.push(self.replica.request_stock(self.now, scope, changes, false, None)?);
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) use memory::Memory;
 use seamline_core::protocol::RequestId;
 use seamline_core::rights::Refusal;
+use seamline_core::rights::StockChange;
 use seamline_core::{Dot, Moment, Scope, Shape};
 use seamline_device::{BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError};
 
@@ -55,6 +56,8 @@ pub(crate) struct Run {
     requests: BTreeMap<RequestId, Request>,
     /// How many writes the disk had had when the view was last checked.
     checked_writes: Option<u64>,
+    /// How many changes to stock it has asked for. Every other one has an idempotency key.
+    stock_changes: u64,
     /// How many requests have been answered with an error.
     pub failed_requests: u64,
     /// The basket of a customer who will not walk away, and its answer once it has one.
@@ -65,7 +68,9 @@ enum Request {
     /// The answer must be no older than `since`.
     Fetch { bucket: Bucket, since: Past },
     /// A change by so many units to the item with this index.
-    Restock { index: usize, units: i64 },
+    Restock { index: usize, units: i64, keyed: Option<(String, StockChange)> },
+    /// Such a change again, under its idempotency key.
+    Repeat,
 }
 
 /// The app during one turn, with all that it can reach.
@@ -81,7 +86,16 @@ pub(crate) struct App<'a> {
 impl Run {
     pub fn new(replica: Replica<OpenMap>) -> Self {
         let (unsaved, baskets, requests, checked_writes, failed_requests) = Default::default();
-        Self { replica, unsaved, baskets, requests, checked_writes, failed_requests, insistent: None }
+        Self {
+            replica,
+            unsaved,
+            baskets,
+            requests,
+            checked_writes,
+            stock_changes: 0,
+            failed_requests,
+            insistent: None,
+        }
     }
 
     /// Whether all that it has committed has been confirmed as saved.
@@ -216,10 +230,21 @@ impl App<'_> {
         self.run.failed_requests += u64::from(reply.is_err());
         match (request, reply) {
             (Request::Fetch { bucket, since }, Ok(Reply::Page(page))) => self.on_fetched(bucket, since, page),
-            (Request::Restock { index, units }, reply @ (Ok(_) | Err(Error::Stock(_) | Error::Offline))) => {
-                self.coverage.note(if reply.is_ok() { "stock: changed" } else { "stock: change refused" });
-                self.oracle.sales.stock[index].on_change_answered(units, reply.is_ok());
-                Ok(())
+            (Request::Restock { index, units, keyed }, reply) => {
+                if matches!(reply, Ok(_) | Err(Error::Stock(_) | Error::Offline)) {
+                    self.coverage.note(if reply.is_ok() {
+                        "stock: changed"
+                    } else {
+                        "stock: change refused"
+                    });
+                    self.oracle.sales.stock[index].on_change_answered(units, reply.is_ok());
+                }
+                match (keyed, reply) {
+                    (Some((key, change)), Ok(_) | Err(Error::TimedOut)) => {
+                        self.repeat_change(index, key, change)
+                    }
+                    _ => Ok(()),
+                }
             }
             _ => Ok(()),
         }

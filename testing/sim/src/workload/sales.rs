@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seamline_core::Bytes;
+use seamline_core::protocol::RequestId;
 use seamline_core::rights::{Refusal, Right, Spend, StockChange, Supply, Want};
 use seamline_device::{Bar, BasketId, Committed, Error, Expect, Forecast, Need, Pending, Spends};
 
@@ -246,13 +247,33 @@ impl App<'_> {
     }
 
     fn change_stock(&mut self, index: usize, change: StockChange, units: i64) -> Verdict {
-        let stock = &self.oracle.sales.stock[index];
-        let outcome =
-            self.run.replica.request_stock(self.now, stock.scope, vec![(stock.item.clone(), change)], false);
-        let Some(id) = self.tolerate(outcome)? else { return Ok(()) };
+        self.run.stock_changes += 1;
+        let has_key = units != 0 && self.run.stock_changes.is_multiple_of(2);
+        let key = has_key.then(|| format!("{}/{}", self.run.replica.writer(), self.run.stock_changes));
+        let Some(id) = self.request_stock(index, change.clone(), key.clone())? else { return Ok(()) };
         self.oracle.sales.stock[index].on_change_asked(units);
-        self.run.requests.insert(id, Request::Restock { index, units });
+        self.run.requests.insert(id, Request::Restock { index, units, keyed: key.map(|key| (key, change)) });
         Ok(())
+    }
+
+    /// Asks again, as an app does that has lost the answer. The oracle is not told, so it finds any second effect.
+    pub(super) fn repeat_change(&mut self, index: usize, key: String, change: StockChange) -> Verdict {
+        self.coverage.note("stock: change repeated under its key");
+        let id = self.request_stock(index, change, Some(key))?;
+        self.run.requests.extend(id.map(|id| (id, Request::Repeat)));
+        Ok(())
+    }
+
+    fn request_stock(
+        &mut self,
+        index: usize,
+        change: StockChange,
+        key: Option<String>,
+    ) -> Verdict<Option<RequestId>> {
+        let stock = &self.oracle.sales.stock[index];
+        let changes = vec![(stock.item.clone(), change)];
+        let outcome = self.run.replica.request_stock(self.now, stock.scope, changes, false, key);
+        self.tolerate(outcome)
     }
 
     /// Some units of one item, or of two.

@@ -74,11 +74,27 @@ pub enum Words {
     /// Create an item with a count, or with rows of seats (operators only)
     Create { item: String, count_or_seats: String },
     /// Add units to an item (operators only)
-    Restock { item: String, count_or_seats: String },
+    Restock {
+        item: String,
+        count_or_seats: String,
+        /// An idempotency key: however often the command is repeated with it, it takes effect once
+        #[arg(long)]
+        key: Option<String>,
+    },
     /// Take free units off sale (operators only)
-    Withdraw { units: String },
+    Withdraw {
+        units: String,
+        /// An idempotency key: however often the command is repeated with it, it takes effect once
+        #[arg(long)]
+        key: Option<String>,
+    },
     /// Put units that a restore froze back on sale (operators only)
-    Release { units: String },
+    Release {
+        units: String,
+        /// An idempotency key: however often the command is repeated with it, it takes effect once
+        #[arg(long)]
+        key: Option<String>,
+    },
     /// Create items from a CSV file (operators only)
     Import { file: String },
     /// Write a register
@@ -150,9 +166,11 @@ impl Words {
             Self::HandBack { item: name } => ("hand_back", item(name)),
             Self::Stock { item: name } => ("stock", item(name)),
             Self::Create { item, count_or_seats } => ("create_items", supply(&item, &count_or_seats)),
-            Self::Restock { item, count_or_seats } => ("add_stock", supply(&item, &count_or_seats)),
-            Self::Release { units: text } => ("release", units(&text)?),
-            Self::Withdraw { units: text } => ("withdraw", units(&text)?),
+            Self::Restock { item, count_or_seats, key } => {
+                ("add_stock", keyed(supply(&item, &count_or_seats), key))
+            }
+            Self::Release { units: text, key } => ("release", keyed(units(&text)?, key)),
+            Self::Withdraw { units: text, key } => ("withdraw", keyed(units(&text)?, key)),
             Self::Import { file } => ("import", json!({ "path": file })),
             Self::Set { key, value } => ("commit", edit("set", &key, json!({ "value": value.join(" ") }))),
             Self::Remove { key } => ("commit", edit("remove", &key, json!({}))),
@@ -177,6 +195,10 @@ impl Words {
 fn scoped(field: &str, text: &str) -> Value {
     let (scope, name) = text.split_once(':').map_or((None, text), |(scope, name)| (Some(scope), name));
     json!({ "scope": scope, field: name })
+}
+
+fn keyed(request: Value, key: Option<String>) -> Value {
+    merged(request, json!({ "key": key }))
 }
 
 fn units(text: &str) -> Result<Value, Failure> {

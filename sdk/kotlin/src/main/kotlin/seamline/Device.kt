@@ -181,12 +181,17 @@ class Device private constructor(internal val raw: RawDevice) {
     suspend fun createItem(scope: Scope, item: String, stock: Long = 0, seats: List<List<String>> = emptyList()) =
         offload { raw.createItem(scope, item, stock, seats) }
 
-    /** Adds units to an item. */
-    suspend fun addStock(scope: Scope, item: String, stock: Long = 0, seats: List<List<String>> = emptyList()) =
-        offload { raw.addStock(scope, item, stock, seats) }
+    /** Adds units to an item. With an idempotency [key], it adds them once however often it is repeated. */
+    suspend fun addStock(
+        scope: Scope,
+        item: String,
+        stock: Long = 0,
+        seats: List<List<String>> = emptyList(),
+        key: String? = null,
+    ) = offload { raw.addStock(scope, item, stock, seats, key) }
 
-    /** Takes free units off sale for good. */
-    suspend fun withdrawStock(units: Need) = offload { raw.withdrawStock(units) }
+    /** Takes free units off sale for good, and with an idempotency [key] only once. */
+    suspend fun withdrawStock(units: Need, key: String? = null) = offload { raw.withdrawStock(units, key) }
 
     /** Where an item's units are. Null if there is no such item. */
     suspend fun itemReport(scope: Scope, item: String): ItemReport? = offload { raw.itemReport(scope, item) }
