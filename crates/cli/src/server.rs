@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Make all outgoing connections through socks5://[USER:PASSWORD@]HOST:PORT
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
+    /// Run the threads that a sale passes through ahead of all other work. For a machine or cores of its own
+    #[arg(long, env = "SEAMLINE_REAL_TIME")]
+    real_time: bool,
     /// Log one JSON object a line
     #[arg(long)]
     pub log_json: bool,
@@ -48,7 +51,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { config, identity, data, found, listen, admin, proxy, supervised, .. } = arguments;
+    let Arguments { config, identity, data, found, listen, admin, proxy, real_time, supervised, .. } =
+        arguments;
     let (config, identity) = (Config::read(&config)?, read_identity(&identity)?);
     let (topology, tuning) = (config.topology()?, config.tuning()?);
     let id = identity.id();
@@ -65,7 +69,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let observer = Dialer::new(&identity.observer_credentials(), proxy.clone())?;
     let console = Console::new(observer, topology.clone()).routes();
     let admin = admin.map(|address| Admin { address, logins: config.logins.unwrap_or_default(), console });
-    let options = Options { identity, topology, tuning, data, found, listen, admin, proxy };
+    let options = Options { identity, topology, tuning, data, found, listen, admin, proxy, real_time };
     Ok(shell::run(options, until_asked_to_stop(supervised), announce)?)
 }
 

@@ -135,7 +135,7 @@ struct Machine {
 
 #[derive(Args)]
 struct Reserved {
-    /// Deal these cores out to the servers, and keep all else off them. With fewer cores than servers, they share
+    /// Deal these cores out to the servers, and keep all else off them. With fewer than two each, they share
     #[arg(long, value_name = "0-3,8")]
     server_cores: Option<Cores>,
 }

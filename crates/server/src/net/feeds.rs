@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 
 use super::devices::Renewal;
 use super::encoder::Encoder;
-use crate::shell::Inbox;
+use crate::shell::{Inbox, RealTime, Urgency};
 
 /// Less than an upload would usually have waited for its batch anyway. The store's next handover ends it.
 const REST: Duration = Duration::from_millis(2);
@@ -74,10 +74,10 @@ pub(super) struct Connection {
 }
 
 impl FeedThreads {
-    pub fn start(inbox: &Inbox) -> io::Result<Self> {
+    pub fn start(inbox: &Inbox, real_time: RealTime) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let started =
-            (0..(cores / CORES_PER_FEED).clamp(1, FEEDS_MAX)).map(|_| Feed::start(inbox.gathering()));
+        let started = (0..(cores / CORES_PER_FEED).clamp(1, FEEDS_MAX))
+            .map(|_| Feed::start(inbox.gathering(), real_time));
         let (feeds, threads): (Vec<_>, _) = started.collect::<io::Result<_>>()?;
         Ok(Self { feeds: Feeds(feeds.into()), threads })
     }
@@ -114,7 +114,7 @@ impl Feeds {
 }
 
 impl Feed {
-    fn start(inbox: Inbox) -> io::Result<(Self, JoinHandle<()>)> {
+    fn start(inbox: Inbox, real_time: RealTime) -> io::Result<(Self, JoinHandle<()>)> {
         let gathered = inbox.clone();
         let rest_if_busy = move || {
             if gathered.announce() {
@@ -126,7 +126,10 @@ impl Feed {
         let (handovers, received) = mpsc::channel(HANDOVERS_MAX);
         let (handle, connections) = (runtime.handle().clone(), Connections::default());
         let serving = connections.clone().serve(received);
-        let thread = thread::Builder::new().name("feed".into()).spawn(move || runtime.block_on(serving))?;
+        let thread = thread::Builder::new().name("feed".into()).spawn(move || {
+            real_time.enter(Urgency::Feed);
+            runtime.block_on(serving);
+        })?;
         Ok((Self { runtime: handle, inbox, connections, handovers, thread: thread.thread().clone() }, thread))
     }
 

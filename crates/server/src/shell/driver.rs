@@ -19,6 +19,7 @@ use super::bulk_thread::BulkInput;
 use super::inbox::{Input, Inputs};
 use super::log_thread::{LogInbox, LogInput};
 use super::recovery::Recovery;
+use super::sync_thread::SyncThread;
 use super::turns::Turns;
 use crate::admin::Report;
 use crate::calls::{OperatorAnswer, OperatorCall};
@@ -53,7 +54,7 @@ pub(super) struct Driver<'a> {
     pub meters: &'a Meters,
     pub recovery: &'a mut Recovery,
     pub peers: &'a SharedPeerLinks,
-    pub syncs: BTreeMap<Volume, mpsc::Sender<()>>,
+    pub syncs: BTreeMap<Volume, SyncThread>,
     pub turns: Turns,
     pub feeds: &'a Feeds,
     pub newcomers: HashMap<SessionId, oneshot::Sender<Admission>>,
@@ -153,8 +154,7 @@ impl Driver<'_> {
                 Action::Enrolled(session, verdict) => self.tell_newcomer(session, verdict),
                 Action::Renew(session) => to_devices.push((session, Delivery::Renew)),
                 Action::Peer(peer, message) => to_peers.entry(peer).or_default().push(message),
-                // If its thread has ended, the failure that ended it is already in the inbox.
-                Action::Sync(volume) => drop(self.syncs[&volume].send(())),
+                Action::Sync(volume) => self.syncs[&volume].request(),
             }
         }
         self.peers.send(to_peers);

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -49,11 +49,15 @@ pub(crate) enum Input {
 /// An input, its share of a budget, and a clock that was started before it waited for that.
 type Queued = (Input, Option<OwnedSemaphorePermit>, Clock);
 
+/// None once the reader has gone. A channel's ends would spin for each other, which [real-time](super::real_time) threads must not.
+#[derive(Clone)]
+struct Queue(Arc<Mutex<Option<Vec<Queued>>>>);
+
 /// The sending side. Whatever is sent after the server has stopped is dropped.
 #[derive(Clone)]
 pub(crate) struct Inbox {
     pub(super) log: LogInbox,
-    queue: mpsc::Sender<Queued>,
+    queue: Queue,
     peer_budget: Budget,
     device_budget: Budget,
     reader: Thread,
@@ -63,25 +67,22 @@ pub(crate) struct Inbox {
 
 /// The receiving side, which belongs to the thread that made it.
 pub(super) struct Inputs {
-    queue: mpsc::Receiver<Queued>,
+    queue: Queue,
     device_waits: Histogram,
     other_waits: Histogram,
 }
 
 pub(super) fn open(meters: &Meters) -> (Inbox, Inputs) {
-    let (sender, receiver) = mpsc::channel();
+    let queue = Queue(Arc::new(Mutex::new(Some(Vec::new()))));
     let inbox = Inbox {
         log: LogInbox::default(),
-        queue: sender,
+        queue: queue.clone(),
         peer_budget: Budget::new(PEER_BUDGET_BYTES),
         device_budget: Budget::new(DEVICE_BUDGET_BYTES),
         reader: thread::current(),
         gathered: None,
     };
-    (
-        inbox,
-        Inputs { queue: receiver, device_waits: meters.inbox("devices"), other_waits: meters.inbox("peers") },
-    )
+    (inbox, Inputs { queue, device_waits: meters.inbox("devices"), other_waits: meters.inbox("peers") })
 }
 
 impl Inbox {
@@ -101,7 +102,7 @@ impl Inbox {
 
     /// For the shell's own inputs, of which only a few can be outstanding.
     pub fn post(&self, input: Input) {
-        self.queue.send((input, None, Clock::start())).ok();
+        self.queue.push((input, None, Clock::start()));
         self.reader.unpark();
     }
 
@@ -115,7 +116,7 @@ impl Inbox {
     pub async fn post_from_caller(&self, input: Input, bytes: usize) {
         let waiting = Clock::start();
         let share = self.device_budget.take(bytes).await;
-        self.queue.send((input, Some(share), waiting)).ok();
+        self.queue.push((input, Some(share), waiting));
         let count = self.gathered.as_ref().map(|gathered| gathered.fetch_add(1, SeqCst) + 1);
         if count.is_none_or(|count| count.is_multiple_of(GATHERED_MAX)) {
             self.reader.unpark();
@@ -130,7 +131,7 @@ impl Inbox {
         match event.route() {
             Routed::Log(event) => self.log.post(LogInput::Event(event, share)),
             Routed::Store(event) => {
-                self.queue.send((Input::Event(event), share, waiting)).ok();
+                self.queue.push((Input::Event(event), share, waiting));
                 self.reader.unpark();
             }
         }
@@ -150,13 +151,31 @@ impl Inputs {
 
     fn take_queued(&self) -> Vec<Input> {
         // Shares are given back only at the end, so the budgets bound this turn too.
-        let taken: Vec<_> = self.queue.try_iter().collect();
+        let taken = self.queue.lock().as_mut().map(std::mem::take).unwrap_or_default();
         for (input, _, waiting) in &taken {
             let is_devices = matches!(input, Input::Event(Event::Device(..) | Event::Connected(..)));
             let waits = if is_devices { &self.device_waits } else { &self.other_waits };
             waits.observe(waiting.now().0.as_secs_f64());
         }
         taken.into_iter().map(|(input, ..)| input).collect()
+    }
+}
+
+impl Drop for Inputs {
+    fn drop(&mut self) {
+        self.queue.lock().take();
+    }
+}
+
+impl Queue {
+    fn push(&self, queued: Queued) {
+        if let Some(queue) = &mut *self.lock() {
+            queue.push(queued);
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Vec<Queued>>> {
+        self.0.lock().expect("nothing panics while it holds the queue")
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use seamline_cluster::Action;
@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 
 use super::driver::Clock;
 use super::inbox::{Inbox, Input};
+use super::sync_thread::SyncThread;
 use crate::OperatorAnswer;
 use crate::net::SharedPeerLinks;
 
@@ -100,7 +101,7 @@ pub(super) struct LogDriver {
     pub clock: Clock,
     pub inbox: Inbox,
     pub peers: SharedPeerLinks,
-    pub sync: mpsc::Sender<()>,
+    pub sync: SyncThread,
 }
 
 /// Dropping it stops the log, and waits until that has let go of its files.
@@ -152,8 +153,7 @@ impl LogDriver {
             for action in turn.actions {
                 match action {
                     Action::Peer(peer, message) => to_peers.entry(peer).or_default().push(message.into()),
-                    // If its thread has ended, the failure that ended it is already in the inbox.
-                    Action::Sync(_) => drop(self.sync.send(())),
+                    Action::Sync(_) => self.sync.request(),
                     _ => unreachable!("the log knows no device"),
                 }
             }

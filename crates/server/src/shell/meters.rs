@@ -1,7 +1,8 @@
 //! Latency histograms and CPU time, for `/metrics`. They last as long as the process, across starts of its server.
 //!
-//! A sample is a few atomic additions, and a change of phase is one reading of the thread's CPU clock. All else is
-//! done at a scrape, on the admin port's thread.
+//! A sample is a few atomic additions, and a change of phase is one reading of the monotonic clock. Reading a thread's
+//! CPU clock is a system call, so that is done once a turn, and shared out among the turn's phases. All else is done at a
+//! scrape, on the admin port's thread.
 
 use std::fs;
 use std::time::Duration;
@@ -12,6 +13,8 @@ use prometheus::{Counter, CounterVec, Histogram, HistogramOpts, HistogramVec, Op
 use seamline_cluster::{Phase, Probe, Wait};
 use seamline_store::disk::Volume;
 use strum::IntoEnumIterator;
+
+use super::driver::Clock;
 
 /// Finest around the 250 ms that a sale has to reach its gate, and the tens of milliseconds that its steps take.
 const BUCKETS_S: [f64; 18] = [
@@ -31,9 +34,11 @@ pub(crate) struct Meters {
 /// The probe of a real server. It must stay on the thread that made it, since it reads that thread's clock.
 pub(super) struct ThreadProbe {
     waits: Vec<Histogram>,
-    phases: Vec<Counter>,
+    /// Each with how long it has lasted in this turn.
+    phases: Vec<(Counter, Duration)>,
     phase: Phase,
-    cpu_at_entry: Duration,
+    since_entry: Clock,
+    cpu_at_last_turn: Duration,
 }
 
 impl Default for Meters {
@@ -67,10 +72,11 @@ impl Meters {
         ThreadProbe {
             waits: Wait::iter().map(|wait| self.waits.with_label_values(&[<&str>::from(wait)])).collect(),
             phases: Phase::iter()
-                .map(|phase| self.phases.with_label_values(&[<&str>::from(phase)]))
+                .map(|phase| (self.phases.with_label_values(&[<&str>::from(phase)]), Duration::ZERO))
                 .collect(),
             phase: Phase::Upkeep,
-            cpu_at_entry: thread_cpu(),
+            since_entry: Clock::start(),
+            cpu_at_last_turn: thread_cpu(),
         }
     }
 
@@ -91,13 +97,30 @@ impl Meters {
     }
 }
 
+impl ThreadProbe {
+    /// The thread sleeps in the inbox, so that phase is given whatever CPU time the others' lengths do not account for.
+    fn end_turn(&mut self) {
+        let before = std::mem::replace(&mut self.cpu_at_last_turn, thread_cpu());
+        let cpu = self.cpu_at_last_turn.saturating_sub(before);
+        self.phases[Phase::Inbox as usize].1 = Duration::ZERO;
+        let awake: Duration = self.phases.iter().map(|(_, lasted)| *lasted).sum();
+        self.phases[Phase::Inbox as usize].1 = cpu.saturating_sub(awake);
+        let share_run = if awake > cpu { cpu.div_duration_f64(awake) } else { 1.0 };
+        for (total, lasted) in &mut self.phases {
+            total.inc_by(std::mem::take(lasted).as_secs_f64() * share_run);
+        }
+    }
+}
+
 impl Probe for ThreadProbe {
     fn enter(&mut self, phase: Phase) {
         if phase != self.phase {
-            let cpu = thread_cpu();
-            self.phases[self.phase as usize].inc_by(cpu.saturating_sub(self.cpu_at_entry).as_secs_f64());
+            self.phases[self.phase as usize].1 +=
+                std::mem::replace(&mut self.since_entry, Clock::start()).now().0;
             self.phase = phase;
-            self.cpu_at_entry = cpu;
+            if phase == Phase::Inbox {
+                self.end_turn();
+            }
         }
     }
 

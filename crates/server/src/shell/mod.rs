@@ -17,35 +17,38 @@ mod driver;
 mod inbox;
 mod log_thread;
 mod meters;
+mod real_time;
 mod recovery;
+mod sync_thread;
 mod turns;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::mpsc;
-use std::thread::{self, Scope};
+use std::thread;
 
 pub use crate::admin::{Admin, Logins, Report, Secrets};
 pub use crate::net::{http, within_file_limit};
 pub use crate::{DiskReport, OperatorAnswer, OperatorCall};
 pub(crate) use inbox::{Inbox, Input};
 pub(crate) use meters::Meters;
+pub(crate) use real_time::{RealTime, Urgency};
 use seamline_cluster::{Settings, Tuning};
 use seamline_core::{ServerId, Topology};
 use seamline_link::{Acceptor, Dialer, InvalidCredentials, Proxy, ServerIdentity};
 use seamline_store::disk::{DiskError, Volume};
+use seamline_store::storage::DataDirectory;
 pub use seamline_store::storage::DirectoryError;
-use seamline_store::storage::{DataDirectory, Syncer};
 use tokio::net::TcpSocket;
 use tokio::runtime::{self, Handle, Runtime};
 
 pub use self::backup::take_backup;
-use self::driver::{Clock, Driver, SLOW_TURN};
+use self::driver::{Clock, Driver};
 use self::inbox::Inputs;
 use self::log_thread::LogDriver;
 use self::recovery::{Recovery, Run};
+use self::sync_thread::SyncThread;
 use crate::admin;
 use crate::net::{self, FeedThreads, Feeds, Reception, SharedPeerLinks};
 
@@ -70,6 +73,8 @@ pub struct Options {
     pub admin: Option<Admin>,
     /// Carries all its outgoing connections.
     pub proxy: Option<Proxy>,
+    /// Whether the threads that a sale passes through are to run ahead of all other work on the machine.
+    pub real_time: bool,
 }
 
 /// Where a server listens.
@@ -111,7 +116,7 @@ pub fn run(
     stop: impl Future<Output = ()> + Send + 'static,
     on_serving: impl FnOnce(Addresses),
 ) -> Result<(), Error> {
-    let Options { identity, topology, tuning, data, found, listen, admin, proxy } = options;
+    let Options { identity, topology, tuning, data, found, listen, admin, proxy, real_time } = options;
     let id = identity.id();
     if identity.incarnation() != topology.incarnation {
         return Err(Error::OtherIncarnation);
@@ -135,13 +140,15 @@ pub fn run(
 
     let meters = Meters::default();
     let (inbox, inputs) = inbox::open(&meters);
-    let (handshakes, log_thread) =
-        (start_runtime("handshakes", HANDSHAKE_THREADS)?, start_runtime("log", 1)?);
-    let feed_threads = FeedThreads::start(&inbox)?;
+    let real_time = RealTime::new(real_time);
+    let handshakes = runtime("handshakes", HANDSHAKE_THREADS).build()?;
+    let log_thread = runtime("log", 1).on_thread_start(move || real_time.enter(Urgency::Log)).build()?;
+    let feed_threads = FeedThreads::start(&inbox, real_time)?;
     let threads = Threads {
         log: log_thread.handle().clone(),
         peers: SharedPeerLinks::new(dialer, log_thread.handle().clone()),
         feeds: feed_threads.feeds.clone(),
+        real_time,
     };
     let reception = Reception::new(
         identity,
@@ -159,6 +166,7 @@ pub fn run(
     handshakes.spawn(post_when_stopped(stop, inbox.clone()));
     tracing::info!(%id, address = %addresses.listen, "started");
 
+    real_time.enter(Urgency::Store);
     keep_running(first, recovery, clock, &threads, (&inbox, &inputs), &meters, || on_serving(addresses))
 }
 
@@ -167,6 +175,7 @@ struct Threads {
     log: Handle,
     peers: SharedPeerLinks,
     feeds: Feeds,
+    real_time: RealTime,
 }
 
 /// Drives one run after another, each until its disk fails.
@@ -174,7 +183,7 @@ fn keep_running(
     mut run: Result<Run, DiskError>,
     mut recovery: Recovery,
     clock: Clock,
-    Threads { log: log_thread, peers, feeds }: &Threads,
+    Threads { log: log_thread, peers, feeds, real_time }: &Threads,
     (inbox, inputs): (&Inbox, &Inputs),
     meters: &Meters,
     on_serving: impl FnOnce(),
@@ -183,8 +192,9 @@ fn keep_running(
     loop {
         let outcome = match run {
             Ok((server, log, syncers)) => thread::scope(|scope| {
-                let start =
-                    |(volume, syncer)| Ok((volume, start_syncing(scope, volume, syncer, inbox, meters)?));
+                let start = |(volume, syncer)| {
+                    Ok((volume, SyncThread::start(scope, (volume, syncer), inbox, meters, *real_time)?))
+                };
                 let mut syncs: BTreeMap<_, _> = syncers.into_iter().map(start).collect::<io::Result<_>>()?;
                 let sync = syncs.remove(&Volume::Lanes).expect("every volume has a thread");
                 let log = LogDriver { log, clock, inbox: inbox.clone(), peers: peers.clone(), sync };
@@ -232,8 +242,10 @@ fn bind(address: SocketAddr) -> Result<TcpSocket, Error> {
     net::bind(address).map_err(|error| Error::Listen(address, error))
 }
 
-fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
-    runtime::Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+fn runtime(name: &str, threads: usize) -> runtime::Builder {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(threads).enable_all();
+    builder
 }
 
 fn start_reception(socket: TcpSocket, reception: Reception, runtime: &Runtime) -> io::Result<()> {
@@ -250,7 +262,7 @@ fn start_admin(
     inbox: &Inbox,
     meters: &Meters,
 ) -> io::Result<Runtime> {
-    let runtime = start_runtime("admin", 1)?;
+    let runtime = runtime("admin", 1).build()?;
     let _within_runtime = runtime.enter();
     runtime.spawn(admin::serve(net::listen(socket)?, id, admin, inbox.clone(), meters.clone()));
     Ok(runtime)
@@ -259,34 +271,4 @@ fn start_admin(
 async fn post_when_stopped(stop: impl Future<Output = ()>, inbox: Inbox) {
     stop.await;
     inbox.post(Input::Stop(Ok(())));
-}
-
-/// Starts a thread that syncs a volume each time it is asked to.
-///
-/// It ends at its first failure. The system may by then have dropped the bytes that it could not write, and a
-/// second try would report success.
-fn start_syncing<'scope>(
-    scope: &'scope Scope<'scope, '_>,
-    volume: Volume,
-    sync: Syncer,
-    inbox: &'scope Inbox,
-    meters: &Meters,
-) -> io::Result<mpsc::Sender<()>> {
-    let times = meters.syncs(volume);
-    let (requester, requests) = mpsc::channel();
-    thread::Builder::new().name(format!("sync {volume}")).spawn_scoped(scope, move || {
-        for () in requests {
-            let clock = Clock::start();
-            match sync() {
-                Ok(()) => inbox.post_synced(volume),
-                Err(error) => return inbox.post(Input::Stop(Err(error))),
-            }
-            let took = clock.now().0;
-            times.observe(took.as_secs_f64());
-            if took > SLOW_TURN && volume != Volume::State {
-                tracing::warn!(?took, %volume, "a slow sync");
-            }
-        }
-    })?;
-    Ok(requester)
 }

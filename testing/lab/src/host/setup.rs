@@ -66,6 +66,7 @@ impl Host {
             let mut process = venue.process(Node::Server(server))?;
             if let Some(cores) = &self.server_cores {
                 process.pin(cores.part(place, own.len()));
+                process.run_in_real_time();
             }
             self.servers.push(ServerHandle::start(
                 &venue.cluster,

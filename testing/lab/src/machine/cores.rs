@@ -7,6 +7,9 @@ use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::Serialize;
 
+/// A server that saw more would start more threads, for cores that it has only a share of.
+const POOL_CORES_MAX: usize = 7;
+
 /// Some cores, at least one. Written as for `taskset`: `0-3,8`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Cores(BTreeSet<usize>);
@@ -33,10 +36,14 @@ impl Cores {
         Some(Self(&self.0 - &taken.0)).filter(|rest| !rest.0.is_empty())
     }
 
-    /// One of so many even parts. With more parts than cores, neighbouring parts share a core.
-    pub fn part(&self, index: usize, parts: usize) -> Self {
-        let [first, end] = [index, index + 1].map(|index| index * self.count() / parts);
-        Self(self.0.iter().copied().skip(first).take((end - first).max(1)).collect())
+    /// The cores of one of so many servers: its own, if there are two for each, and else a pool that it shares.
+    ///
+    /// A server's threads run side by side, so on one core they would wait for each other while the next core was idle.
+    /// Neighbours keep one beat, so they are put in different pools.
+    pub fn part(&self, server: usize, servers: usize) -> Self {
+        let parts = if self.count() >= 2 * servers { servers } else { self.count().div_ceil(POOL_CORES_MAX) };
+        let [first, end] = [0, 1].map(|step| (server % parts + step) * self.count() / parts);
+        Self(self.0.iter().copied().take(end).skip(first).collect())
     }
 
     /// Keeps this thread, and all that it goes on to start, off these cores.
@@ -95,13 +102,14 @@ mod tests {
     }
 
     #[test]
-    fn parts_have_cores_of_their_own_or_share_one_evenly() {
+    fn parts_have_cores_of_their_own_or_share_a_pool() {
         let parts = |cores: &str, count| -> Vec<Vec<_>> {
             let cores: Cores = cores.parse().unwrap();
             (0..count).map(|index| cores.part(index, count).0.into_iter().collect()).collect()
         };
         assert_eq!(parts("2-7", 3), [[2, 3], [4, 5], [6, 7]]);
-        assert_eq!(parts("4,9", 6), [[4], [4], [4], [9], [9], [9]]);
+        assert_eq!(parts("4,9", 3), [[4, 9]; 3]);
+        assert_eq!(parts("0-7", 5)[..3], [[0, 1, 2, 3], [4, 5, 6, 7], [0, 1, 2, 3]]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::{Cores, Nursery, copy_tree, usage};
 
+const REAL_TIME: &str = "SEAMLINE_REAL_TIME";
 /// The lowest priority. At a tenth of the ordinary weight, a few ready devices on each core still kept the proxy waiting.
 const NICEST: i32 = 19;
 
@@ -38,6 +39,7 @@ pub struct Process {
     exposure: Exposure,
     /// The only cores that it may run on, if it is pinned.
     cores: Option<Cores>,
+    is_real_time: bool,
     child: Option<Child>,
     is_disk_full: bool,
     /// The CPU time of its runs that have ended.
@@ -60,6 +62,7 @@ impl Process {
             directory,
             exposure,
             cores: None,
+            is_real_time: false,
             child: None,
             is_disk_full: false,
             earlier_cpu,
@@ -73,6 +76,11 @@ impl Process {
     /// Keeps its later runs to some cores.
     pub fn pin(&mut self, cores: Cores) {
         self.cores = Some(cores);
+    }
+
+    /// Has its later runs, as a server, come before any other program on its cores.
+    pub fn run_in_real_time(&mut self) {
+        self.is_real_time = true;
     }
 
     /// The only cores that it may run on, if it is pinned.
@@ -138,6 +146,10 @@ impl Process {
             // Setting a real clock never moves the monotonic one.
             command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_FORCE_MONOTONIC_FIX", "0");
             command.env("FAKETIME_CACHE_DURATION", "1");
+        }
+        if self.is_real_time {
+            // An older binary would refuse the option. The caller's own choice stands.
+            command.env(REAL_TIME, std::env::var_os(REAL_TIME).unwrap_or("true".into()));
         }
         command.env("NO_COLOR", "1");
         command
