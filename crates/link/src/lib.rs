@@ -32,5 +32,5 @@ pub use error::LinkError;
 pub use frame::{Link, Receiver, Sender};
 pub use notary::{Notary, Signatory, Unproven};
 pub use proxy::{InvalidProxy, Proxy};
-pub use tls::{Acceptor, Dialer, protocol};
+pub use tls::{Acceptor, Dialer, HANDSHAKE_TIMEOUT, protocol};
 pub use token::{InvalidToken, Token, unix_seconds};

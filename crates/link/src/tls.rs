@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
@@ -32,7 +33,7 @@ pub fn protocol() -> String {
 }
 
 /// Long enough for a bad mobile link. A caller in more of a hurry sets its own limit around the call.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 struct FixedDate;
@@ -170,7 +171,9 @@ fn agreed(stream: TlsStream<TcpStream>) -> Result<Link, LinkError> {
     reason = "ring has no post-quantum key exchange, but it is small and builds for any handheld"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    // The default's first choice is P-384, which is most of a handshake's cost. It adds nothing to keys of P-256.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
 fn root_store(root: &[u8]) -> Result<Arc<RootCertStore>, InvalidCredentials> {
