@@ -25,6 +25,8 @@ use tokio::time::{Instant, sleep};
 const GRACE: Duration = Duration::from_secs(3);
 /// A peer starts two dials a second, and gives each ten seconds.
 const KEPT_PLACES: usize = 32;
+/// Callers must wait here and not in the kernel, which knows only their order. So accepting outpaces the handshakes.
+const ACCEPTED_AT_ONCE: u64 = 16;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The unidentified callers of one port. Clones are the same lobby.
@@ -80,7 +82,9 @@ impl Lobby {
     pub async fn accept(&self, listener: &TcpListener) -> (TcpStream, SocketAddr, Place) {
         loop {
             // A caller that has lost its place holds its file until its task has run.
-            tokio::task::yield_now().await;
+            if self.places().last_ticket.is_multiple_of(ACCEPTED_AT_ONCE) {
+                tokio::task::yield_now().await;
+            }
             match listener.accept().await {
                 Ok((stream, address)) => {
                     if let Some(place) = self.enter(address.ip(), Instant::now()) {

@@ -5,6 +5,7 @@
 mod devices;
 mod encoder;
 mod feeds;
+mod handshakes;
 pub mod http;
 mod lobby;
 mod operators;
@@ -24,6 +25,7 @@ use seamline_link::{Acceptor, Caller, Link, LinkError, ServerIdentity};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
+use self::handshakes::Handshakes;
 use self::lobby::{Lobby, Place};
 use crate::OperatorCall;
 use crate::shell::Inbox;
@@ -82,22 +84,23 @@ impl Reception {
     }
 
     pub async fn run(self, listener: TcpListener) {
-        let reception = Arc::new(self);
+        let (reception, handshakes) = (Arc::new(self), Arc::new(Handshakes::start()));
         for session in (1..).map(SessionId) {
             let (stream, address, place) = reception.lobby.accept(&listener).await;
-            tokio::spawn(reception.clone().identify(session, stream, address, place));
+            tokio::spawn(reception.clone().identify(handshakes.clone(), session, stream, address, place));
         }
     }
 
     async fn identify(
         self: Arc<Self>,
+        handshakes: Arc<Handshakes>,
         session: SessionId,
         stream: TcpStream,
         address: SocketAddr,
         mut place: Place,
     ) {
         let handshake = async {
-            let (caller, link) = self.acceptor.accept(stream).await?;
+            let (caller, link) = handshakes.shake(stream, |stream| self.acceptor.accept(stream)).await?;
             let runtime = match caller {
                 Caller::Server(_) => self.log.clone(),
                 Caller::Device(_) => self.feeds.of(session).runtime.clone(),

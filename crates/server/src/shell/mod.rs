@@ -25,6 +25,7 @@ mod turns;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread;
 
@@ -52,8 +53,9 @@ use self::sync_thread::SyncThread;
 use crate::admin;
 use crate::net::{self, FeedThreads, Feeds, Reception, SharedPeerLinks};
 
-/// They are idle until a neighbour fails, and then all its devices call at once.
-const HANDSHAKE_THREADS: usize = 4;
+/// They are idle until a neighbour fails or a site returns, and then all its devices call at once. They get half of the
+/// cores at most, so that those who are connected go on being served.
+const HANDSHAKE_THREADS_MAX: usize = 4;
 
 /// How to run a server.
 pub struct Options {
@@ -141,7 +143,8 @@ pub fn run(
     let meters = Meters::default();
     let (inbox, inputs) = inbox::open(&meters);
     let real_time = RealTime::new(real_time);
-    let handshakes = runtime("handshakes", HANDSHAKE_THREADS).build()?;
+    let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let handshakes = runtime("handshakes", (cores / 2).clamp(1, HANDSHAKE_THREADS_MAX)).build()?;
     let log_thread = runtime("log", 1).on_thread_start(move || real_time.enter(Urgency::Log)).build()?;
     let feed_threads = FeedThreads::start(&inbox, real_time)?;
     let threads = Threads {
