@@ -71,4 +71,4 @@ Telling woken tills that the unit has gone would spare those customers. The lab'
 Once devices followed their seam's leader, a process test failed in half of its runs. A leader that had lost its quorum granted a sale's first claim, and could not commit that. The sale became pending and claimed again,
 and the same leader said "none now" at once, since the seat was on loan. That refusal ended the sale. Now a pending sale's refusal waits for the decisions that it rests on, and a claim that only its own till's earlier loans block is told to try again.
 
-One way remains, found by reading and not reproduced. A router that already knows the item to be short can refuse such a claim from its cache. The sale is then declined, which breaks no promise, but need not have happened.
+Reading found one more way: a router that already knew the item to be short refused such a claim from its cache. Routers now leave a pending sale's "none now" to the leader, where such claims wait behind live ones.

@@ -125,6 +125,12 @@ impl Entry {
         match self.availability.judge(&claim.want, self.seating.as_ref()) {
             // A seat that was added just now, perhaps.
             Verdict::Refuse(Refusal::UnknownSeat) => None,
+            // "None now" declines a pending sale for good, and only the leader knows whose loans are in its way.
+            Verdict::Refuse(refusal)
+                if claim.is_pending && (refusal == Refusal::NoneNow || !self.is_current) =>
+            {
+                None
+            }
             Verdict::Refuse(_) if !self.is_current => none_now,
             verdict @ Verdict::Refuse(_) => Some(verdict),
             verdict if !claim.is_live() => Some(verdict),

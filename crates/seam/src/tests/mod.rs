@@ -146,14 +146,18 @@ impl Fleet {
     }
 
     fn submit(&mut self, claim: Claim) {
+        self.submit_from(claimant(self.customers.len()), claim);
+    }
+
+    fn submit_from(&mut self, claimant: Claimant, claim: Claim) {
         let (number, now) = (self.customers.len(), self.now());
         let router = &mut self.routers[number % ROUTERS];
         let mut customer = Customer { asked_ms: self.ms, claim: claim.clone(), answer: None };
-        if let Some(Verdict::Refuse(refusal)) = router.judge(now, claimant(number).device, &claim) {
+        if let Some(Verdict::Refuse(refusal)) = router.judge(now, claimant.device, &claim) {
             router.note_shortage(now, &claim, SessionId(number as u64));
             customer.answer = Some((0, refused(refusal)));
         } else {
-            router.forward(now, number, claimant(number), claim);
+            router.forward(now, number, claimant, claim);
         }
         self.customers.push(customer);
     }

@@ -86,11 +86,13 @@ fn a_pending_sale_is_not_declined_for_the_seat_that_its_own_first_try_was_grante
     let mut fleet = Fleet::with_seats(3);
     fleet.claim(seat(0));
     fleet.run(500);
-    let id = ClaimId(fleet.customers[0].claim.id.0 + 1);
-    let claim = Claim { id, basket: id, is_pending: true, ..claim_of(0, seat(0)) };
-    fleet.customers.push(Customer { asked_ms: fleet.ms, claim: claim.clone(), answer: None });
-    let now = fleet.now();
-    fleet.routers[0].forward(now, 1, claimant(0), claim);
+    // Every router learns that the seat is short.
+    (0..ROUTERS).for_each(|_| fleet.claim(seat(0)));
     fleet.run(500);
-    assert_eq!(fleet.customers[1].answer.clone().unwrap().1, refused(Refusal::Unavailable));
+    let number = fleet.customers.len();
+    fleet.submit_from(claimant(0), Claim { is_pending: true, ..claim_of(number, seat(0)) });
+    fleet.settle_pending(seat(0));
+    fleet.run(500);
+    assert_eq!(fleet.told(number), refused(Refusal::Unavailable));
+    assert_eq!(fleet.told(number + 1), refused(Refusal::NoneNow), "another till's sale is declined");
 }
