@@ -112,15 +112,33 @@ async fn a_database_that_is_restored_after_a_kill_is_a_copy_too() {
 
 #[tokio::test]
 async fn a_kill_just_after_the_first_open_keeps_the_holder() {
-    let (directory, killed) = (tempdir().unwrap(), tempdir().unwrap());
+    let directory = tempdir().unwrap();
     let device = enrolled(directory.path()).await;
-    // The runtime has one thread, so the device has done nothing since it opened.
-    for file in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
+    assert_eq!(holder_after_a_kill(directory.path()).await, device.holder());
+}
+
+#[tokio::test]
+async fn a_kill_just_after_a_restored_copy_opens_keeps_its_new_holder() {
+    let directory = tempdir().unwrap();
+    enrolled(directory.path()).await.close().await;
+    let backup = fs::read(directory.path().join("device.db")).unwrap();
+    let original = Device::open(Options::new(directory.path())).await.unwrap();
+    original.close().await;
+
+    fs::write(directory.path().join("device.db"), backup).unwrap();
+    let copy = Device::open(Options::new(directory.path())).await.unwrap();
+    assert_ne!(copy.holder(), original.holder());
+    assert_eq!(holder_after_a_kill(directory.path()).await, copy.holder());
+}
+
+/// The runtime has one thread, so a device that has just opened does nothing before its files are copied.
+async fn holder_after_a_kill(directory: &Path) -> seamline_core::HolderId {
+    let killed = tempdir().unwrap();
+    for file in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), killed.path().join(file.file_name())).unwrap();
     }
-
     let options = Options::new(killed.path()).witness(killed.path().join("witness"));
-    assert_eq!(Device::open(options).await.unwrap().holder(), device.holder());
+    Device::open(options).await.unwrap().holder()
 }
 
 #[tokio::test]

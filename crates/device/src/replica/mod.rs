@@ -125,9 +125,9 @@ impl<S: Storage> Replica<S> {
         Ok(replica)
     }
 
-    /// What the witness must say once all that has been written is durable.
-    pub(crate) fn witness(&self) -> Witness {
-        self.outbox.epoch().witness
+    /// If this run began with a new holder id, the witness that makes the next run keep it.
+    pub(crate) fn witness_of_new_holder(&self) -> Option<Witness> {
+        self.restores.has_new_holder().then_some(self.outbox.epoch().witness)
     }
 
     /// Does what is due, and returns what the driver must do, in order.

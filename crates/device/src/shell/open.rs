@@ -118,9 +118,9 @@ impl Device {
         };
         let (replica, disk) = unblocked(move || {
             let replica = Replica::open(Moment::default(), store, setup)?;
-            // With no witness the holder id is new, and a crash would change it again after the app had been told it.
-            if witness.is_none() {
-                sync(&disk, Some(replica.witness()))?;
+            // Otherwise a crash would change the holder id again after the app had been told it.
+            if let Some(witness) = replica.witness_of_new_holder() {
+                sync(&disk, Some(witness))?;
             }
             Ok((replica, disk))
         })
