@@ -30,8 +30,15 @@ under faults of servers and devices. It found no ticket without stock, before th
 ## What else reading found
 A gate compared a code's item and place with its list, but not its seat. So a till could sell a cheap seat, and sign a code for a dear one. The gate now refuses that, and a scan on trust records the seat.
 
+## Counted units from before a restore
+After a restore, the rights from before it are gone. Seats are still checked, by their map and their loans. Counted units at first were not, so a till could make such a grant up and raise no alarm.
+
+Asking for a loan, as for seats, would accuse honest tills: the units may have been added after the backup, and a till that was itself restored cannot tell the seam what its outbox sold.
+No row tells their tickets from a forger's. So the audit adds up the units that are on no loan, and raises the alarm when those and the sold ones exceed the item's stock. That is true whoever wrote them.
+The objection in the table does not apply: no honest device adds to this sum once it has heard of the restore, so a second count after the books are read stands in for a common cut.
+
 ## What it does not do
-- After a restore, the rights from before it are gone. Seats are still checked, by their map and their loans. Counted units under such a grant are not, since they may have been added after the backup.
+- A made-up ticket from before a restore raises no alarm while the item has an unsold or frozen unit to cover it. A frozen one may have been sold in the time that was lost, and only a stocktake shows that.
 - If a device frees a seat and leaves no row, nothing records who did. The alarm names the ticket's seller, and says that another may be to blame.
 - If the console reaches a host that is seconds behind another, a sale or a refund on its way between them is an alarm until it arrives.
 - It remembers a million grants at a time. Each further million is another walk over the orders. It has not been run on books of that size.

@@ -253,6 +253,10 @@ fn without_stock(tag: &str, flaw: Flaw, sales: &Examples<SaleName>, fleet: &Flee
             "It made the sale up, or another device freed them, as by refunding a copy of the order.",
         ),
         Flaw::Limited => ("it sold an item of the catalog as if that had no stock limit", "Correct its app."),
+        Flaw::BeyondStock => (
+            "it names a grant from before the restore that no loan shows, and the item has more tickets than stock",
+            "If stock was added after the backup, add it again. If not, a device that is named for this made sales up.",
+        ),
     };
     let devices = fleet.with_tag(tag).iter().filter_map(|&device| fleet.get(device));
     let names: Vec<_> = devices.map(|device| device.name.as_str()).collect();

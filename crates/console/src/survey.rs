@@ -372,6 +372,12 @@ impl<T> Examples<T> {
             self.first.push(example);
         }
     }
+
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.first.extend(other.first);
+        self.first.truncate(EXAMPLES_MAX);
+    }
 }
 
 impl<T> Default for Examples<T> {

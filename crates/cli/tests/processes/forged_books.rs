@@ -1,12 +1,13 @@
 //! A tampered till writes tickets that no unit stands behind, and the audit of the books names it.
 
-use seamline_core::rights::Right;
+use seamline_core::rights::{ClaimId, Grant, Right};
 use seamline_core::{Edit, Op};
 use seamline_device::{Basket, Device, Need, Outcome, Spend, Transaction};
 use seamline_tickets::{Answer, Error, Money, Offer, Sale, Till};
 use serde_json::json;
 
 use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
 
 /// An honest operator who has sold seat 1A as `real`.
 struct Festival {
@@ -192,6 +193,42 @@ async fn a_seat_that_is_freed_while_its_ticket_is_valid_is_an_alarm() {
     });
     receipt(&refund.await.unwrap()).await;
     festival.assert_named(&[("honest", "another device freed them")]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock() {
+    let mut festival = Festival::start().await;
+    let Festival { office, cluster, .. } = &mut festival;
+    let shirts = |count| json!({ "scope": "tour", "item": "shirt", "count": count, "price": 5 });
+    let add =
+        |count| json!({ "op": "add_stock", "scope": "tour", "items": [{ "item": "shirt", "count": count }] });
+    office.sell("before", &[shirts(4)]).await;
+    office.sync().await;
+    let mut away = Staff::join(cluster, "away", north()).await;
+    back_up(cluster).await;
+
+    // Six of its shirts are in the backup, and two are not.
+    office.ask(add(2)).await;
+    let hold = json!({ "op": "hold", "scope": "tour", "item": "shirt", "count": 8 });
+    away.until(hold, json!({ "outcome": "held" })).await;
+    away.go_offline(cluster).await;
+    away.sell("late", &[shirts(8)]).await;
+    restore(cluster, 3, "old").await;
+    found(cluster, &[1, 2, 3]).await;
+    office.until(add(2), json!({})).await;
+    away.go_online(cluster, &[1]).await;
+    office.until_stock("tour", "shirt", json!({ "stock": 12, "sold": 10 })).await;
+    assert!(cluster.alarms().await.starts_with("Alarms: 0\n"));
+
+    let thief = festival.till("thief").await;
+    let (holder, claim) = (thief.holder(), ClaimId(1));
+    let grant = Grant { scope: tour(), item: "shirt".into(), lender: tour(), number: 77, holder, claim };
+    let spend = Spend { grant, units: (500..501).into(), seats: Vec::new() };
+    let made_up =
+        Sale::new(sale("made-up").parse().unwrap(), [Offer::new(Need::count(tour(), "shirt", 1), Money(5))]);
+    let write = thief.transact(|tx| made_up.write(tx, thief.identity(), vec![vec![spend]]));
+    in_time("a receipt", write.await.unwrap().received()).await.unwrap();
+    festival.assert_named(&[("thief", "more tickets than stock"), ("away", "more tickets than stock")]).await;
 }
 
 #[tokio::test]

@@ -8,12 +8,14 @@
 //! 3. Each valid line's units are spent in that right, and still out on its loan (`stock`).
 //!
 //! A unit is out on one loan at most, or has raised `DoubleSpend`. So if the chain holds, no unit has two valid tickets.
+//! A restore breaks the third link for honest sales too. Those must then fit in the stock all together (`unbooked`).
 //!
 //! It is a pass like the `survey`'s, but over all scopes together, since one sale's rows may be in three. Those are read
 //! at different moments, so a sale that is being refunded may look wrong. A flaw counts only if fresh reads keep showing it.
 
 mod repeats;
 mod stock;
+mod unbooked;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -30,6 +32,7 @@ use seamline_tickets::{Books, Listed, SaleName, Sample, Sold, rows_around_line};
 use tokio::time::sleep;
 
 use self::repeats::Repeats;
+use self::unbooked::Unbooked;
 use crate::lines::lock;
 use crate::survey::Examples;
 use crate::{Console, Error};
@@ -59,6 +62,8 @@ pub(crate) enum Flaw {
     NotOut,
     /// A valid line has no stock limit, but its item is in the catalog.
     Limited,
+    /// A valid line from before a restore is on no loan, and its item has more tickets than stock.
+    BeyondStock,
 }
 
 /// A flaw, and the tag of the device that wrote it.
@@ -89,6 +94,7 @@ struct Auditor<'a> {
     console: &'a Arc<Console>,
     topology: Arc<Topology>,
     repeats: Mutex<Repeats>,
+    unbooked: Mutex<Unbooked>,
     found: Mutex<Audit>,
     steps: AtomicU32,
 }
@@ -96,12 +102,13 @@ struct Auditor<'a> {
 impl Console {
     pub(crate) async fn audit(self: &Arc<Self>) -> Audit {
         let topology = self.lines.topology();
-        let (repeats, found, steps) = Default::default();
-        let auditor = Auditor { console: self, topology, repeats, found, steps };
+        let (repeats, unbooked, found, steps) = Default::default();
+        let auditor = Auditor { console: self, topology, repeats, unbooked, found, steps };
         auditor.in_each_scope(|scope| auditor.audit_scope(scope)).await;
         while lock(&auditor.repeats).next_round() {
             auditor.in_each_scope(|scope| auditor.find_more_repeats(scope)).await;
         }
+        auditor.check_unbooked().await;
         // The scopes took their steps side by side.
         let steps = auditor.steps.load(Ordering::Relaxed) / auditor.topology.scopes.len().max(1) as u32;
         let found = std::mem::take(&mut *lock(&auditor.found));
@@ -114,13 +121,14 @@ impl Auditor<'_> {
         let scopes = Vec::from_iter(self.topology.scopes.keys().copied());
         let results = join_all(scopes.iter().map(|&scope| work(scope))).await;
         for (scope, result) in scopes.into_iter().zip(results) {
-            let unserved = match result {
-                Ok(()) => continue,
-                Err(Error::Unserved(needed)) => needed,
-                Err(_) => scope,
-            };
-            lock(&self.found).unserved.insert(unserved);
+            if let Err(error) = result {
+                self.note_unserved(scope, &error);
+            }
         }
+    }
+
+    fn note_unserved(&self, scope: Scope, error: &Error) {
+        lock(&self.found).unserved.insert(if let Error::Unserved(needed) = error { *needed } else { scope });
     }
 
     async fn audit_scope(&self, scope: Scope) -> Result<(), Error> {
@@ -129,6 +137,7 @@ impl Auditor<'_> {
             while let Some(folios) = walk.next(self).await? {
                 if let Book::Orders = book {
                     self.find_repeats(&folios).await?;
+                    self.count_unbooked(&folios).await?;
                 }
                 suspects.extend(self.examine(book, folios).await?.into_iter().map(|(folio, _)| folio.shape));
                 if suspects.len() >= STEP_ROWS {

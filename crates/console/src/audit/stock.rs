@@ -1,7 +1,7 @@
 //! Checking an order's lines against the rows of escrow: the catalog, the loans and the rights.
 //!
-//! A restore loses the rights from before it. For a grant that old, only seats can be checked, by their map and their
-//! loan. Counted units may have been added after the backup, and no row would show it.
+//! A restore loses the rights from before it. For a grant that old, only seats can be checked one by one, by their map
+//! and their loan. Counted units may have been added after the backup, so `unbooked` checks their sum.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -126,19 +126,14 @@ impl Auditor<'_> {
     }
 
     /// Where a valid line with no stock limit must not be in the catalog.
-    fn catalog_places(&self, Sold { line, gate, .. }: &Sold) -> Vec<RowKey> {
-        let Some(unlimited) = line.detail.unlimited.as_ref().filter(|_| !line.ended) else {
+    fn catalog_places(&self, sold: &Sold) -> Vec<RowKey> {
+        if sold.line.detail.unlimited.is_none() || sold.line.ended {
             return Vec::new();
-        };
-        let mut scopes = vec![unlimited.scope];
-        if line.detail.admits {
-            // A gate list has only the item's name, which a gate takes for its site's or the root's.
-            scopes.extend(gate.iter().map(|gate| gate.site).chain([self.topology.root]));
         }
-        scopes.into_iter().map(|scope| (scope, Item::key(&unlimited.item))).collect()
+        self.items_meant(sold).into_iter().map(|(scope, item)| (scope, Item::key(&item))).collect()
     }
 
-    fn loan_places(&self, grant: &Grant) -> Vec<RowKey> {
+    pub(super) fn loan_places(&self, grant: &Grant) -> Vec<RowKey> {
         let closed = (grant.lender, Loan::closed_key(grant));
         if self.is_from_before_a_restore(grant) {
             // The restore closed every loan, and moved those of a slice to the item's keeper.
@@ -162,7 +157,7 @@ impl Auditor<'_> {
         self.topology.stock_scopes.iter().copied().filter(move |_| is_of_root)
     }
 
-    fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Loan> {
+    pub(super) fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Loan> {
         let places = self.loan_places(grant);
         let loans = places.iter().flat_map(|place| values::<Loan>(rows.get(place)));
         loans.filter(|loan| loan.grant == *grant).collect()
@@ -172,7 +167,7 @@ impl Auditor<'_> {
         (self.loans(grant, rows).first().map_or(case.seller.home, |loan| loan.home), grant.right_key())
     }
 
-    fn is_from_before_a_restore(&self, grant: &Grant) -> bool {
+    pub(super) fn is_from_before_a_restore(&self, grant: &Grant) -> bool {
         grant.number >> Grant::PLACE_BITS < self.topology.incarnation.first_sequence()
     }
 }
