@@ -27,3 +27,16 @@ That refusal now waits for a decision to commit, an empty one if need be, which 
 
 A refund freed only what the right showed as sold, and was then forgotten. We had assumed that whoever refunds has seen the sale in a cut. But a customer can carry the token from an offline
 till to an online one. The home's seam now keeps such a refund until the right changes. Refusing it was no option, since the refunding device may be offline too.
+
+## Rights that were granted in thousands of runs
+
+A right and its loan keep every run of units that they were granted in. A device that hands back every other unit is granted the gaps next, and can do that again and again with the same units.
+Reading found three ways to spend that in one turn. None was timed before its fix.
+
+| the device sends | what was rewritten or read | now |
+| --- | --- | --- |
+| one group that sells a unit of each of 1,024 such rights | every right, whole, at every host | A group's rights may have 65,536 runs, besides the one with most. The library splits hand-backs to fit, and refuses such a sale itself. |
+| small returns or refunds that name such a right, and change nothing | its loan or its right, for each, in one decision | What a return reads counts towards the decision's size. |
+| a claim that starts a recall | up to 10,000 such loans | A device's open loans of an item may have 512 KiB of runs between them. |
+
+Capping the runs of one grant would have closed all three at once. But a cap that mattered, at 1,024 rights a group, is a few dozen runs, and a coach party's order of a much refunded item has more.

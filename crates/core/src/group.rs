@@ -70,6 +70,8 @@ pub enum InvalidGroup {
     TooManyEdits(usize),
     #[error("the group replaces {0} versions, over the limit of {GROUP_DOTS_MAX}: split it")]
     TooManyDots(usize),
+    #[error("the group uses rights that were granted in too many separate runs of units: split it")]
+    RightsTooScattered,
     #[error("a key has {0} bytes: it must have 1 to {KEY_BYTES_MAX}")]
     KeyLength(usize),
     #[error("the value for {0:?} is over the limit of {VALUE_BYTES_MAX} bytes: spread it over several rows")]

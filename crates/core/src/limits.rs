@@ -64,6 +64,9 @@ pub const SCATTER_MAX: usize = 16_384;
 /// The same for all the rights that one group uses, since each is rewritten whole. Only named seats leave so many gaps,
 /// and this is more than a dozen of the largest seat maps can have.
 pub const GROUP_SCATTER_MAX: usize = 4 * SCATTER_MAX;
+/// How many runs of units the rights that one group uses may have been granted in, not counting the one with the most.
+/// That one is left out so that any right can be used. See [`crate::rights::GrantedRuns`].
+pub const GROUP_GRANTED_RUNS_MAX: usize = GROUP_SCATTER_MAX;
 
 /// A server with nothing to tell a device says so this often, so that silence means failure.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);

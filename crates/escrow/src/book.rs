@@ -344,7 +344,7 @@ impl Draft<'_> {
     /// Writes or removes a row that only this seam writes.
     pub(super) fn put(&mut self, scope: Scope, key: String, value: Option<Bytes>) {
         if scope == self.book.scope {
-            self.count_loan(&key, value.is_some());
+            self.count_loan(&key, value.as_ref().map(Bytes::len));
         }
         let replaces = if scope == self.book.scope {
             self.overruled_versions(&key).map(|version| version.dot).collect()

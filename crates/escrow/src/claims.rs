@@ -126,6 +126,7 @@ impl Draft<'_> {
         terms: Terms,
     ) {
         let Claimant { device, holder, home } = claimant;
+        self.count_if_scattered(name, device, &units);
         let number = self.next_grant_number();
         let lender = self.scope();
         let (scope, item) = Slice::parse_name(name).unwrap_or((lender, name));

@@ -67,11 +67,13 @@ impl Draft<'_> {
         }
     }
 
-    /// A grant's loan, and whether it is open.
-    pub(super) fn loan(&self, grant: &Grant) -> Option<(Loan, bool)> {
+    /// A grant's loan, and whether it is open. A small return can name a large loan, so reading it takes room.
+    pub(super) fn loan(&mut self, grant: &Grant) -> Option<(Loan, bool)> {
         let find = |key: String| self.read::<Loan>(&key).filter(|loan| loan.grant == *grant);
         let open = find(Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim));
-        open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)))
+        let found = open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)));
+        self.bytes += found.as_ref().map_or(0, codec::encoded_len);
+        found
     }
 
     /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.

@@ -499,3 +499,53 @@ fn an_early_refund_is_dropped_if_its_unit_is_handed_back_unsold() {
     seam.decide(|draft| draft.take_returns(&Return::early_refund_key(&grant.right_key())));
     assert!(seam.item().free.is_empty() && seam.values::<Return>(RETURN_PREFIX).is_empty());
 }
+
+/// A seam at which till 1 has been granted 20,000 separate runs of units, and that grant.
+fn scattered_right() -> (Seam, Right) {
+    let mut seam = Seam::with(Supply::Count(40_000));
+    seam.claim(2, &claim(1, Want::Count(40_000)));
+    let Right { grant, units, .. } = seam.right(2);
+    seam.give_back(&grant, units.iter().step_by(2).collect(), true);
+    seam.claim(1, &claim(0, Want::Count(20_000)));
+    let right = seam.right(1);
+    (seam, right)
+}
+
+#[test]
+fn a_device_cannot_have_the_same_scattered_units_written_down_in_many_loans() {
+    let (mut seam, mut right) = scattered_right();
+    for id in 1.. {
+        seam.give_back(&right.grant, &right.units - &right.units.lowest(1), false);
+        let want = Want::Count(right.units.len() - 1);
+        match seam.claim(1, &claim(id, want.clone())) {
+            Outcome::Granted => assert!(id < 20, "it has {id} loans of thousands of runs each"),
+            outcome => {
+                assert_eq!(outcome, Outcome::Refused(Refusal::HoldsTooMany));
+                seam.give_back(&right.grant, Units::default(), true);
+                assert_eq!(seam.claim(1, &claim(id, want)), Outcome::Granted);
+                return;
+            }
+        }
+        let rights = seam.values::<Right>(&Right::prefix(claimant(1).holder));
+        right = rights.into_iter().find(|right| right.grant.claim == ClaimId(id)).unwrap();
+    }
+}
+
+#[test]
+fn small_returns_that_name_a_scattered_right_fill_a_decision() {
+    for edit in [Return::edit, Return::refund_edit] {
+        let (mut seam, Right { grant, .. }) = scattered_right();
+        let mut keys = Vec::new();
+        for sequence in 1..=100 {
+            let Edit { key, op, .. } =
+                edit(&Return::new(grant.clone(), [50_000 + sequence].into_iter().collect(), false));
+            let dot = Dot { writer: WriterId::of_run(OPERATOR, RunId(0)), sequence };
+            seam.cut.entry(key.clone()).or_default().merge(dot, &op);
+            keys.push(key);
+        }
+        seam.decide(|draft| {
+            keys.iter().for_each(|key| draft.take_returns(key));
+            assert!(draft.is_full());
+        });
+    }
+}

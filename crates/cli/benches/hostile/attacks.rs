@@ -20,16 +20,23 @@ const SCATTERED_RIGHTS: usize = 128;
 
 pub struct Attack {
     pub name: &'static str,
-    /// That of a new device. With none, it is the device that holds the scattered rights.
-    pub role: Option<&'static str>,
+    pub thief: Thief,
     /// How many messages it sends before it waits for the answer to the last. With none, it never waits.
     window: usize,
     /// The message of that number, from 0. A greeting goes on a connection of its own.
     message: fn(&Rows, u64) -> Option<ToServer>,
 }
 
+/// The device that makes an attack.
+pub enum Thief {
+    /// A new one, with this role.
+    New(&'static str),
+    /// One that has got ready for it.
+    Ready(fn(&Rows) -> &RawDevice),
+}
+
 const fn attack(name: &'static str, window: usize, message: fn(&Rows, u64) -> Option<ToServer>) -> Attack {
-    Attack { name, role: Some("member"), window, message }
+    Attack { name, thief: Thief::New("member"), window, message }
 }
 
 pub const ATTACKS: &[Attack] = &[
@@ -58,12 +65,20 @@ pub const ATTACKS: &[Attack] = &[
         upload(number, [Edit { scope: north(), key: "crowd".into(), op: Op::Remove { replaces } }])
     }),
     Attack {
-        role: None,
+        thief: Thief::Ready(|rows| &rows.holder),
         ..attack("upload: sales from the most scattered rights", UPLOAD_WINDOW_GROUPS, |rows, number| {
             let spend =
                 |(key, first): &(String, u64)| spend(key, [first + 2 * number + 1].into_iter().collect());
             let rights = rows.rights.chunks(GROUP_SCATTER_MAX / SCATTER_MAX).cycle().nth(number as usize)?;
             upload(number, rights.iter().map(spend))
+        })
+    },
+    Attack {
+        thief: Thief::Ready(|rows| &rows.splinterer),
+        ..attack("upload: the most groups, from rights granted in most runs", 1, |rows, number| {
+            let sale = |right: &Right| spend(&right.grant.right_key(), right.units.lowest(1));
+            let groups = vec![rows.splintered.iter().map(sale).collect(); UPLOAD_WINDOW_GROUPS];
+            Some(ToServer::Upload(Upload { run: RUN, first: number * groups.len() as u64 + 1, groups }))
         })
     },
     attack("upload: a frame of edits, over the limit", 1, |_, _| {
@@ -113,7 +128,7 @@ pub const ATTACKS: &[Attack] = &[
     attack("heartbeat: a flood", 0, |_, _| Some(ToServer::Heartbeat)),
     attack("stock: a frame of seats, from a role that may not", 1, |_, number| stock(number, 34)),
     Attack {
-        role: Some("operator"),
+        thief: Thief::New("operator"),
         ..attack("stock: the most seats, from an operator", 1, |_, number| {
             stock(number, STOCK_SEATS_MAX / SEATS_MAX)
         })
@@ -124,9 +139,12 @@ pub const ATTACKS: &[Attack] = &[
 pub struct Rows {
     first_cut: Bookmark,
     crowd: Vec<Dot>,
-    pub holder: RawDevice,
+    holder: RawDevice,
     /// The key and the first unit of each of its rights. Every other unit is sold.
     rights: Vec<(String, u64)>,
+    splinterer: RawDevice,
+    /// As many of its rights as one group may use. Each was granted in thousands of runs.
+    splintered: Vec<Right>,
 }
 
 impl Rows {
@@ -155,8 +173,19 @@ impl Rows {
             }),
             crowd.upload_from_runs(cluster, 0..CROWD, |_| vec![blind_write(north(), "crowd", Vec::new())]),
         );
+        let (splinterer, mut splintered) = (join().await, Vec::new());
+        for number in 0..=(GROUP_GRANTED_RUNS_MAX / SCATTER_MAX) as u64 {
+            splintered.push(splinterer.splintered_right(cluster, operator, number).await);
+        }
         let dot = |run| Dot { writer: WriterId::of_run(crowd.id, RunId(run)), sequence: 1 };
-        Self { first_cut: cut.bookmark, crowd: (0..CROWD).map(dot).collect(), holder, rights }
+        Self {
+            first_cut: cut.bookmark,
+            crowd: (0..CROWD).map(dot).collect(),
+            holder,
+            rights,
+            splinterer,
+            splintered,
+        }
     }
 }
 
@@ -230,7 +259,9 @@ impl Attack {
                         stored += 1;
                         session.sender.send(&ToServer::Applied(stored)).await.ok()?;
                     }
-                    (ToDevice::Receipt(dot), ToServer::Upload(upload)) if dot.sequence == upload.first => {
+                    (ToDevice::Receipt(dot), ToServer::Upload(upload))
+                        if dot.sequence + 1 == upload.first + upload.groups.len() as u64 =>
+                    {
                         break;
                     }
                     (ToDevice::Read(id, _), ToServer::Read(asked, _)) if id == *asked => break,

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use seamline_device::Device;
 use tokio::time::{sleep, timeout};
 
-use self::attacks::{ATTACKS, Rows};
+use self::attacks::{ATTACKS, Rows, Thief};
 use self::harness::*;
 
 const ATTACK_TIME: Duration = Duration::from_secs(3);
@@ -47,9 +47,9 @@ async fn main() -> ExitCode {
     );
     let mut is_sound = true;
     for attack in ATTACKS.iter().filter(|attack| attack.name.contains(&filter)) {
-        let thief = match attack.role {
-            Some(role) => &RawDevice::join_as(&cluster, north(), role).await,
-            None => &rows.holder,
+        let thief = match attack.thief {
+            Thief::New(role) => &RawDevice::join_as(&cluster, north(), role).await,
+            Thief::Ready(device) => device(&rows),
         };
         let (mut sent, mut turn) = (0, Duration::ZERO);
         // On a thread of its own, so that it does not wait while the attacker's messages are made.

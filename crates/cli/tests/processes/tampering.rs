@@ -1,6 +1,6 @@
 //! A tampered till cannot put a sold unit back on sale unnoticed, nor grow a right's row without limit.
 
-use seamline_core::limits::SCATTER_MAX;
+use seamline_core::limits::{GROUP_GRANTED_RUNS_MAX, SCATTER_MAX};
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{Claim, ClaimId, Grant, Item, Return, Right, Slice, Want};
 use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId, codec};
@@ -99,6 +99,22 @@ async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made
     refused(4, vec![scattered_sale(&made_up, 1 << 21, 1)], "too many runs").await;
     let several = (1..=5).map(|number| scattered_sale(&format!("{real}{number}"), 0, SCATTER_MAX));
     refused(4, several.collect(), "the rights that one group uses").await;
+}
+
+#[tokio::test]
+async fn no_small_group_rewrites_many_rights_that_were_granted_in_thousands_of_runs() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let mut sales = Vec::new();
+    for number in 0..(GROUP_GRANTED_RUNS_MAX / SCATTER_MAX + 2) as u64 {
+        let Right { grant, units, .. } = raw.splintered_right(&cluster, &office, number).await;
+        sales.push(using(&grant.right_key(), Op::Spend(units.lowest(1))));
+    }
+    // Server 1 may be a moment behind the office's.
+    let is_refused =
+        async || raw.upload(&cluster, 1, sales.clone()).await.unwrap_err().contains("too many separate runs");
+    eventually("a refusal", is_refused).await;
+    raw.upload(&cluster, 1, sales[1..].to_vec()).await.unwrap();
 }
 
 #[tokio::test]

@@ -36,8 +36,8 @@ pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
 };
 pub use right::{
-    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return,
-    Right, Spend,
+    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX,
+    RIGHT_PREFIX, Return, Right, Spend,
 };
 pub use slice::{Call, Deal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Slice};
 use crate::id::fingerprint;
+use crate::limits::GROUP_GRANTED_RUNS_MAX;
 use crate::{DeviceId, Edit, HolderId, LifeId, Op, Row, Scope, Units, codec};
 
 /// What the key of every [`Right`] starts with.
@@ -82,6 +83,28 @@ pub struct Return {
     pub closes: bool,
     /// Set by a holder that has just heard of a restore: what its outbox sold of the grant.
     pub sold: Units,
+}
+
+/// Counts the runs of consecutive units in the rights that one group uses.
+///
+/// A use takes a few bytes, but its merge rewrites the right whole. So a device and its server both count what it rewrites.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct GrantedRuns {
+    total: usize,
+    most: usize,
+}
+
+impl GrantedRuns {
+    /// With one more right, which was granted in so many runs.
+    #[must_use]
+    pub fn with(self, runs: usize) -> Self {
+        Self { total: self.total + runs, most: self.most.max(runs) }
+    }
+
+    /// Whether one group may use them all.
+    pub fn fit_a_group(self) -> bool {
+        self.total - self.most <= GROUP_GRANTED_RUNS_MAX
+    }
 }
 
 impl Grant {

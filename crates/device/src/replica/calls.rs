@@ -268,6 +268,7 @@ impl<S: Storage> Replica<S> {
     }
 
     fn check(&self, edits: Vec<Edit>) -> Result<Checked, Error> {
+        self.wallet.check_uses(&edits)?;
         self.outbox.check(edits, &self.identity, &self.topology)
     }
 

@@ -22,14 +22,16 @@ use std::time::Duration;
 
 use seamline_core::limits::{GROUP_BYTES_MAX, GROUP_EDITS_MAX};
 use seamline_core::protocol::{Cut, ToServer};
-use seamline_core::rights::{Claim, ClaimId, Refusal, Right, Shortage, TopUp, Trim, Want};
-use seamline_core::{Dot, Edit, HolderId, Identity, LifeId, Moment, Op, Row, Scope, Shape, Topology, codec};
+use seamline_core::rights::{Claim, ClaimId, GrantedRuns, Refusal, Right, Shortage, TopUp, Trim, Want};
+use seamline_core::{
+    Dot, Edit, HolderId, Identity, InvalidGroup, LifeId, Moment, Op, Row, Scope, Shape, Topology, codec,
+};
 
 use pending::Pendings;
 pub use pending::{Pending, PendingRow, PendingState};
 pub(crate) use pending::{Settlement, list_pendings};
 pub use rights::{BasketId, Expect, Forecast, Holding, Need, Refused, Spends};
-use rights::{ItemId, Marks, Purpose, Shortages, Till};
+use rights::{Holdings, ItemId, Marks, Purpose, Shortages, Till};
 use shift::Cancellation;
 
 use crate::io::Io;
@@ -269,6 +271,13 @@ impl Wallet {
         self.till.holdings.spend_edits(self.holder.home(), spends.iter().flatten())
     }
 
+    /// Fails if a server would refuse a group for the rights that it uses.
+    pub fn check_uses(&self, edits: &[Edit]) -> Result<(), InvalidGroup> {
+        let runs = edits.iter().map(|edit| self.till.holdings.granted_runs(edit));
+        let fit = runs.fold(GrantedRuns::default(), GrantedRuns::with).fit_a_group();
+        if fit { Ok(()) } else { Err(InvalidGroup::RightsTooScattered) }
+    }
+
     pub fn release(&mut self, basket: BasketId) {
         self.till.close_basket(basket);
     }
@@ -317,7 +326,7 @@ impl Wallet {
         let (holdings, home) = (&self.till.holdings, self.holder.home());
         let keys = self.till.to_review.iter().filter(|key| holdings.owes(key));
         let trimmed = self.trims.iter().flat_map(|(item, &keep)| holdings.trim_edits(home, item, keep));
-        into_groups(keys.filter_map(|key| holdings.hand_back_edits(home, key)).chain(trimmed))
+        into_groups(holdings, keys.filter_map(|key| holdings.hand_back_edits(home, key)).chain(trimmed))
     }
 
     pub fn note_owed_returned(&mut self) {
@@ -431,19 +440,23 @@ impl Wallet {
         let is_held =
             |key: &&String| holdings.grant(key).is_some_and(|grant| is_chosen(grant.scope, &grant.item));
         let keys = holdings.keys().filter(is_held);
-        Ok(into_groups(keys.filter_map(|key| holdings.hand_back_edits(self.holder.home(), key))))
+        Ok(into_groups(holdings, keys.filter_map(|key| holdings.hand_back_edits(self.holder.home(), key))))
     }
 }
 
 /// Hand-backs, in as few groups as will hold them.
-fn into_groups(hand_backs: impl Iterator<Item = [Edit; 2]>) -> EditLists {
+fn into_groups(holdings: &Holdings, hand_backs: impl Iterator<Item = [Edit; 2]>) -> EditLists {
     let mut groups = EditLists::new();
-    let mut bytes = 0;
+    let (mut bytes, mut granted) = (0, GrantedRuns::default());
     for pair in hand_backs {
-        if bytes > GROUP_BYTES_MAX / 4 || groups.last().is_none_or(|it| it.len() > GROUP_EDITS_MAX / 2) {
+        let runs = pair.iter().map(|edit| holdings.granted_runs(edit)).sum();
+        let is_full = bytes > GROUP_BYTES_MAX / 4 || !granted.with(runs).fit_a_group();
+        if is_full || groups.last().is_none_or(|it| it.len() > GROUP_EDITS_MAX / 2) {
             groups.push(Vec::new());
             bytes = 0;
+            granted = GrantedRuns::default();
         }
+        granted = granted.with(runs);
         bytes += codec::encoded_len(&pair);
         groups.last_mut().expect("one was just made if there was none").extend(pair);
     }

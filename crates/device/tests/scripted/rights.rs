@@ -330,3 +330,18 @@ fn a_refused_item_is_offered_again_when_the_server_says_so_or_is_lost_but_only_a
         assert!(bench.events.contains(&Event::OfferAgain(cap.clone())));
     }
 }
+
+#[test]
+fn no_group_uses_more_scattered_rights_than_a_server_takes() {
+    let mut bench = Bench::online();
+    let items = ["cap", "mug", "pin"];
+    for item in items {
+        let mut right = bench.stock_up(item, 0..1);
+        right.units = (0..80_000u64).step_by(2).collect();
+        bench.deliver(&right);
+    }
+    let basket = bench.reserve(&items.map(|item| Need::count(home(), item, 1)));
+    assert_eq!(bench.confirm(basket), Err(seamline_core::InvalidGroup::RightsTooScattered.into()));
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1), Need::count(home(), "mug", 1)]);
+    assert_eq!(bench.confirm(basket), Ok(vec![0, 0]));
+}

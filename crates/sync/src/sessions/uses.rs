@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::Current;
 use seamline_core::limits::{GROUP_SCATTER_MAX, SCATTER_MAX};
-use seamline_core::rights::{REFUND_PREFIX, RETURN_PREFIX, Return, Right};
-use seamline_core::{Edit, Identity, Op, Permit, Units, codec, fail_point};
+use seamline_core::rights::{GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right};
+use seamline_core::{Edit, Identity, InvalidGroup, Op, Permit, Units, codec, fail_point};
 use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
 
@@ -31,7 +31,7 @@ pub(super) struct Uses {
 impl Uses {
     /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
     pub fn check(&mut self, edits: &[Edit], identity: &Identity, current: &Current) -> Result<(), Trouble> {
-        let (mut used, mut scatter) = (BTreeSet::new(), 0);
+        let (mut used, mut scatter, mut granted) = (BTreeSet::new(), 0, GrantedRuns::default());
         for Edit { key, op, .. } in edits {
             match op {
                 Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
@@ -41,7 +41,12 @@ impl Uses {
                     return Err(format!("a use of {key} names no units").into());
                 }
                 Op::Spend(units) | Op::HandBack(units) => {
-                    scatter += self.check_use(key, units, identity, current)?;
+                    let (granted_runs, more_runs) = self.check_use(key, units, identity, current)?;
+                    granted = granted.with(granted_runs);
+                    if !granted.fit_a_group() {
+                        return Err(InvalidGroup::RightsTooScattered.to_string().into());
+                    }
+                    scatter += more_runs;
                     if scatter > GROUP_SCATTER_MAX {
                         return Err(
                             "the rights that one group uses are split into too many runs of units".into()
@@ -60,14 +65,14 @@ impl Uses {
         Ok(())
     }
 
-    /// Returns how many more runs of units the right's row has than it was granted.
+    /// Returns how many runs of units the right was granted in, and how many more its row has.
     fn check_use(
         &mut self,
         key: &str,
         units: &Units,
         identity: &Identity,
         current: &Current,
-    ) -> Result<usize, Trouble> {
+    ) -> Result<(usize, usize), Trouble> {
         let row = current.state.row(identity.home, key)?;
         let right = row.value().map(|value| codec::decode::<Right>(value));
         let granted_runs = match right.transpose().map_err(Volume::State.damaged())? {
@@ -90,7 +95,7 @@ impl Uses {
         if scatter > SCATTER_MAX {
             return Err(format!("the uses of {key} are split into too many runs of units").into());
         }
-        Ok(stored_scatter + self.scatter.get(key).unwrap_or(&0))
+        Ok((granted_runs, stored_scatter + self.scatter.get(key).unwrap_or(&0)))
     }
 }
 

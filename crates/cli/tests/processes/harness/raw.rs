@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
-use seamline_core::limits::{UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
+use seamline_core::limits::{SCATTER_MAX, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, ToServer, Upload};
+use seamline_core::rights::{Claim, ClaimId, Return, Right, Supply, Want};
 use seamline_core::{DeviceId, Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId, WriterId, codec};
+use seamline_device::Device;
 use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
 
-use super::{Cluster, eventually, in_time};
+use super::{Cluster, eventually, in_time, north};
 
 pub const RUN: RunId = RunId(1);
 
@@ -170,6 +172,32 @@ impl RawDevice {
             };
             eventually("receipts", is_received).await;
         }
+    }
+
+    /// Creates an item at its home, north, and is granted every other unit of it: [`SCATTER_MAX`] runs in one right.
+    pub async fn splintered_right(&self, cluster: &Cluster, operator: &Device, number: u64) -> Right {
+        let (item, runs) = (format!("grit-{number}"), SCATTER_MAX as u64);
+        operator.create_item(north(), &item, Supply::Count(2 * runs)).await.unwrap();
+        let right_to = async |id, count| {
+            let claim = Claim::new(ClaimId(id), north(), &item, Want::Count(count));
+            let (mut session, mut right) = (self.welcomed(cluster, 1).await, None);
+            eventually("a right", async || {
+                session.sender.send(&ToServer::Claims(vec![claim.clone()])).await.unwrap();
+                let rows = operator.fetch(north(), &[], &[&Right::prefix_of_device(self.id)]).await.unwrap();
+                let mut rights = rows.entries.iter().filter_map(|entry| Right::from_row(&entry.row));
+                right = rights.find(|(right, _)| right.grant.claim == claim.id);
+                right.is_some()
+            })
+            .await;
+            right.unwrap().0
+        };
+        let Right { grant, units, .. } = right_to(2 * number, 2 * runs).await;
+        let returned = Return::new(grant.clone(), units.iter().step_by(2).collect(), false);
+        let hand_back =
+            Edit { scope: north(), key: grant.right_key(), op: Op::HandBack(returned.units.clone()) };
+        let run = RUN.0 + 1 + number;
+        self.upload_from_runs(cluster, run..run + 1, |_| vec![returned.edit(), hand_back.clone()]).await;
+        right_to(2 * number + 1, runs).await
     }
 
     /// Sends one frame on a new connection, and returns why the server rejected it.

@@ -130,6 +130,13 @@ impl Holdings {
         self.grant(key).and_then(|grant| self.get(grant)).is_some_and(|held| units.is_subset(&held.left))
     }
 
+    /// How many runs of units the right that an edit uses was granted in. Zero if it uses none.
+    pub fn granted_runs(&self, edit: &Edit) -> usize {
+        let grant =
+            matches!(edit.op, Op::Spend(_) | Op::HandBack(_)).then(|| self.grant(&edit.key)).flatten();
+        grant.and_then(|grant| self.get(grant)).map_or(0, |held| held.right.units.ranges().len())
+    }
+
     /// The edits that sell reserved units, and that close each grant which this uses up.
     pub fn spend_edits<'a>(&self, home: Scope, spends: impl Iterator<Item = &'a Spend>) -> Vec<Edit> {
         let mut by_grant = BTreeMap::<&Grant, Units>::new();

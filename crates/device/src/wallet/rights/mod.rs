@@ -12,6 +12,7 @@ mod top_ups;
 pub use demand::{Expect, Forecast};
 pub(crate) use demand::{Forecasts, Marks};
 pub use holdings::Holding;
+pub(crate) use holdings::Holdings;
 pub use need::{Need, Refused, Spends};
 pub(crate) use shortages::Shortages;
 pub use till::BasketId;
