@@ -18,8 +18,23 @@ A server whose state lacks the batch has to copy. The floor's rule, that two hos
 **The seams' log** is shared by all voters, so nothing says whose record was lost. Later changes are kept if Raft's log matching shows that they fit. Every memory is marked as damaged, on disk, until the restart rule has
 run, so that a second restart cannot make the disk fit to [vouch for](vouching.md).
 
-**What is left.**
+## The last empty batch
 
+Everything in a log is in a state within one checkpoint, except the last empty batch of each lane: naming it would take another empty batch, and so on for ever. It holds no edit, but it names a cut.
+With its own server wiped and the other logs rotten, a device that had been shown that cut was never let in again. Three ways out were reasoned about, and the last was built.
+
+| option | why not |
+| --- | --- |
+| Let the device in once every member is seen to lack its cut, and send its shapes afresh | No server can tell that the batch was empty. If it had the device's own sales, the device would get its rights back unspent. And the cut may be on the far side of a forced root. |
+| Name empty batches too, slowly | Some batch is still the last, and an idle cluster would never stop writing. |
+| **Store those batches with the checkpoint** | Chosen. It is one more checkpoint after each lull, and nothing while there is trade. |
+
+The new timing failed an older test, and showed a worse bug. A server that was about to give up its scopes checked the peer's *gossip*, which could be half a second old. One host of three gave a scope up, skipped further,
+and then stood in for the other two, so that nobody had it. The answer to a pull now lists the scopes as of the very cut that it names. And a batch that is in the stored tail no longer costs a server its scopes.
+
+## What is left
+
+- A batch that is lost from every log less than a checkpoint after it was sealed is gone, whether or not it was empty. Devices that were shown it then wait, which keeps them from selling a right twice. A backup and a restore lets them in.
 - A power cut that garbles the middle of an unsynced tail looks like damage. It raises the alert, and rules out a vouch. In the simulator, whose power cuts often do that, 43 of 400 Outage seeds needed a force.
 - Damage to the same seam in the logs of two voters is two old disks at once, which the restart rule does not promise to survive. The seam goes on with the best log that is left.
 - If each of two states has a batch that no log has and the other lacks, both keep their data and neither catches up.

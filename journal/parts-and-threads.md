@@ -73,5 +73,5 @@ a dishonest device may write it first, and every host must then merge the same.
 The new timing exposed a deadlock after damage to every log. Once one server had skipped a lost batch, it claimed to hold it. A server whose own log had that gap, and whose state was behind too, then
 waited for it for ever, and would not copy either. A peer's state may now [stand in](../crates/log/src/salvage.rs) whenever it has what the gap hides.
 
-One case is open, and was seen in one of 200 seeds of the outage theme. A server's disk is wiped, and its last empty batch rots in both other logs before any state has named it.
-No edit is in that batch. But a device that was shown its cut waits for ever for a server that has it.
+Another case was seen in one of 200 seeds of the outage theme. A server's disk is wiped, and its last empty batch rots in both other logs before any state has named it.
+A device that was shown that cut waited for ever. Checkpoints now [keep such batches](damaged-logs.md#the-last-empty-batch).

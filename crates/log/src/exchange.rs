@@ -6,7 +6,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use seamline_cluster::Edition;
-use seamline_core::{LaneId, Position, ServerId, codec, fail_point};
+use seamline_core::{LaneId, Position, Scope, ServerId, codec, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
@@ -38,8 +38,9 @@ pub enum LaneMessage {
     Supply { pull: PullId, batches: Vec<Arc<Batch>>, more: bool },
     /// Answers a pull from further back than the sender's log, and from below this floor.
     Pruned(PullId, Frontier),
-    /// Answers one from above the floor, if the sender's log has only what is beyond `base`. Its state has `applied`.
-    Lost { pull: PullId, base: Frontier, applied: Frontier },
+    /// Answers one from above the floor, if the sender's log has only what is beyond `base`. Its state has `applied`,
+    /// and hosts `scopes` at that cut.
+    Lost { pull: PullId, base: Frontier, applied: Frontier, scopes: Vec<Scope> },
     /// The server that has opened this lane asks what the receiver holds, synced or not.
     Ask(LaneId),
     /// The answer, from the server that writes `lane`, with the edition of its cluster map.
@@ -119,8 +120,11 @@ impl Lanes {
             LaneMessage::Pruned(pull, floor) => {
                 self.skip_if_safe((from, pull), &floor, floor.covers(&self.forgotten()), context)?;
             }
-            LaneMessage::Lost { pull, base, applied } => {
-                self.skip_if_safe((from, pull), &base, self.can_stand_in(from, &applied, context), context)?;
+            LaneMessage::Lost { pull, base, applied, scopes } => {
+                // A peer whose log has skipped past its state is about to give its scopes up. Its gossip may be older still.
+                let its_scopes = if applied.covers(&base) { scopes } else { Vec::new() };
+                let is_state_spare = self.can_stand_in(from, &applied, &its_scopes, context);
+                self.skip_if_safe((from, pull), &base, is_state_spare, context)?;
             }
             LaneMessage::Ask(asker) if self.condition == Condition::Serving => {
                 let (lane, held, edition) =
@@ -148,7 +152,9 @@ impl Lanes {
         is_state_spare: bool,
         context: &mut Context,
     ) -> Result<()> {
-        if !is_state_spare && !context.state.frontier().covers(base) {
+        self.recover_tail_through(base, context)?;
+        let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
+        if !is_state_spare && !base.positions().all(is_at_hand) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
             return Ok(());
         }
@@ -202,7 +208,8 @@ impl Lanes {
         let Some(mut missing) = self.log.after(have) else {
             // The log's own start would not do. It moves on as files are deleted, and a far peer might never catch it.
             let answer = if have.covers(&self.floor) {
-                LaneMessage::Lost { pull, base: self.forgotten(), applied: context.state.frontier().clone() }
+                let (applied, scopes) = (context.state.frontier().clone(), context.state.scopes().collect());
+                LaneMessage::Lost { pull, base: self.forgotten(), applied, scopes }
             } else {
                 LaneMessage::Pruned(pull, self.floor.clone())
             };

@@ -30,6 +30,7 @@ mod salvage;
 mod spread;
 mod status;
 mod stranded;
+mod tail;
 mod timeout_scale;
 mod upkeep;
 
@@ -63,6 +64,7 @@ use self::peers::Peers;
 use self::repair::Repair;
 use self::salvage::Refill;
 use self::spread::Spread;
+use self::tail::Tail;
 use self::timeout_scale::Lag;
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
@@ -79,6 +81,7 @@ struct Lanes {
     peers: Peers,
     repair: Repair,
     refill: Refill,
+    tail: Tail,
     lag: Lag,
     monitor: Monitor,
     spread: Spread,
@@ -108,6 +111,7 @@ impl Lanes {
         id: LaneId,
         files: Box<dyn Files>,
         state: &StoreSummary,
+        tail: Vec<Arc<Batch>>,
         tuning: Tuning,
         now: Moment,
     ) -> Result<Self> {
@@ -132,6 +136,7 @@ impl Lanes {
             peers: Peers::default(),
             repair: Repair::default(),
             refill: (Frontier::default(), now),
+            tail: Tail::new(tail),
             lag: Lag::new(now),
             monitor: Monitor::new(&tuning, now),
             spread: Spread::default(),
@@ -277,6 +282,7 @@ impl Lanes {
         self.needs_sync |= self.log.held() != self.log.durable();
         self.floor.clone_from(&floor.frontier);
         self.skip_lost_batches(context)?;
+        self.recover_tail(context)?;
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let timeout_scale = self.lag.tick(context.now);
         self.peers.scale_timeouts(timeout_scale, context);

@@ -3,6 +3,7 @@
 //! How the log and the peers are doing counts as soon as it comes. All else is read in its place among the steps.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use seamline_cluster::{Checkpoint, Floor};
 use seamline_core::{Group, Moment, Scope, ServerId, Topology, fail_point, invariant};
@@ -11,7 +12,7 @@ use seamline_store::{Digest, Frontier, State, Step};
 
 use crate::batch::Packer;
 use crate::mail::{Counts, FromLog, LogSummary, Parcel, ParcelNumber, Replayed, StoreSummary, ToLog};
-use crate::{Condition, Health, PeerStatus};
+use crate::{Batch, Condition, Health, PeerStatus};
 
 /// A second's worth, from a store that makes one at every turn. Beyond it groups stay where they are, and are dropped
 /// if their devices leave.
@@ -27,6 +28,7 @@ pub struct LogLink {
     /// None until the log has said.
     base: Option<Frontier>,
     has_skipped: bool,
+    unstored_tail: Option<Vec<Arc<Batch>>>,
     replays: BTreeMap<Scope, Request<Replayed>>,
     scrub: Option<Request<bool>>,
     packer: Packer,
@@ -51,7 +53,19 @@ impl Default for LogLink {
             counts: Default::default(),
         };
         let (unread, unsent, handed, merged, base, has_skipped, replays, scrub, packer) = Default::default();
-        Self { log, unread, unsent, handed, merged, base, has_skipped, replays, scrub, packer }
+        Self {
+            log,
+            unread,
+            unsent,
+            handed,
+            merged,
+            base,
+            has_skipped,
+            unstored_tail: None,
+            replays,
+            scrub,
+            packer,
+        }
     }
 }
 
@@ -69,6 +83,9 @@ impl LogLink {
                 Some(FromLog::Base { base, has_skipped }) => {
                     self.base = Some(base);
                     self.has_skipped |= has_skipped && !fail_point!("skip-unheard");
+                }
+                Some(FromLog::Tail(tail)) => {
+                    self.unstored_tail = Some(tail).filter(|_| !fail_point!("tail-only-in-logs"))
                 }
                 Some(FromLog::Replayed(scope, replayed)) => {
                     let is_within = |(_, through): &(_, Frontier)| state.frontier().covers(through);
@@ -170,6 +187,15 @@ impl LogLink {
     /// What the log no longer has, or never had, if it has said. A replay finds out if it has deleted more since.
     pub fn base(&self) -> Option<&Frontier> {
         self.base.as_ref()
+    }
+
+    pub fn has_unstored_tail(&self) -> bool {
+        self.unstored_tail.is_some()
+    }
+
+    /// Has the state keep the empty batches that end the log. Call it just before a checkpoint.
+    pub fn store_tail(&mut self, state: &mut State) -> Result<()> {
+        self.unstored_tail.take().map_or(Ok(()), |tail| state.store_log_tail(&tail))
     }
 
     /// Whether the log has skipped batches since the last call. If so, every scope here is out of date for good.

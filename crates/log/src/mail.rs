@@ -35,6 +35,8 @@ pub enum FromLog {
         base: Frontier,
         has_skipped: bool,
     },
+    /// The empty batches that the log holds beyond the steps so far, for the next checkpoint.
+    Tail(Vec<Arc<Batch>>),
     Replayed(Scope, Replayed),
     Scrubbed {
         is_done: bool,

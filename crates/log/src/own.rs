@@ -218,6 +218,14 @@ impl OwnLane {
         self.sealed.back().map_or(&[], |sealed| &sealed.causes)
     }
 
+    /// The batches that are in the log and in no step, if there are some and nothing will cause them to be named.
+    pub fn tail(&self) -> Option<impl Iterator<Item = Position>> {
+        let is_empty_batch = |cause: &Cause| !cause.has_groups && cause.came_after.is_some();
+        let is_quiet =
+            self.sealed.is_empty() && !self.unnamed.is_empty() && self.unnamed.iter().all(is_empty_batch);
+        is_quiet.then(|| self.unnamed.iter().map(|cause| cause.position))
+    }
+
     /// The last batch that a peer has acknowledged.
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged

@@ -4,6 +4,7 @@
 //! A slow store holds up only this server's own lane, which may run just so far ahead of it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use seamline_cluster::{Action, ClusterMap, TICK_INTERVAL, Tuning};
 use seamline_core::{Group, LaneId, Moment, Scope, ServerId, Topology, codec, fail_point, invariant};
@@ -11,7 +12,7 @@ use seamline_store::disk::{DiskError, Files, Result};
 use seamline_store::{Frontier, Unchecked};
 
 use crate::mail::{Counts, FromLog, LogSummary, Parcel, ParcelNumber, Replayed, StoreSummary, ToLog};
-use crate::{LaneMessage, Lanes};
+use crate::{Batch, LaneMessage, Lanes};
 
 /// Something that happened to the log.
 #[derive(Debug)]
@@ -80,16 +81,18 @@ impl Context<'_> {
 }
 
 impl LogPart {
-    /// Recovers the log, and opens a new lane. `genesis` stands for what a restored cluster began with.
+    /// Recovers the log, and opens a new lane. `genesis` stands for what a restored cluster began with, and `tail` is
+    /// what the state last stored of the log's end.
     pub fn open(
         lane: LaneId,
         files: Box<dyn Files>,
         store: StoreSummary,
         genesis: &Frontier,
+        tail: Vec<Arc<Batch>>,
         tuning: Tuning,
         now: Moment,
     ) -> Result<Self> {
-        let mut lanes = Lanes::open(lane, files, &store, tuning, now)?;
+        let mut lanes = Lanes::open(lane, files, &store, tail, tuning, now)?;
         lanes.skip_to(genesis)?;
         let mut log = Self {
             lanes,
@@ -263,6 +266,7 @@ impl LogPart {
             counts: context.output.counters,
         };
         self.tell_base();
+        self.mail.extend(self.lanes.take_tail()?.map(FromLog::Tail));
         self.mail.push(FromLog::Summary(Box::new(summary)));
         Ok(())
     }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use seamline_core::{Moment, Position, ServerId, codec, fail_point};
+use seamline_core::{Moment, Position, Scope, ServerId, codec, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::{DiskError, Result, Volume};
 
@@ -74,12 +74,23 @@ impl Lanes {
     }
 
     /// Whether a peer's state can stand in for this server's, which would go if its log skipped batches that it lacks.
-    pub(super) fn can_stand_in(&self, peer: ServerId, its_state: &Frontier, context: &Context) -> bool {
+    pub(super) fn can_stand_in(
+        &self,
+        peer: ServerId,
+        its_state: &Frontier,
+        its_scopes: &[Scope],
+        context: &Context,
+    ) -> bool {
+        let is_there = |scope| {
+            its_scopes.contains(&scope)
+                || (fail_point!("gossip-vouches-for-scopes")
+                    && self.peers.hosts_of(scope, context.now).contains(&peer))
+        };
         // What this log lacks may be in no state but this one. If the peer's has it, waiting for the log would be in vain:
         // a peer that has skipped a batch claims to hold it, and supplies nothing.
         context.state.frontier().beyond(self.log.held()).all(|last| its_state.includes(last))
             && its_state.covers(&self.forgotten())
-            && context.state.scopes().all(|scope| self.peers.hosts_of(scope, context.now).contains(&peer))
+            && context.state.scopes().all(is_there)
     }
 
     /// The history that this server has forgotten, or may.

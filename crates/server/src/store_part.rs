@@ -125,7 +125,9 @@ impl StorePart {
         if !fail_point!("cut-unread-at-start") {
             server.learn(None, now)?;
         }
-        let mut log = LogPart::open(lane, disk.lanes, server.summary(), &origin, server.tuning.clone(), now)?;
+        let tail = server.state.log_tail()?;
+        let mut log =
+            LogPart::open(lane, disk.lanes, server.summary(), &origin, tail, server.tuning.clone(), now)?;
         server.damage = log.damage().into_iter().chain(server.seams.damage()).collect();
         server.on_mail(log.take_mail());
         server.keep(now)?;

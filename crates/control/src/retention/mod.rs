@@ -281,9 +281,12 @@ impl Retention {
             u64::from(self.scrub.tick(log, state, &self.tuning, &mut self.jobs, now));
 
         let has_new_scope = state.scopes().any(|scope| !self.checkpoint.scopes.contains(&scope));
-        let has_changed = !self.missing.is_empty() || *state.frontier() != self.checkpoint.frontier;
+        let has_changed = !self.missing.is_empty()
+            || log.has_unstored_tail()
+            || *state.frontier() != self.checkpoint.frontier;
         let is_awaited = has_new_scope || self.mandate != self.checkpoint.mandate;
         if self.syncing.is_none() && (is_awaited || (has_changed && self.checkpoint_at <= now)) {
+            log.store_tail(state)?;
             let (frontier, scopes) = (state.frontier().clone(), state.scopes().collect());
             self.syncing = Some(Checkpoint { frontier, scopes, mandate: self.mandate });
             self.checkpoint_at = now + self.tuning.checkpoint_interval;

@@ -6,6 +6,7 @@
 //! | `cut` | the latest cut: see [`super::history`] |
 //! | `earlier` | the frontier as of this server's last start |
 //! | `atlas` | the latest placement and charters heard of. It outlasts a rebuild of the root |
+//! | `tail` | the empty batches that ended the log when the cluster was last quiet |
 //! | `kept/<scope>` | how far a scope is from being hosted: see [`super::kept`] |
 //! | `/<scope>/r<key>` | a row, and the stamp of its last change |
 //! | `/<scope>/m<writer>` | a mark |
@@ -23,6 +24,7 @@ pub(super) const VERSION: &[u8] = b"version";
 pub(super) const CUT: &[u8] = b"cut";
 pub(super) const EARLIER: &[u8] = b"earlier";
 pub(super) const CLUSTER_MAP: &[u8] = b"atlas";
+pub(super) const LOG_TAIL: &[u8] = b"tail";
 pub(super) const KEPT: &[u8] = b"kept/";
 
 fn in_scope(scope: Scope, kind: u8, rest: &[u8]) -> Vec<u8> {

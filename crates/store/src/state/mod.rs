@@ -153,6 +153,15 @@ impl State {
         self.store.write(Changes::from_iter([(layout::CLUSTER_MAP.into(), Some(codec::encode(cluster_map)))]))
     }
 
+    /// The log's last batches, as they were last stored. They are no part of any cut either.
+    pub fn log_tail<Batch: serde::de::DeserializeOwned>(&self) -> Result<Vec<Batch>> {
+        Ok(layout::load(&*self.store, layout::LOG_TAIL)?.unwrap_or_default())
+    }
+
+    pub fn store_log_tail(&mut self, batches: &impl serde::Serialize) -> Result<()> {
+        self.store.write(Changes::from_iter([(layout::LOG_TAIL.into(), Some(codec::encode(batches)))]))
+    }
+
     /// The name of this cut. None until the server has applied a batch of its new lane.
     pub fn position(&self) -> Option<Position> {
         self.position

@@ -33,6 +33,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("base-hides-lost-batches", Outage, &[Progress]),
     // A server whose state has a batch that no log has any more goes on without it.
     Guard::seeds("lost-batch-never-skipped", Outage, &[Progress]),
+    // A checkpoint keeps the empty batches that end the log.
+    Guard::scene("tail-only-in-logs", disks::a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs, &[Progress]),
+    // A server gives its scopes up only for a peer that had them at the cut that it names.
+    Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.
     Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
     // A server that hears from nobody takes no new devices, however patient it is.

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use seamline_core::ServerId;
+use seamline_core::{ServerId, Shape};
 use seamline_server::{Order, Overview};
 
 use super::{all_but, catch_moment, edit, ids, machine, ms, one_site, server_of, show, stage};
-use crate::oracle::Stock;
+use crate::oracle::{Bucket, Stock};
 use crate::ousting::insist;
-use crate::plan::scope;
+use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, unfit_server, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
@@ -141,6 +141,76 @@ pub(crate) fn a_starting_server_does_not_wait_for_batches_that_a_peer_has_lost()
     wipe(&mut world, origin);
     heal(&mut world)?;
     audit(&mut world, false)
+}
+
+/// The device's cut is its server's last batch. That one is empty, so no other server has had a reason to name it.
+#[cfg_attr(test, test)]
+pub(crate) fn a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs() -> Verdict {
+    for seed in 0..4 {
+        let homes = vec![scope("north"), scope("south")];
+        let mut world = stage(Plan { homes, ..Plan::calm(2) }, seed)?;
+        let [bucket, _] = Bucket::all_in(scope("north"));
+        world.with_app(0, |app| app.watch(Shape::new(bucket.scope, bucket.prefix())))?;
+        heal(&mut world)?;
+        edit(&mut world, 1)?;
+        heal(&mut world)?;
+        let lost = server_of(&world, 0).expect("the device is served");
+        world.take_offline(0, FOR_GOOD);
+        world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
+
+        all_but(&world, lost).into_iter().for_each(|server| rot_log(&mut world, server));
+        wipe(&mut world, lost);
+        edit(&mut world, 0)?;
+        world.take_offline(0, Duration::ZERO);
+        let has_receipt = |world: &mut World| {
+            world.handhelds[0].status(world.now).is_some_and(|it| it.unreceived_groups == 0)
+        };
+        catch_moment(&mut world, "the device can upload again", has_receipt)?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
+/// Every log is rotten, and south's hosts all have old states. The one with the oldest gives its scopes up, and then skips
+/// as far as north's hosts have. Its last gossip still says that it hosts south.
+#[cfg_attr(test, test)]
+pub(crate) fn two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so() -> Verdict {
+    for seed in 0..8 {
+        let mut world = stage(Plan { homes: vec![scope("north")], ..Plan::calm(1) }, seed)?;
+        let write_and_checkpoint = |world: &mut World| {
+            for _ in 0..50 {
+                edit(world, 0)?;
+                world.run_for(ms(20))?;
+            }
+            world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))
+        };
+        write_and_checkpoint(&mut world)?;
+        // Being away also keeps the floor where it is.
+        world.stop_server(ServerId(6), FOR_GOOD);
+        write_and_checkpoint(&mut world)?;
+        let old_states = [4, 5].map(|id| (ServerId(id), world.snapshot(ServerId(id)).state));
+        write_and_checkpoint(&mut world)?;
+        world.servers().into_iter().for_each(|server| rot_log(&mut world, server));
+        for (server, state) in old_states {
+            world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
+        }
+        world.run_for(ms(20_000))?;
+        let has_south = |server: &ServerId| {
+            let scopes =
+                world.hosts[server].status(world.now).map(|status| status.scopes).unwrap_or_default();
+            scopes.iter().any(|it| it.scope == scope("south") && it.hosted)
+        };
+        Rule::Durability.require(ids(&[4, 5, 6]).iter().any(has_south), || "no host has south".into())?;
+    }
+    Ok(())
+}
+
+/// Restarts a server with hardly a batch left in its log.
+fn rot_log(world: &mut World, server: ServerId) {
+    world.stop_server(server, Duration::ZERO);
+    let mut log = world.hosts[&server].volumes.lanes.borrow_mut();
+    (0..2000).for_each(|_| log.flip_bit(&mut world.dice));
 }
 
 #[cfg_attr(test, test)]
