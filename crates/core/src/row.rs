@@ -50,6 +50,12 @@ impl Row {
         self.versions.first().map(|version| &version.value)
     }
 
+    /// The version that counts, if only a seam writes the row. It has several only if the seam was forced, and then
+    /// the forced epoch's is the latest.
+    pub fn decided(&self) -> Option<&Version> {
+        self.versions.iter().max_by_key(|version| version.dot.sequence)
+    }
+
     /// The dots that a write or removal must name to replace all that this row shows.
     pub fn dots(&self) -> Vec<Dot> {
         self.versions.iter().map(|version| version.dot).collect()

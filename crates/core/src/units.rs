@@ -10,16 +10,19 @@ use smallvec::SmallVec;
 /// A set of unit numbers, held as ranges: "units 0 to 59,999" is as small as "unit 7".
 ///
 /// The ranges lie in one array. Most sets are a single range, which takes no allocation, and a recalled
-/// best-seller's are thousands, which every server decodes.
+/// best-seller's are thousands.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Units {
-    set: RangeSet2<u64>,
     count: u64,
+    set: RangeSet2<u64>,
 }
 
 impl Units {
     fn new(set: RangeSet2<u64>) -> Self {
-        let count = set.boundaries().chunks_exact(2).map(|ends| ends[1] - ends[0]).sum();
+        let count = set.boundaries().as_chunks().0.iter().fold(0u64, |count, [first, end]| {
+            // The runs are apart, so this cannot wrap, and without the check it is done several runs at a time.
+            count.wrapping_add(end.wrapping_sub(*first))
+        });
         Self { set, count }
     }
 
@@ -46,6 +49,24 @@ impl Units {
     /// The unbroken runs, in order.
     pub fn ranges(&self) -> impl ExactSizeIterator<Item = Range<u64>> + '_ {
         self.set.boundaries().chunks_exact(2).map(|ends| ends[0]..ends[1])
+    }
+
+    /// The same, each as its first unit and the one after its last.
+    pub(crate) fn runs(&self) -> &[[u64; 2]] {
+        self.set.boundaries().as_chunks().0
+    }
+
+    /// Those that `earlier` lacks. It is `self - earlier`, but many times quicker when both are large and nearly the same.
+    pub fn gained_since(&self, earlier: &Self) -> Self {
+        if self == earlier {
+            return Self::default();
+        }
+        let mut earlier_runs = earlier.runs().iter().peekable();
+        let new_runs = self.runs().iter().filter(|run| {
+            while earlier_runs.next_if(|[first, _]| *first < run[0]).is_some() {}
+            earlier_runs.peek() != Some(run)
+        });
+        &new_runs.map(|&[first, end]| first..end).collect::<Self>() - earlier
     }
 
     /// Every unit, in order.
@@ -130,13 +151,31 @@ impl Serialize for Units {
 
 impl<'de> Deserialize<'de> for Units {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let range = |(first, count): (u64, u64)| {
-            first
-                .checked_add(count)
-                .map(|end| first..end)
-                .ok_or_else(|| de::Error::custom("unit out of range"))
-        };
-        Vec::deserialize(deserializer)?.into_iter().map(range).collect()
+        deserializer.deserialize_seq(RunsVisitor)
+    }
+}
+
+/// Decodes the usual one or two runs without allocating.
+struct RunsVisitor;
+
+impl<'de> de::Visitor<'de> for RunsVisitor {
+    type Value = Units;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("runs of units")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut runs: A) -> Result<Units, A::Error> {
+        let mut ranges = SmallVec::<[_; 4]>::new();
+        while let Some((first, count)) = runs.next_element::<(u64, u64)>()? {
+            ranges
+                .push(first..first.checked_add(count).ok_or_else(|| de::Error::custom("unit out of range"))?);
+        }
+        Ok(match &ranges[..] {
+            [] => Units::default(),
+            [range] => range.clone().into(),
+            _ => ranges.into_iter().collect(),
+        })
     }
 }
 
@@ -164,6 +203,7 @@ mod tests {
                 assert!((0..50).all(|unit| units.contains(unit) == model.contains(&unit)));
                 assert_eq!(units, model.into_iter().collect());
             }
+            assert_eq!(one.gained_since(&other), &one - &other);
             assert_eq!(one.is_subset(&other), left.is_subset(&right));
         }
     }

@@ -28,7 +28,7 @@ fn loan_key(name: &str, (Loan { grant, .. }, is_open): &Entry) -> String {
 impl Draft<'_> {
     pub(super) fn audit(&mut self, name: &str, item: &mut Item) {
         self.balances.waive();
-        for other in self.overruled_values::<Item>(&Item::key(name)) {
+        for other in self.overruled_items(name) {
             other.slice.iter().for_each(|slice| take_dealt(item, slice));
             other.deal.sites().into_iter().for_each(|site| take_back(item, site, &other.deal.slice(site)));
         }
@@ -70,10 +70,13 @@ impl Draft<'_> {
         }
     }
 
+    pub(super) fn may_be_out_twice(&self) -> bool {
+        self.was_forced() || self.restoration().has_happened()
+    }
+
     /// Must follow the freeing of units. Takes back any that are still out somewhere else.
     pub(super) fn audit_if_out_twice(&mut self, name: &str, freed: &Units) {
-        let may_be_twice = self.was_forced() || self.restoration().has_happened();
-        let twice = may_be_twice.then(|| self.read::<Units>(&Item::twice_key(name))).flatten();
+        let twice = self.may_be_out_twice().then(|| self.read::<Units>(&Item::twice_key(name))).flatten();
         if twice.is_some_and(|twice| !(&twice & freed).is_empty()) {
             self.audit_now(name);
         }

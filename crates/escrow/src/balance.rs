@@ -1,7 +1,8 @@
 //! The check on every decision: it conserves each item's units, and puts none in two places.
 //!
 //! An item's row lists the units that its seam has, and counts its whole stock. The rest are out on loans. So the rest
-//! must change by exactly what the decision lent and took back, which can be checked without reading any loan.
+//! must change by exactly what the decision lent and took back, which can be checked without reading any loan. And
+//! only a unit that has come to a new place can have come to be in two, so only those are looked for elsewhere.
 //!
 //! A decision that fails this would oversell or lose stock on every host, so the leader stops before proposing it.
 //! But only a bug may stop a leader, since the next one would meet the same rows. Rows that were already wrong, as
@@ -19,31 +20,16 @@ use super::Draft;
 /// What one decision has done to the items that it changes.
 #[derive(Default)]
 pub(super) struct Balances {
-    items: BTreeMap<String, Balance>,
+    /// For each item, what the decision has put on loans, less what it has taken off them.
+    lent_units: BTreeMap<String, i128>,
     is_waived: bool,
 }
 
-#[derive(Default)]
-struct Balance {
-    /// The item before the decision. An empty one if the decision creates it.
-    opening: Item,
-    /// What the decision has put on loans, less what it has taken off them.
-    lent_units: i128,
-}
-
 impl Balances {
-    /// Must come before the decision's first change to an item.
-    pub fn open(&mut self, name: &str, item: Option<&Item>) {
-        if !self.items.contains_key(name) {
-            let opening = item.cloned().unwrap_or_default();
-            self.items.insert(name.to_owned(), Balance { opening, lent_units: 0 });
-        }
-    }
-
     /// Notes that one of a changed item's loans had so many units out, and now has so many.
     pub fn note_loan(&mut self, name: &str, units_before: u64, units_after: u64) {
-        let balance = self.items.get_mut(name).expect("a loan changes together with its item");
-        balance.lent_units += i128::from(units_after) - i128::from(units_before);
+        *self.lent_units.entry(name.to_owned()).or_default() +=
+            i128::from(units_after) - i128::from(units_before);
     }
 
     /// For a decision that rebuilds books after a restore or a forced seam, where units really can be in two places.
@@ -54,14 +40,14 @@ impl Balances {
 
 impl Draft<'_> {
     /// Checks an item as the decision leaves it.
-    pub(super) fn check_balance(&mut self, name: &str, closing: &Item) {
-        let Balance { opening, lent_units } = self.balances.items.remove(name).expect("the item was changed");
-        let is_conserved = units_on_loans(closing) == units_on_loans(&opening) + lent_units;
-        let is_disjoint = are_disjoint(places(closing));
-        if (is_conserved && is_disjoint) || self.balances.is_waived || !are_disjoint(places(&opening)) {
+    pub(super) fn check_balance(&mut self, name: &str, opening: &Item, closing: &Item) {
+        let lent_units = self.balances.lent_units.remove(name).unwrap_or(0);
+        let is_conserved = units_on_loans(closing) == units_on_loans(opening) + lent_units;
+        let is_disjoint = are_disjoint(places(closing, &moved_units(opening, closing)));
+        if (is_conserved && is_disjoint) || self.balances.is_waived || !are_disjoint(all_places(opening)) {
             return;
         }
-        if !self.before_this_decision(|draft| draft.is_whole(name, &opening)) {
+        if !self.before_this_decision(|draft| draft.is_whole(name, opening)) {
             tracing::error!(scope = %self.scope(), item = name, "alarm: this item's books do not add up");
             return;
         }
@@ -78,7 +64,7 @@ impl Draft<'_> {
             [Loan::open_prefix(name), Loan::closed_prefix(name)].map(|prefix| self.read_all::<Loan>(&prefix));
         let lent: Vec<_> = loans.into_iter().flatten().map(|loan| loan.out).collect();
         let lent_units: i128 = lent.iter().map(|units| i128::from(units.len())).sum();
-        let mut ranges = places(item);
+        let mut ranges = all_places(item);
         ranges.extend(lent.iter().flat_map(Units::ranges));
         let (possible, is_stock_right) = match &item.slice {
             Some(slice) => (slice.dealt.clone(), item.stock == slice.units().len()),
@@ -94,21 +80,46 @@ impl Draft<'_> {
 
 /// How many units an item's row leaves for its loans to account for.
 fn units_on_loans(item: &Item) -> i128 {
-    let slices = item.deal.sites().into_iter().map(|site| item.deal.slice(site));
-    let with_sites = slices.map(|slice| i128::from(slice.dealt.len()) - i128::from(slice.given_back.len()));
-    let with_seam = [&item.free, &item.frozen, &item.withheld].map(|units| i128::from(units.len()));
-    i128::from(item.stock) - with_sites.chain(with_seam).sum::<i128>()
+    let unchanged = item.deal.unchanged().map(|(_, run)| run.end - run.start);
+    let with_sites = item.deal.changed.values().map(|slice| slice.count()).chain(unchanged);
+    let with_seam = [&item.free, &item.frozen, &item.withheld].map(Units::len);
+    i128::from(item.stock) - with_sites.chain(with_seam).map(i128::from).sum::<i128>()
 }
 
-/// The units of every set in an item's row that says where they are now.
-fn places(item: &Item) -> Vec<Range<u64>> {
+/// The sets in an item's books that say where units are now, other than the slices that it has dealt.
+fn own_places(item: &Item) -> impl Iterator<Item = &Units> {
     let given_back = item.slice.as_ref().map(|slice| &slice.given_back);
-    let sets = [&item.free, &item.frozen, &item.withheld].into_iter().chain(given_back);
-    let mut ranges: Vec<_> = sets.flat_map(Units::ranges).collect();
-    for site in item.deal.sites() {
-        ranges.extend(item.deal.slice(site).units().ranges());
+    [&item.free, &item.frozen, &item.withheld].into_iter().chain(given_back)
+}
+
+/// The units that a decision has put in some place.
+fn moved_units(opening: &Item, closing: &Item) -> Units {
+    let (mut earlier, none) = (own_places(opening), Units::default());
+    let mut gains: Vec<_> =
+        own_places(closing).map(|units| units.gained_since(earlier.next().unwrap_or(&none))).collect();
+    if closing.deal != opening.deal {
+        for site in closing.deal.sites() {
+            let [before, after] = [opening, closing].map(|item| item.deal.slice(site));
+            gains.push(after.dealt.gained_since(&before.dealt));
+            gains.push(before.given_back.gained_since(&after.given_back));
+        }
     }
-    ranges
+    gains.iter().flat_map(Units::ranges).collect()
+}
+
+/// Each run of these units, once for each place that it is in.
+fn places(item: &Item, units: &Units) -> Vec<Range<u64>> {
+    if units.is_empty() {
+        return Vec::new();
+    }
+    let mut found: Vec<_> = own_places(item).map(|place| place & units).collect();
+    found.extend(item.deal.changed.values().map(|slice| &(&slice.dealt & units) - &slice.given_back));
+    found.extend(item.deal.unchanged().map(|(_, run)| &Units::from(run) & units));
+    found.iter().flat_map(Units::ranges).collect()
+}
+
+fn all_places(item: &Item) -> Vec<Range<u64>> {
+    places(item, &(0..u64::MAX).into())
 }
 
 fn are_disjoint(mut ranges: Vec<Range<u64>>) -> bool {

@@ -3,15 +3,16 @@
 //! Only the seam writes the rows that decisions rest on, and a leader begins only once its cut includes every
 //! earlier decision. So this view is exact, however far the cut lags in other respects.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::rights::{Grant, Item, Loan, Right};
-use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec, fail_point};
+use seamline_core::rights::{Grant, Item, Loan, Page, Right};
+use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
 use serde::Serialize;
 
 use super::balance::Balances;
+use super::items::Items;
 use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
 use super::scatter::Postponed;
@@ -22,6 +23,9 @@ use super::{Booked, Rows, Shared};
 /// A decision takes no more requests once it has grown to this, and its recalls stop once they have added as much.
 /// The request or the loan that takes it there may be larger.
 pub(super) const DECISION_BYTES_MAX: usize = 1 << 20;
+
+/// Some rows by key, each with its value unless it is removed.
+type Values = BTreeMap<String, Option<Bytes>>;
 
 /// A leader's own decisions, for as long as its cut lacks them.
 pub struct Book {
@@ -35,6 +39,7 @@ pub struct Book {
     overlay: BTreeMap<String, (u64, Op)>,
     /// The keys that each wrote, oldest first.
     written: VecDeque<(u64, Vec<String>)>,
+    pub(super) items: Items,
     seatings: Seatings,
     pub(super) loan_counts: LoanCounts,
     pub(super) postponed: Postponed,
@@ -47,9 +52,6 @@ pub struct Book {
 pub struct Draft<'a> {
     pub(super) book: &'a mut Book,
     pub(super) cut: &'a dyn Rows,
-    /// Kept decoded, so that a thousand claims on one item read and write its row once.
-    items: BTreeMap<String, Item>,
-    changed_items: BTreeSet<String>,
     edits: BTreeMap<(Scope, String), Op>,
     /// By each right's scope and key. They go before the other edits, which may retire the right.
     confirmations: BTreeMap<(Scope, String), Units>,
@@ -76,6 +78,7 @@ impl Book {
             sequence,
             overlay,
             written,
+            items: Items::default(),
             seatings,
             loan_counts,
             postponed: Postponed::new(),
@@ -123,13 +126,12 @@ impl Book {
 
     /// Opens the next decision.
     pub fn draft<'a>(&'a mut self, cut: &'a dyn Rows) -> Draft<'a> {
-        let (items, changed_items, edits, confirmations) = Default::default();
+        self.items.begin_draft();
+        let (edits, confirmations) = Default::default();
         let recalls = std::mem::take(&mut self.unfinished_recalls);
         Draft {
             book: self,
             cut,
-            items,
-            changed_items,
             edits,
             confirmations,
             balances: Balances::default(),
@@ -170,15 +172,12 @@ impl Draft<'_> {
     }
 
     /// The same, and shows each item that it changes, as the decision leaves it.
-    pub fn finish_showing(mut self, mut show: impl FnMut(&str, &Item)) -> Option<Group> {
+    pub fn finish_showing(mut self, show: impl FnMut(&str, &Item)) -> Option<Group> {
         self.make_recalls();
-        self.changed_items.clone().iter().for_each(|name| self.give_back(name));
-        for name in std::mem::take(&mut self.changed_items) {
-            let item = self.items.remove(&name).expect("changed items are kept");
-            show(&name, &item);
-            self.check_balance(&name, &item);
-            self.write(Item::key(&name), &item);
+        for name in Vec::from_iter(self.changed_items().cloned()) {
+            self.give_back(&name);
         }
+        self.write_items(show);
         if self.edits.is_empty() && !self.is_needed {
             return None;
         }
@@ -199,64 +198,6 @@ impl Draft<'_> {
         })
     }
 
-    /// An item as it stands, if this seam has its books.
-    pub fn item(&mut self, name: &str) -> Option<&Item> {
-        self.item_or_listing(name)
-            .filter(|item| item.keeper.is_none() || fail_point!("root-lends-listed-item"))
-    }
-
-    /// The same, or else the root's listing of an item that a stock scope keeps.
-    pub(super) fn item_or_listing(&mut self, name: &str) -> Option<&Item> {
-        if !self.items.contains_key(name) {
-            let key = Item::key(name);
-            let open =
-                || if self.cut.catalog().is_some() { self.open_kept(name) } else { self.open_slice(name) };
-            let mut item = self.read(&key).or_else(open)?;
-            if item.keeper.is_none() && !self.overruled_values::<Item>(&key).is_empty() {
-                self.audit(name, &mut item);
-                self.put_item(name, item.clone());
-            }
-            self.items.insert(name.to_owned(), item);
-        }
-        self.items.get(name)
-    }
-
-    /// Whether this decision changes an item.
-    pub fn changes_item(&self, name: &str) -> bool {
-        self.changed_items.contains(name)
-    }
-
-    /// The items that it changes so far.
-    pub fn changed_items(&self) -> impl Iterator<Item = &String> {
-        self.changed_items.iter()
-    }
-
-    /// An item that is known to exist, to be changed.
-    pub(super) fn item_mut(&mut self, name: &str) -> &mut Item {
-        if self.item(name).is_none() {
-            self.cut.reject(&Item::key(name));
-            self.put_item(name, Item::default());
-        }
-        if !self.changed_items.contains(name) {
-            self.balances.open(name, self.items.get(name));
-            self.changed_items.insert(name.to_owned());
-            self.bytes += name.len() + codec::encoded_len(&self.items[name]);
-        }
-        self.items.get_mut(name).expect("just read")
-    }
-
-    pub(super) fn put_item(&mut self, name: &str, item: Item) {
-        self.balances.open(name, self.items.get(name));
-        self.bytes += name.len() + codec::encoded_len(&item);
-        self.changed_items.insert(name.to_owned());
-        self.items.insert(name.to_owned(), item);
-    }
-
-    pub(super) fn remove_item(&mut self, name: &str) {
-        self.changed_items.remove(name);
-        self.put(self.scope(), Item::key(name), None);
-    }
-
     pub(super) fn was_forced(&self) -> bool {
         self.book.was_forced
     }
@@ -274,7 +215,7 @@ impl Draft<'_> {
     pub fn seating(&mut self, name: &str) -> Option<Arc<Seating>> {
         self.item(name)?;
         let mut seatings = std::mem::take(&mut self.book.seatings);
-        let seating = seatings.get(name, &self.items[name], |_| self.seat_map(name));
+        let seating = seatings.get(name, self.book.items.get(name), |_| self.seat_map(name));
         self.book.seatings = seatings;
         seating
     }
@@ -287,6 +228,14 @@ impl Draft<'_> {
 
     pub(super) fn value(&self, key: &str) -> Option<Bytes> {
         self.pending(key).map_or_else(|| decided_value(&self.cut.row(key)).cloned(), written_value)
+    }
+
+    /// The same, with who wrote it.
+    pub(super) fn value_and_writer(&self, key: &str) -> Option<(WriterId, Bytes)> {
+        match self.pending(key) {
+            Some(op) => Some((self.book.writer, written_value(op)?)),
+            None => self.cut.row(key).decided().map(|version| (version.dot.writer, version.value.clone())),
+        }
     }
 
     /// Reads the rows as they were before this decision's edits.
@@ -309,15 +258,43 @@ impl Draft<'_> {
 
     /// Every value under a prefix. Slow where many rows have come and gone.
     pub(super) fn read_all<T: Booked>(&self, prefix: &str) -> Vec<T> {
-        let in_cut = self.cut.scan(prefix).into_iter().map(|(key, row)| (key, decided_value(&row).cloned()));
-        let mut values: BTreeMap<String, Option<Bytes>> = in_cut.collect();
-        let decided =
-            self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, op))| (key, written_value(op)));
-        values.extend(decided.take_while(|(key, _)| key.starts_with(prefix)).map(owned_key));
-        let drafted = self.edits.range((self.book.scope, prefix.to_owned())..);
-        let drafted =
-            drafted.take_while(|((scope, key), _)| *scope == self.book.scope && key.starts_with(prefix));
-        values.extend(drafted.map(|((_, key), op)| (key.clone(), written_value(op))));
+        let mut values = self.values_in_cut(prefix, decided_value);
+        values.extend(self.pending_values(prefix));
+        self.decode_all(values)
+    }
+
+    /// Every value under a prefix, as one writer has left them.
+    pub(super) fn read_all_by<T: Booked>(&self, prefix: &str, writer: WriterId) -> Vec<T> {
+        let mut values = self.values_in_cut(prefix, |row| Page::value_by(row, writer));
+        if writer == self.book.writer {
+            values.extend(self.pending_values(prefix));
+        }
+        self.decode_all(values)
+    }
+
+    /// Every key under a prefix that is, or has lately been, in use.
+    pub(super) fn keys(&self, prefix: &str) -> Vec<String> {
+        let mut values = self.values_in_cut(prefix, |_| None);
+        values.extend(self.pending_values(prefix));
+        values.into_keys().collect()
+    }
+
+    fn values_in_cut(&self, prefix: &str, choose: impl Fn(&Row) -> Option<&Bytes>) -> Values {
+        self.cut.scan(prefix).into_iter().map(|(key, row)| (key, choose(&row).cloned())).collect()
+    }
+
+    /// This seam's edits under a prefix that the cut lacks, oldest first.
+    fn pending_values(&self, prefix: &str) -> impl Iterator<Item = (String, Option<Bytes>)> {
+        let scope = self.book.scope;
+        let decided = self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, op))| (key, op));
+        let drafted = self.edits.range((scope, prefix.to_owned())..);
+        let drafted = drafted.map_while(move |((edited, key), op)| (*edited == scope).then_some((key, op)));
+        let is_under = move |(key, _): &(&String, &Op)| key.starts_with(prefix);
+        let edits = decided.take_while(is_under).chain(drafted.take_while(is_under));
+        edits.map(|(key, op)| (key.clone(), written_value(op)))
+    }
+
+    fn decode_all<T: Booked>(&self, values: Values) -> Vec<T> {
         values.iter().filter_map(|(key, value)| T::decode_in(self.cut, key, value.as_ref()?)).collect()
     }
 
@@ -331,13 +308,18 @@ impl Draft<'_> {
         versions.into_iter().filter(|version| version.dot.writer != self.book.writer)
     }
 
-    /// The values of those that no decision has replaced yet.
-    pub(super) fn overruled_values<T: Booked>(&self, key: &str) -> Vec<T> {
+    /// Those of them that no decision has replaced yet.
+    pub(super) fn standing_overruled_versions(&self, key: &str) -> Vec<Version> {
         let is_replaced = |version: &Version| {
             matches!(self.pending(key), Some(Op::Write { replaces, .. } | Op::Remove { replaces })
                 if replaces.contains(&version.dot))
         };
-        let standing = self.overruled_versions(key).filter(|version| !is_replaced(version));
+        self.overruled_versions(key).filter(|version| !is_replaced(version)).collect()
+    }
+
+    /// Their values.
+    pub(super) fn overruled_values<T: Booked>(&self, key: &str) -> Vec<T> {
+        let standing = self.standing_overruled_versions(key).into_iter();
         standing.filter_map(|version| T::decode_in(self.cut, key, &version.value)).collect()
     }
 
@@ -388,14 +370,9 @@ impl Draft<'_> {
     }
 }
 
-/// The value of a row that only a seam writes. It has several only if the seam was forced, and then the forced
-/// epoch's counts.
+/// The value of a row that only a seam writes.
 pub fn decided_value(row: &Row) -> Option<&Bytes> {
-    row.versions.iter().max_by_key(|version| version.dot.sequence).map(|version| &version.value)
-}
-
-fn owned_key<T>((key, value): (&String, T)) -> (String, T) {
-    (key.clone(), value)
+    row.decided().map(|version| &version.value)
 }
 
 fn written_value(op: &Op) -> Option<Bytes> {

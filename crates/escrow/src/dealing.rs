@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use seamline_core::rights::{Call, Deal, Demand, Item, Level, Mode, Report, Slice, Totals};
+use seamline_core::rights::{Call, Demand, FirstDeal, Item, Level, Mode, Report, Slice, Totals};
 use seamline_core::{Moment, Scope, fail_point, invariant};
 
 use super::Draft;
@@ -35,14 +35,9 @@ pub(super) struct Outlook {
 impl Outlook {
     pub fn of(item: &Item) -> Self {
         let mut outlook = Self { lent: item.totals(), ..Self::default() };
-        let slices = match &item.deal {
-            Deal::Even { sites, units_each, .. } => {
-                return Self { dealt: sites.len() as u64 * units_each, ..outlook };
-            }
-            Deal::Listed(slices) => slices.values(),
-        };
-        for slice in slices {
-            let units = slice.dealt.len() - slice.given_back.len();
+        outlook.dealt = item.deal.unchanged().map(|(_, run)| run.end - run.start).sum();
+        for slice in item.deal.changed.values() {
+            let units = slice.count();
             if !slice.is_gathered() {
                 outlook.dealt += units;
             } else if !slice.has_reply() {
@@ -82,12 +77,13 @@ impl Outlook {
 pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
     let units_each = item.free.len().saturating_sub(2 * END_UNITS as u64).checked_div(2 * sites.len() as u64);
     if let Some(units_each @ 1..) = units_each.filter(|_| !item.seated) {
-        item.deal = Deal::Even { sites, first_unit: item.next_unit - item.stock, units_each };
+        item.deal.first =
+            FirstDeal { sites: sites.into(), first_unit: item.next_unit - item.stock, units_each };
         item.free = &item.free - &item.deal.away();
     }
 }
 
-/// Takes in a copy of a site's slice, and frees what that shows to have been given back since.
+/// Takes in news of a site's slice, and frees what that shows to have been given back since.
 pub(super) fn take_back(item: &mut Item, site: Scope, copy: &Slice) {
     let slice = item.deal.slice_mut(site);
     let fresh = &copy.given_back - &slice.given_back;
@@ -108,7 +104,8 @@ pub(super) fn withhold(item: &mut Item) {
 
 /// Whether a site was dealt units that another, which was forced, has lent too.
 fn has_doubtful_units(item: &Item, site: Scope) -> bool {
-    !(&item.deal.slice(site).units() & &item.deal.lent_too()).is_empty()
+    let slice = item.deal.slice(site);
+    !(&slice.dealt & &item.deal.lent_too()).is_subset(&slice.given_back)
 }
 
 impl Draft<'_> {
@@ -126,7 +123,7 @@ impl Draft<'_> {
         };
         let standing = |site| {
             let slice = item.deal.slice(site);
-            let stock = slice.dealt.len() - slice.given_back.len();
+            let stock = slice.count();
             let stock = if slice.is_gathered() { 0 } else { stock.saturating_sub(slice.reply.report.used) };
             let owes_reply = slice.call.mode != Mode::Lend && !slice.has_reply();
             (site, slice.reply.report.demand, stock, owes_reply)
@@ -188,7 +185,7 @@ impl Draft<'_> {
             let slice = item.deal.slice(site);
             let Report { demand, used } = slice.reply.report;
             let may_be_asked = slice.call.mode == Mode::Lend || (!slice.is_gathered() && slice.has_reply());
-            may_be_asked && slice.units().len().saturating_sub(used) > level::of_site(demand).want
+            may_be_asked && slice.count().saturating_sub(used) > level::of_site(demand).want
         });
         sites.into_iter().for_each(|site| self.trim_site(name, site, Level::Plenty));
     }
@@ -260,7 +257,10 @@ impl Draft<'_> {
     }
 
     fn notify_site(&mut self, name: &str, site: Scope) {
-        let slice = self.item_mut(name).deal.slice(site).into_owned();
+        let (closing, opening) = self.item_and_opening(name);
+        let mut slice = closing.deal.slice(site).news_since(&opening.deal.slice(site));
+        // The site may have opened its books before its cut had the listing.
+        slice.dealt = &slice.dealt | &closing.deal.first.slice(site).dealt;
         let (root, item) = Slice::parse_name(name).unwrap_or((self.scope(), name));
         self.notify(site, Slice::name(root, item), slice);
     }

@@ -7,16 +7,19 @@
 //! No unit is in two places, because only one seam ever treats the listed units as its own. The root names the keeper in
 //! the decision that creates the item, and to the root's later decisions the item [does not exist](Draft::item).
 
-use seamline_core::rights::{Grant, Item, Refusal, SeatMap, Slice, StockChange, StockError, StockRequest};
+use seamline_core::rights::{
+    Grant, Head, Item, Refusal, SeatMap, Slice, StockChange, StockError, StockRequest,
+};
 use seamline_core::{Scope, fail_point};
 
 use super::book::decided_value;
 use super::{Booked, Draft};
 
 impl Draft<'_> {
-    /// An item's row in the scope that apps know it by, as the cut has it.
+    /// The outline of an item in the scope that apps know it by, as the cut has it. If it has a keeper, that is all of it.
     pub(super) fn listing(&self, scope: Scope, item: &str) -> Option<Item> {
-        self.read_in(scope, &Item::key(item))
+        let outline = self.read_in::<Head>(scope, &Item::key(item))?.outline;
+        self.if_sound(item, outline)
     }
 
     /// The seam that has an item's own books.

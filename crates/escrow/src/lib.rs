@@ -17,6 +17,7 @@ mod claims;
 mod dealing;
 mod decrees;
 mod frozen;
+mod items;
 mod keepers;
 mod level;
 mod loan_counts;

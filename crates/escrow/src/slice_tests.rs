@@ -19,6 +19,8 @@ struct Seams {
     books: BTreeMap<Scope, Book>,
     claims: u64,
     now: Moment,
+    /// The size of the largest decision so far.
+    largest_bytes: usize,
 }
 
 fn scopes() -> [Scope; 3] {
@@ -35,6 +37,7 @@ impl Seams {
                 .into(),
             claims: 0,
             now: Moment::default(),
+            largest_bytes: 0,
         };
         let changes = vec![(ITEM.into(), StockChange::Create(Supply::Count(stock)))];
         let request =
@@ -54,9 +57,14 @@ impl Seams {
     }
 
     fn merge(&mut self, group: Option<Group>) {
+        self.largest_bytes = self.largest_bytes.max(codec::encoded_len(&group));
         let Some(Group { dot, home, edits }) = group else { return };
         for Edit { scope, key, op } in edits {
-            self.rows.get_mut(&scope).unwrap().entry(key).or_default().merge(dot, &op);
+            let rows = self.rows.get_mut(&scope).unwrap();
+            rows.entry(key.clone()).or_default().merge(dot, &op);
+            if rows[&key].is_empty() {
+                rows.remove(&key);
+            }
         }
         self.books.get_mut(&home).unwrap().settle(dot.sequence);
     }
@@ -92,6 +100,26 @@ impl Seams {
             self.now = self.now + Duration::from_millis(100);
             scopes().into_iter().for_each(|scope| self.decide(scope, |_| ()));
         }
+    }
+
+    /// Sells some units at a site, in one grant for each, and returns what would refund them.
+    fn sell(&mut self, site: Scope, count: u64) -> Vec<Return> {
+        (0..count).for_each(|_| assert_eq!(self.claim(site, site, 1), Outcome::Granted));
+        let loans = self.rows[&site].scan(OPEN_PREFIX).into_iter();
+        let mut loans: Vec<Loan> =
+            loans.map(|(_, row)| codec::decode(row.value().unwrap()).unwrap()).collect();
+        loans.sort_by_key(|loan| loan.grant.number);
+        for loan in &loans {
+            self.decide(site, |draft| {
+                draft.take_return(&Return::new(loan.grant.clone(), Units::default(), true))
+            });
+        }
+        loans.into_iter().map(|loan| Return::new(loan.grant, loan.out, false)).collect()
+    }
+
+    /// Starts a seam's next leader, which knows only the rows.
+    fn change_leader(&mut self, scope: Scope, writer: WriterId) {
+        self.books.insert(scope, Book::new(scope, self.books[&scope].sequence()).kept_by(writer));
     }
 
     /// A site's slice, as the root knows it.
@@ -264,4 +292,52 @@ fn a_slow_slice_grants_nothing_for_a_shift_that_has_ended_on_the_roots_grant() {
     assert_eq!(seams.claim(north, north, 4), Outcome::Refused(Refusal::Unavailable));
     assert_eq!(seams.free(north), free);
     assert_eq!(seams.claim(north, north, 4), Outcome::Granted);
+}
+
+#[test]
+fn decisions_stay_small_however_finely_refunds_have_split_an_item() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(20_000));
+    let sales = seams.sell(north, 2000);
+    let all = seams.free(north).len() + seams.free(root).len() + seams.free(scopes()[2]).len();
+    assert_eq!(seams.claim(root, north, all), Outcome::Waiting);
+    scopes().into_iter().chain([root]).for_each(|scope| seams.decide(scope, |_| ()));
+
+    seams.largest_bytes = 0;
+    for refund in sales.iter().step_by(2) {
+        seams.decide(north, |draft| draft.take_return(refund));
+        seams.decide(root, |_| ());
+    }
+    assert!(seams.largest_bytes < 1000, "a decision took {} bytes", seams.largest_bytes);
+    let (free, slice) = (seams.free(root), seams.slice(north));
+    assert!(slice.given_back.ranges().len() >= 1000 && slice.given_back.is_subset(&free));
+    seams.change_leader(root, WriterId::of_seam(root));
+    assert_eq!((seams.free(root), seams.slice(north)), (free, slice));
+}
+
+#[test]
+fn a_forced_seam_keeps_the_pages_that_it_found_and_those_that_its_old_voters_write_later() {
+    let ([root, north, _], mut seams) = (scopes(), Seams::with(20_000));
+    let (sales, all) = (seams.sell(north, 600), 20_000 - 600);
+    assert_eq!(seams.claim(root, north, all), Outcome::Waiting);
+    let (last, others) = sales.split_last().unwrap();
+    for refund in others.iter().step_by(2).skip(1) {
+        seams.decide(north, |draft| draft.take_return(refund));
+    }
+    let given_back = |seams: &mut Seams| {
+        seams.decide(north, |draft| draft.item(&name_at(north)).unwrap().slice.clone().unwrap().given_back)
+    };
+    let before = given_back(&mut seams);
+    let (_, overruled) = seams.draft(north, |draft| draft.take_return(last));
+
+    let writer = WriterId::of_forced_seam(north, 1 << 36);
+    seams.books.insert(north, Book::new(north, 1 << 36).kept_by(writer));
+    assert_eq!(given_back(&mut seams), before);
+    seams.merge(overruled);
+    assert_eq!(given_back(&mut seams), &before | &last.units);
+    seams.change_leader(north, writer);
+    assert_eq!(given_back(&mut seams), &before | &last.units);
+    let pages = seams.rows[&north].scan(PAGE_PREFIX);
+    assert!(
+        pages.len() > 5 && pages.iter().all(|(_, row)| row.dots().iter().all(|dot| dot.writer == writer))
+    );
 }

@@ -14,17 +14,17 @@ use super::{Draft, level};
 /// A site that is low reports again once it has used this fraction of its stock.
 const REPORT_DIVISOR: u64 = 8;
 
-/// Takes in a copy of the site's slice, and frees what that shows to have been dealt since.
+/// Takes in news of the site's slice, and frees what that shows to have been dealt since.
 pub(super) fn take_dealt(item: &mut Item, copy: &Slice) {
     let slice = item.slice.get_or_insert_default();
     let fresh =
         if fail_point!("dealt-frees-twice") { copy.dealt.clone() } else { &copy.dealt - &slice.dealt };
     slice.merge(copy);
-    item.free = &(&item.free | &fresh) - &slice.given_back;
-    item.stock = slice.units().len();
+    item.free = &(&item.free | &(&fresh - &slice.given_back)) - &copy.given_back;
+    item.stock = slice.count();
 }
 
-/// Whether the other seam's copy shows a decision that this seam has lost, which takes a forcing or two old disks.
+/// Whether the other seam's notice shows a decision that this seam has lost, which takes a forcing or two old disks.
 fn knows_more_of_our_half(copy: &Slice, item: &Item, from: Scope) -> bool {
     match &item.slice {
         Some(own) => !copy.given_back.is_subset(&own.given_back),
@@ -58,17 +58,20 @@ fn hand_over(item: &mut Item, units: Units) -> bool {
     if !fail_point!("given-back-stays-free") {
         item.free = &item.free - units;
     }
-    item.stock = slice.units().len();
+    item.stock = slice.count();
     !units.is_empty()
 }
 
 impl Draft<'_> {
-    /// The books of a slice that has no row yet, from the root's row in the cut.
-    pub(super) fn open_slice(&self, name: &str) -> Option<Item> {
+    /// The books of a slice that has no row yet, from the first deal. All that has happened since comes in notices.
+    pub(super) fn open_slice(&mut self, name: &str) -> Option<Item> {
         let (owner, item) = Slice::parse_name(name)?;
         let whole = self.listing(owner, item);
+        if whole.is_none() {
+            self.book.items.pass(name);
+        }
         let mut item = Item::default();
-        take_dealt(&mut item, &whole.unwrap_or_default().deal.slice(self.scope()));
+        take_dealt(&mut item, &whole.unwrap_or_default().deal.first.slice(self.scope()));
         Some(item)
     }
 
@@ -118,7 +121,7 @@ impl Draft<'_> {
         }
     }
 
-    /// Acts on the other seam's copy of a slice.
+    /// Acts on the other seam's news of a slice.
     pub(super) fn take_notice(&mut self, Notice { from, name, slice: copy }: Notice) {
         if self.item(&name).is_some_and(|item| knows_more_of_our_half(&copy, item, from)) {
             self.balances.waive();
@@ -126,10 +129,11 @@ impl Draft<'_> {
         let Some(item) = self.item(&name) else { return };
         match &item.slice {
             None => {
-                let item = self.item_mut(&name);
-                take_back(item, from, &copy);
-                let free = item.free.clone();
-                self.audit_if_out_twice(&name, &free);
+                take_back(self.item_mut(&name), from, &copy);
+                if self.may_be_out_twice() {
+                    let free = self.item_mut(&name).free.clone();
+                    self.audit_if_out_twice(&name, &free);
+                }
                 self.gather_doubtful(&name);
             }
             Some(slice) => {
@@ -143,12 +147,14 @@ impl Draft<'_> {
         self.stir(&name);
     }
 
+    /// Tells the other seam of a slice all that this decision has done to it so far.
     pub(super) fn notify(&mut self, to: Scope, name: String, slice: Slice) {
         let notice = Notice { from: self.scope(), name, slice };
-        self.put(to, notice.key(), Some(codec::encode(&notice).into()));
+        let sequence = if fail_point!("notice-replaces-the-last") { 0 } else { self.sequence() };
+        self.put(to, notice.key(sequence), Some(codec::encode(&notice).into()));
     }
 
-    /// Sends a site's copy of a slice to the seam that dealt it.
+    /// Sends a site's news of a slice to the seam that dealt it.
     pub(super) fn notify_owner(&mut self, name: &str, slice: Slice) {
         let Some((root, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
         let keeper = self.keeper_of(root, item);
@@ -160,7 +166,8 @@ impl Draft<'_> {
         let sequence = self.sequence();
         let slice = self.item_mut(name).slice.get_or_insert_default();
         slice.reply = Reply { sequence, call_sequence: slice.call.sequence, totals, report };
-        let slice = Slice::clone(slice);
-        self.notify_owner(name, slice);
+        let (closing, opening) = self.item_and_opening(name);
+        let news = closing.slice.as_ref().zip(opening.slice.as_ref()).map(|(now, then)| now.news_since(then));
+        news.into_iter().for_each(|news| self.notify_owner(name, news));
     }
 }

@@ -5,7 +5,7 @@
 //! not treated as damage, for which a server would set its state aside.
 
 use seamline_core::rights::{
-    ClaimId, Deal, Enrolment, Item, Loan, Notice, Return, SeatMap, Slice, StockOutcome, Totals,
+    ClaimId, Enrolment, FirstDeal, Head, Item, Loan, Notice, Page, Return, SeatMap, Slice, StockOutcome, Totals,
 };
 use seamline_core::{Bytes, Units, codec};
 use serde::de::DeserializeOwned;
@@ -39,13 +39,10 @@ pub trait Booked: DeserializeOwned {
 
 impl Booked for Item {
     fn is_sound(&self) -> bool {
-        let is_deal_sound = match &self.deal {
-            Deal::Even { sites, first_unit, units_each } => {
-                let dealt = units_each.checked_mul(sites.len().max(1) as u64);
-                dealt.is_some_and(|dealt| add_up([dealt, *first_unit]))
-            }
-            Deal::Listed(slices) => are_slices_sound(slices.values()),
-        };
+        let FirstDeal { sites, first_unit, units_each } = &self.deal.first;
+        let dealt = units_each.checked_mul(sites.len().max(1) as u64);
+        let is_deal_sound = dealt.is_some_and(|dealt| add_up([dealt, *first_unit]))
+            && are_slices_sound(self.deal.changed.values().map(|slice| &**slice));
         let counts =
             [self.stock, self.added, self.next_unit, self.free.len(), self.frozen.len(), self.withheld.len()];
         is_deal_sound
@@ -68,6 +65,9 @@ impl Booked for Loan {
 
 impl Booked for ClaimId {}
 impl Booked for Enrolment {}
+/// An item is checked once it is whole.
+impl Booked for Head {}
+impl Booked for Page {}
 impl Booked for Restoration {}
 impl Booked for Return {}
 impl Booked for SeatMap {}

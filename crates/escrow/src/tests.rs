@@ -71,7 +71,9 @@ impl Seam {
     }
 
     fn item(&mut self) -> Item {
-        self.values(&Item::key(ITEM)).remove(0)
+        self.catch_up(usize::MAX);
+        let pages = self.cut.scan(&Page::prefix(ITEM));
+        Item::from_rows(&self.cut.row(&Item::key(ITEM)), pages.iter().map(|(_, row)| row)).unwrap()
     }
 
     fn request(&mut self, changes: Vec<StockChange>) -> StockRequest {

@@ -4,10 +4,9 @@
 //! the last units of a best-seller can go round such baskets for ever. So if the availability caches refuse one line,
 //! no line is forwarded. If one is only in doubt, it goes first and alone, and the device sends the rest once it is met.
 
-use std::collections::BTreeMap;
-
+use foldhash::HashMap;
 use seamline_core::Scope;
-use seamline_core::rights::{Claim, Item, Loan, Refusal, SeatMap, Slice, Want};
+use seamline_core::rights::{Claim, Head, Item, Loan, Refusal, SeatMap, Slice, Want};
 use seamline_escrow::{Availability, Booked, Claimant, Rows, Seatings, Verdict, decided_value};
 
 /// Where one line of a basket would go, if it were alone.
@@ -76,17 +75,17 @@ pub(super) fn has_loan(cut: &dyn Rows, claimant: Claimant, claim: &Claim) -> boo
 pub(super) struct CutItems {
     /// Only the seam writes items, so they hold until its mark moves.
     mark: u64,
-    items: BTreeMap<String, Option<Item>>,
+    items: HashMap<String, Option<Head>>,
     seatings: Seatings,
 }
 
 impl CutItems {
     /// Past this many, they are all read again.
-    const ITEMS_MAX: usize = 1024;
+    const ITEMS_MAX: usize = 8192;
 
-    /// Whether the device's home has a slice that it may lend from.
-    pub fn has_slice(&mut self, cut: &dyn Rows, mark: u64, name: &str, home: Scope) -> bool {
-        self.read(cut, mark, name).is_some_and(|item| item.deal.lets_lend(home))
+    /// Whether the device's home was dealt a slice as the item was created.
+    pub fn has_first_slice(&mut self, cut: &dyn Rows, mark: u64, name: &str, home: Scope) -> bool {
+        self.read(cut, mark, name).is_some_and(|item| item.deal.first.sites.contains(&home))
     }
 
     /// Whether this site may lend its slice. None if it has no books of it yet.
@@ -107,21 +106,26 @@ impl CutItems {
     /// Whether free units meet a claim.
     pub fn has_enough(&mut self, cut: &dyn Rows, mark: u64, claim: &Claim) -> bool {
         self.read(cut, mark, &claim.item);
-        let Some(item) = &self.items[&claim.item] else { return false };
-        if let Want::Count(count) = claim.want {
-            return item.free.len() >= count;
+        let Some(Head { outline: item, free_count, .. }) = &self.items[&claim.item] else { return false };
+        // Which seats are free is not worth reading pages for.
+        if matches!(claim.want, Want::Count(_)) || item.free.len() < *free_count {
+            return *free_count >= claim.want.count();
         }
         let read_map = |key: &str| SeatMap::decode(decided_value(&cut.row(key))?);
         let seating = self.seatings.get(&claim.item, item, read_map);
         Availability::of(item).judge(&claim.want, seating.as_deref()) == Verdict::Available
     }
 
+    /// An item's [outline](Head::outline).
     fn read(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<&Item> {
         if self.mark != mark || self.items.len() >= Self::ITEMS_MAX {
             self.mark = mark;
             self.items.clear();
         }
-        let decode = || decided_value(&cut.row(&Item::key(name))).and_then(Item::decode);
-        self.items.entry(name.to_owned()).or_insert_with(decode).as_ref()
+        let decode = || decided_value(&cut.row(&Item::key(name))).and_then(Head::decode);
+        if !self.items.contains_key(name) {
+            self.items.insert(name.to_owned(), decode());
+        }
+        self.items[name].as_ref().map(|head| &head.outline)
     }
 }

@@ -173,16 +173,15 @@ impl Routers {
         if root != current.topology.root || !matches!(claim.want, Want::Count(_)) {
             return Ok(false);
         }
-        // The root lists only a kept item's first deal. The site knows of the later ones.
-        if kept.is_some() {
-            let items = self.cut_items.entry(home).or_default();
-            let may_lend = with_cut(current, home, |cut, mark| items.may_lend(cut, mark, &claim.item))?;
-            if let Some(may_lend) = may_lend.flatten() {
-                return Ok(may_lend);
-            }
+        // The root's row shows only the first deal. The site knows of the later ones.
+        let (items, name) = (self.cut_items.entry(home).or_default(), Slice::name(root, item));
+        if let Some(may_lend) =
+            with_cut(current, home, |cut, mark| items.may_lend(cut, mark, &name))?.flatten()
+        {
+            return Ok(may_lend);
         }
         let items = self.cut_items.entry(root).or_default();
-        Ok(with_cut(current, root, |cut, mark| items.has_slice(cut, mark, item, home))? == Some(true))
+        Ok(with_cut(current, root, |cut, mark| items.has_first_slice(cut, mark, item, home))? == Some(true))
     }
 
     fn route_to_owner(

@@ -15,7 +15,8 @@ use futures::future::try_join_all;
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{
-    CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, Slice, TWICE_PREFIX,
+    CLOSED_PREFIX, Enrolment, Head, ITEM_PREFIX, Item, Loan, OPEN_PREFIX, PAGE_PREFIX, Page, Slice,
+    TWICE_PREFIX,
 };
 use seamline_core::{DeviceId, Entry, HolderId, Row, Scope, Units, codec};
 use serde::de::DeserializeOwned;
@@ -87,6 +88,8 @@ struct Ledger {
     /// Needed only for alarms.
     closed: Vec<Loan>,
     twice: BTreeMap<String, Units>,
+    /// The items that changed between the reading of their heads and of their pages.
+    outrun: BTreeSet<String>,
 }
 
 impl Ledger {
@@ -125,10 +128,11 @@ impl Ledger {
         }
     }
 
-    /// Whether an item's own totals disagree with its loans, which must then be from another cut.
+    /// Whether an item's pages or its loans must be from another cut than its head.
     fn is_torn(&self, name: &str) -> bool {
         let (item, loans) = (&self.items[name], self.open.get(name).map_or(&[][..], Vec::as_slice));
-        loans.len() as u64 != item.open_loans
+        self.outrun.contains(name)
+            || loans.len() as u64 != item.open_loans
             || loans.iter().map(|loan| loan.out.len()).sum::<u64>() != item.open.count
             || loans.iter().any(|loan| !(&loan.out & &item.free).is_empty())
     }
@@ -144,7 +148,7 @@ pub async fn report_on_item<S: RowSource>(
         let name = format!("{start}{item}");
         // A restore moves the loans of an item's slices to its own scope.
         let moved = Loan::closed_prefix(&Slice::name(scope, item));
-        let prefixes = vec![Loan::open_prefix(&name), Loan::closed_prefix(&name), moved];
+        let prefixes = vec![Page::prefix(&name), Loan::open_prefix(&name), Loan::closed_prefix(&name), moved];
         Read { scope, keys: vec![Item::key(&name), Item::twice_key(&name)], prefixes, after: None }
     };
     Ok(Stocktaking(source).run(scope, &read, &|_| true).await?.pop())
@@ -158,8 +162,8 @@ pub async fn report_on_scope<S: RowSource>(
     touched_only: bool,
 ) -> Result<Vec<ItemReport>, S::Error> {
     let read = |scope, start: &str| {
-        let prefixes =
-            [ITEM_PREFIX, OPEN_PREFIX, CLOSED_PREFIX, TWICE_PREFIX].map(|prefix| format!("{prefix}{start}"));
+        let prefixes = [ITEM_PREFIX, PAGE_PREFIX, OPEN_PREFIX, CLOSED_PREFIX, TWICE_PREFIX]
+            .map(|prefix| format!("{prefix}{start}"));
         Read { scope, keys: Vec::new(), prefixes: prefixes.into(), after: None }
     };
     Stocktaking(source).run(scope, &read, &|item| !touched_only || item.free.len() != item.stock).await
@@ -177,8 +181,9 @@ pub async fn report_on_items<S: RowSource>(
 }
 
 fn open_books(scope: Scope, names: impl Iterator<Item = String>) -> Read {
-    let (keys, prefixes) = names.map(|name| (Item::key(&name), Loan::open_prefix(&name))).unzip();
-    Read { scope, keys, prefixes, after: None }
+    let (keys, prefixes): (_, Vec<_>) =
+        names.map(|name| (Item::key(&name), [Page::prefix(&name), Loan::open_prefix(&name)])).unzip();
+    Read { scope, keys, prefixes: prefixes.into_flattened(), after: None }
 }
 
 /// Selects the rows of the wanted items in one scope's books, where their names have something put before them.
@@ -208,13 +213,19 @@ impl<S: RowSource> Stocktaking<'_, S> {
     }
 
     async fn read_ledger(&self, read: Read, keep: Keep<'_>) -> Result<Ledger, S::Error> {
-        let mut ledger = Ledger::default();
+        let (mut ledger, mut heads) = (Ledger::default(), Vec::new());
+        let mut pages = BTreeMap::<String, Vec<Row>>::new();
         self.0
             .read_each(read, |Entry { key, row, .. }| {
                 if let Some(name) = key.strip_prefix(ITEM_PREFIX) {
-                    ledger
-                        .items
-                        .extend(decode::<Item>(&row).filter(keep).map(|item| (name.to_owned(), item)));
+                    match decode::<Head>(&row) {
+                        Some(head) if head.has_pages => heads.push((name.to_owned(), row)),
+                        head => ledger
+                            .items
+                            .extend(head.map(|it| (name.to_owned(), it.outline)).filter(|it| keep(&it.1))),
+                    }
+                } else if let Some(name) = Page::parse_key(&key) {
+                    pages.entry(name.to_owned()).or_default().push(row);
                 } else if let Some(name) = key.strip_prefix(TWICE_PREFIX) {
                     ledger.twice.extend(decode(&row).map(|units| (name.to_owned(), units)));
                 } else if let Some(loan) = decode::<Loan>(&row) {
@@ -226,6 +237,14 @@ impl<S: RowSource> Stocktaking<'_, S> {
                 }
             })
             .await?;
+        let sequence = |row: &Row| row.decided().map(|version| version.dot.sequence);
+        for (name, head) in heads {
+            let pages = pages.remove(&name).unwrap_or_default();
+            if pages.iter().any(|page| sequence(page) > sequence(&head)) {
+                ledger.outrun.insert(name.clone());
+            }
+            ledger.items.extend(Item::from_rows(&head, &pages).filter(keep).map(|item| (name, item)));
+        }
         Ok(ledger)
     }
 
@@ -239,7 +258,11 @@ impl<S: RowSource> Stocktaking<'_, S> {
             }
             for names in torn.chunks(REREAD_ITEMS) {
                 let fresh = self.read_ledger(open_books(scope, names.iter().cloned()), &|_| true).await?;
-                names.iter().for_each(|name| drop(ledger.open.remove(name)));
+                for name in names {
+                    ledger.open.remove(name);
+                    ledger.outrun.remove(name);
+                }
+                ledger.outrun.extend(fresh.outrun);
                 ledger.items.extend(fresh.items);
                 ledger.open.extend(fresh.open);
             }
@@ -349,5 +372,5 @@ fn add(tally: &mut Tally, loan: &Loan, units: Units) {
 }
 
 fn decode<T: DeserializeOwned>(row: &Row) -> Option<T> {
-    codec::decode(row.value()?).ok()
+    codec::decode(&row.decided()?.value).ok()
 }

@@ -2,8 +2,8 @@
 
 use seamline_core::limits::{GROUP_GRANTED_RUNS_MAX, SCATTER_MAX};
 use seamline_core::protocol::ToServer;
-use seamline_core::rights::{Claim, ClaimId, Grant, Item, Return, Right, Slice, Want};
-use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId, codec};
+use seamline_core::rights::{Claim, ClaimId, Grant, Item, Page, Return, Right, Slice, Want};
+use seamline_core::{Dot, Edit, Op, Scope, Units, WriterId};
 use seamline_device::{Device, Supply};
 
 use crate::harness::*;
@@ -159,9 +159,9 @@ async fn scattered_refunds_do_not_pile_up_in_what_a_site_has_given_back() {
     // This takes all the long runs, so the root must gather the slices.
     let buyer = RawDevice::join(&cluster, north()).await;
     right_to(&cluster, &office, &buyer, tour(), 400_000 - 2 * REFUNDS).await;
-    let key = Item::key(&Slice::name(tour(), "pass"));
-    let row = office.fetch(north(), &[&key], &[]).await.unwrap().entries.remove(0);
-    let slice = codec::decode::<Item>(row.value().unwrap()).unwrap().slice.unwrap();
+    let name = Slice::name(tour(), "pass");
+    let rows = office.fetch(north(), &[&Item::key(&name)], &[&Page::prefix(&name)]).await.unwrap().entries;
+    let slice = Item::from_rows(&rows[0].row, rows[1..].iter().map(|page| &page.row)).unwrap().slice.unwrap();
     let runs = slice.given_back.ranges().len();
     assert!((1..SCATTER_MAX).contains(&runs), "{runs} runs were given back");
     assert_eq!(slice.reply.totals.open, 2 * REFUNDS, "the root must not take the rest for sold");

@@ -4,7 +4,8 @@
 //!
 //! | key | in the scope of | written by | value |
 //! | --- | --- | --- | --- |
-//! | `$item/<item>` | the item | the seam | [`Item`] |
+//! | `$item/<item>` | the item | the seam | [`Head`]: the [`Item`], but for its pages |
+//! | `$page/<item> <part>` | the item | the seam | [`Page`]: a site's slice, or some runs of a large set |
 //! | `$seats/<item>` | the item | the seam | [`SeatMap`] |
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
 //! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
@@ -17,7 +18,7 @@
 //! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
-//! | `$notice/<item> <scope>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
+//! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
 //!
@@ -26,6 +27,7 @@
 
 mod claim;
 mod ledger;
+mod pages;
 mod right;
 mod slice;
 mod stock;
@@ -35,10 +37,11 @@ pub use claim::{Claim, ClaimId, Refusal, Shortage, Want};
 pub use ledger::{
     CLOSED_PREFIX, Enrolment, ITEM_PREFIX, Item, Lent, Loan, OPEN_PREFIX, SeatMap, TWICE_PREFIX, Terms,
 };
+pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{
     CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX,
     RIGHT_PREFIX, Return, Right, Spend,
 };
-pub use slice::{Call, Deal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
+pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
 pub use top_up::{Demand, Level, TopUp, Trim};

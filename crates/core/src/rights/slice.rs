@@ -6,14 +6,17 @@
 //! - The root adds to `dealt` only units that are free in its books, and never deals a unit to one site twice.
 //! - The site adds to `given_back` only units that are free in its own.
 //!
-//! Both sets only grow. So each seam keeps a copy of the whole [`Slice`], sends it to the other as a [`Notice`]
-//! when it changes its half, and takes as free whatever is new in the other's half. A notice that is late, repeated
-//! or overtaken can only make a seam think that it has less than it does. Everything else here is policy.
+//! Both sets only grow. Each seam keeps a copy of the whole [`Slice`]. When it changes its half, it tells the other
+//! what it has added, in a [`Notice`], and the other takes as free whatever of that is new to it. A notice is a row, so
+//! it is not lost, and one that is late or repeated can only make a seam think that it has less than it does.
+//! Everything else here is policy.
 //!
 //! For an item that a stock scope [keeps](super::Item::keeper), that scope's seam plays the root's part.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,19 +30,23 @@ pub const NOTICE_PREFIX: &str = "$notice/";
 const NAME_SEPARATOR: char = '\t';
 
 /// The slices of one of the root's items.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Deal {
-    /// Each site's, as it stands.
-    Listed(BTreeMap<Scope, Slice>),
-    /// As the item was created: its first units in equal runs. No site is told, and each looks here when it needs to.
-    Even {
-        /// The sites, in the order of their runs.
-        sites: Vec<Scope>,
-        /// Where the first run starts.
-        first_unit: u64,
-        /// The length of a run.
-        units_each: u64,
-    },
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deal {
+    /// The slices as the item was created.
+    pub first: FirstDeal,
+    /// Those that are no longer so. A copy of the item shares them until they change again.
+    pub changed: BTreeMap<Scope, Arc<Slice>>,
+}
+
+/// An item's first units, in equal runs. No site is told, and each looks here when it needs to.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstDeal {
+    /// The sites, in the order of their runs.
+    pub sites: Arc<[Scope]>,
+    /// Where the first run starts.
+    pub first_unit: u64,
+    /// The length of a run.
+    pub units_each: u64,
 }
 
 /// What has passed between the root's seam and one site's about one item.
@@ -116,84 +123,71 @@ pub struct Totals {
     pub recalled: u64,
 }
 
-/// One seam's copy of a slice, in a row of the other's scope until that one has taken it in.
+/// What one decision did to a slice, in a row of the other seam's scope until that one has taken it in.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     /// The scope of the seam that wrote it.
     pub from: Scope,
     /// The item, by the name that it has in the reader's books.
     pub name: String,
-    /// The slice.
+    /// The slice, with only those units in its two sets that the decision dealt or gave back, and the first deal.
     pub slice: Slice,
-}
-
-impl Default for Deal {
-    fn default() -> Self {
-        Self::Listed(BTreeMap::new())
-    }
 }
 
 impl Deal {
     /// The units that some site has [lent too](Slice::lent_too).
     pub fn lent_too(&self) -> Units {
-        match self {
-            Self::Listed(slices) => slices.values().flat_map(|slice| slice.lent_too.ranges()).collect(),
-            Self::Even { .. } => Units::default(),
-        }
+        self.changed.values().flat_map(|slice| slice.lent_too.ranges()).collect()
     }
 
-    /// The sites that were ever dealt anything.
+    /// The sites that were ever dealt anything, or have asked to be.
     pub fn sites(&self) -> Vec<Scope> {
-        match self {
-            Self::Listed(slices) => slices.keys().copied().collect(),
-            Self::Even { sites, .. } => sites.clone(),
-        }
+        let mut sites =
+            Vec::from_iter(self.unchanged().map(|(site, _)| site).chain(self.changed.keys().copied()));
+        sites.sort_unstable();
+        sites
+    }
+
+    /// The sites whose slices are as they were first dealt, each with its units.
+    pub fn unchanged(&self) -> impl Iterator<Item = (Scope, Range<u64>)> {
+        let sites = self.first.sites.iter().enumerate().filter(|(_, site)| !self.changed.contains_key(site));
+        sites.map(|(place, &site)| (site, self.first.run(place)))
     }
 
     /// A site's slice, which may be empty.
     pub fn slice(&self, site: Scope) -> Cow<'_, Slice> {
-        match self {
-            Self::Listed(slices) => slices.get(&site).map(Cow::Borrowed),
-            Self::Even { sites, first_unit, units_each } => {
-                sites.iter().position(|&other| other == site).map(|place| {
-                    let first = first_unit + place as u64 * units_each;
-                    let call = Call::to_lend(1);
-                    Cow::Owned(Slice { dealt: (first..first + units_each).into(), call, ..Slice::default() })
-                })
-            }
-        }
-        .unwrap_or_default()
+        self.changed
+            .get(&site)
+            .map_or_else(|| Cow::Owned(self.first.slice(site)), |slice| Cow::Borrowed(&**slice))
     }
 
     /// A site's slice, to be changed.
     pub fn slice_mut(&mut self, site: Scope) -> &mut Slice {
-        if let Self::Even { sites, .. } = self {
-            let sites = sites.clone();
-            *self =
-                Self::Listed(sites.into_iter().map(|site| (site, self.slice(site).into_owned())).collect());
-        }
-        let Self::Listed(slices) = self else { unreachable!("it has just been listed") };
-        slices.entry(site).or_default()
+        Arc::make_mut(self.changed.entry(site).or_insert_with(|| Arc::new(self.first.slice(site))))
     }
 
     /// Whether a site may lend its slice.
     pub fn lets_lend(&self, site: Scope) -> bool {
-        match self {
-            Self::Listed(slices) => slices.get(&site).is_some_and(|slice| !slice.is_gathered()),
-            Self::Even { sites, .. } => sites.contains(&site),
-        }
+        self.changed.get(&site).map_or_else(|| self.first.sites.contains(&site), |slice| !slice.is_gathered())
     }
 
     /// All the units that are with sites, free or not.
     pub fn away(&self) -> Units {
-        match self {
-            Self::Listed(slices) => {
-                slices.values().fold(Units::default(), |all, slice| &all | &slice.units())
-            }
-            Self::Even { sites, first_unit, units_each } => {
-                (*first_unit..first_unit + sites.len() as u64 * units_each).into()
-            }
-        }
+        let unchanged = self.unchanged().map(|(_, run)| run).collect();
+        self.changed.values().fold(unchanged, |all, slice| &all | &slice.units())
+    }
+}
+
+impl FirstDeal {
+    /// A site's slice, which may be empty.
+    pub fn slice(&self, site: Scope) -> Slice {
+        let Some(place) = self.sites.iter().position(|&other| other == site) else { return Slice::default() };
+        Slice { dealt: self.run(place).into(), call: Call::to_lend(1), ..Slice::default() }
+    }
+
+    fn run(&self, place: usize) -> Range<u64> {
+        let first = self.first_unit + place as u64 * self.units_each;
+        first..first + self.units_each
     }
 }
 
@@ -215,6 +209,19 @@ impl Slice {
         &self.dealt - &self.given_back
     }
 
+    /// How many of those there are.
+    pub fn count(&self) -> u64 {
+        self.dealt.len().saturating_sub(self.given_back.len())
+    }
+
+    /// What a [`Notice`] is to say of it, if the other seam has been told of `earlier`.
+    pub fn news_since(&self, earlier: &Self) -> Self {
+        let given_back = self.given_back.gained_since(&earlier.given_back);
+        // Whatever is given back was dealt, in a part of a slice as in the whole.
+        let dealt = &self.dealt.gained_since(&earlier.dealt) | &given_back;
+        Self { dealt, given_back, lent_too: self.lent_too.clone(), ..*self }
+    }
+
     /// Whether the site is to give back all that is free.
     pub fn is_gathered(&self) -> bool {
         self.call.mode == Mode::Gathered
@@ -225,7 +232,7 @@ impl Slice {
         self.reply.call_sequence >= self.call.sequence
     }
 
-    /// Takes in another copy. The order and the number of times make no difference.
+    /// Takes in another copy, or a part of one. The order and the number of times make no difference.
     pub fn merge(&mut self, other: &Self) {
         self.dealt = &self.dealt | &other.dealt;
         self.given_back = &self.given_back | &other.given_back;
@@ -244,8 +251,9 @@ impl Call {
 }
 
 impl Notice {
-    /// Its key. A seam's next notice about the slice replaces this one, and says all that this one did.
-    pub fn key(&self) -> String {
-        format!("{NOTICE_PREFIX}{} {}", self.name, self.from)
+    /// Its key, given its decision's sequence number. A seam takes notices in the order of their keys, so it has heard
+    /// of all that a site has given back before it hears that the site has nothing left.
+    pub fn key(&self, sequence: u64) -> String {
+        format!("{NOTICE_PREFIX}{} {}/{sequence:016x}", self.name, self.from)
     }
 }

@@ -31,7 +31,7 @@ pub use late::late_marker;
 pub use merge::Applied;
 pub(crate) use meter::Meter;
 use seamline_core::protocol::Bookmark;
-use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX};
+use seamline_core::rights::{CLOSED_PREFIX, NOTICE_PREFIX, OPEN_PREFIX, PAGE_PREFIX, RETURN_PREFIX};
 use seamline_core::{Group, Incarnation, Position, Row, Scope, Topology, WriterId, codec, invariant, key};
 pub use status::ScopeStatus;
 pub use stored::StoredRow;
@@ -45,8 +45,8 @@ use crate::disk::{Changes, DiskError, Result, Store, Volume};
 use crate::frontier::Frontier;
 
 /// The seam's own books and a restore's notes come and go all the time. Nobody may watch them, so they leave no tombstones.
-pub const UNWATCHABLE_PREFIXES: [&str; 5] =
-    [OPEN_PREFIX, CLOSED_PREFIX, RETURN_PREFIX, NOTICE_PREFIX, orphans::NOTES_PREFIX];
+pub const UNWATCHABLE_PREFIXES: [&str; 6] =
+    [OPEN_PREFIX, CLOSED_PREFIX, PAGE_PREFIX, RETURN_PREFIX, NOTICE_PREFIX, orphans::NOTES_PREFIX];
 
 /// Stepping over a deleted key costs about as much as reading this many bytes.
 const SKIPPED_KEY_BYTES: usize = 16;

@@ -176,6 +176,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("dealt-frees-twice", General, &[NoOversell]),
     // No unit is dealt to the same site twice.
     Guard::seeds("dealt-again-to-a-site", General, &[NoLeak]),
+    // Each decision's notice has a row of its own, since it says only what is new.
+    Guard::seeds("notice-replaces-the-last", General, &[NoLeak]),
 
     // == Changing the cluster, and forcing a seam ==
     // A removed server takes part for as long as it votes.
@@ -192,6 +194,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("minority-prunes", schisms::the_sides_merge_however_much_each_has_written, &[Convergence]),
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.
     Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
+    // A forced seam looks for an overruled version of an item before it uses the copy that it has kept.
+    Guard::seeds("kept-item-hides-overruled-version", Ousting, &[NoOversell]),
+    // A forced seam writes all of an item's pages when it first writes the item.
+    Guard::seeds("forced-seam-lacks-pages", General, &[NoOversell, NoLeak]),
     // Overruled decisions raise an alarm when they turn up.
     Guard::seeds("no-alarm-for-overruled", Ousting, &[NoOversell]),
     // The root keeps off sale what a forced site has lent, although its old voters gave it back.

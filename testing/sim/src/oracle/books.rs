@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use seamline_core::rights::{
-    CLOSED_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Right,
+    CLOSED_PREFIX, Grant, Item, Loan, NOTICE_PREFIX, OPEN_PREFIX, Page, RETURN_PREFIX, RIGHT_PREFIX, Right,
     SeatMap, Slice, Supply,
 };
 use seamline_core::{Dot, HolderId, Row, Scope, Topology, Units, codec};
@@ -97,13 +97,10 @@ impl Stock {
 
     /// What the seams' rows say of the item: its keeper's, and those of the sites that it was dealt to.
     pub fn account(&self, scopes: &BTreeMap<Scope, Rows>) -> Verdict<Account> {
-        let key = Item::key(&self.item);
-        let mut item: Item = decode(&key, scopes[&self.scope].get(&key))?;
-        let keeper = item.keeper.unwrap_or(self.scope);
-        let kept_key = Item::key(&Slice::name(self.scope, &self.item));
-        if let Some(row) = scopes[&keeper].get(&kept_key) {
-            item = decode(&kept_key, Some(row))?;
-        }
+        let item = read_item(&scopes[&self.scope], &self.item)?;
+        let item = item.ok_or_else(|| Rule::Durability.broken(format!("{} has no row", self.item)))?;
+        let (keeper, name) = (item.keeper.unwrap_or(self.scope), Slice::name(self.scope, &self.item));
+        let item = read_item(&scopes[&keeper], &name)?.unwrap_or(item);
         // From the loans themselves, since the item's totals are what the seam refuses by.
         let mut is_held = false;
         for (key, row) in scopes.values().flat_map(|rows| with_prefix(rows, OPEN_PREFIX)) {
@@ -113,10 +110,10 @@ impl Stock {
         let (mut free, mut given_back) = (BTreeMap::from([(keeper, item.free)]), BTreeMap::new());
         let (mut topped_up_slices, mut gathered_slices) = (0, 0);
         for site in item.deal.sites() {
-            let (slice, key) = (item.deal.slice(site), Item::key(&Slice::name(self.scope, &self.item)));
+            let slice = item.deal.slice(site);
             topped_up_slices += u64::from(slice.call.sequence > 1 && !slice.is_gathered());
             gathered_slices += u64::from(slice.is_gathered());
-            let part = scopes[&site].get(&key).map(|row| decode::<Item>(&key, Some(row))).transpose()?;
+            let part = read_item(&scopes[&site], &name)?;
             free.insert(site, part.map_or_else(|| slice.units(), |part| part.free));
             given_back.insert(site, slice.given_back.clone());
         }
@@ -132,6 +129,14 @@ impl Stock {
         let shift = if was_made { units } else { -units };
         self.possible = self.possible.start() + shift.max(0)..=self.possible.end() + shift.min(0);
     }
+}
+
+/// An item with all its pages, if it has a row.
+fn read_item(rows: &Rows, name: &str) -> Verdict<Option<Item>> {
+    let (key, prefix) = (Item::key(name), Page::prefix(name));
+    let read = |head| Item::from_rows(head, with_prefix(rows, &prefix).map(|(_, page)| page));
+    let malformed = || Rule::Durability.broken(format!("{key} is malformed"));
+    rows.get(&key).map(|head| read(head).ok_or_else(malformed)).transpose()
 }
 
 pub(super) fn audit(
