@@ -3,15 +3,17 @@
 //! Only the seam writes the rows that decisions rest on, and a leader begins only once its cut includes every
 //! earlier decision. So this view is exact, however far the cut lags in other respects.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::rights::{Grant, Item, Loan, Page, Right};
-use seamline_core::{Bytes, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
+use seamline_core::{Bytes, DeviceId, Dot, Edit, Group, Op, Row, Scope, Units, Version, WriterId, codec};
 use serde::Serialize;
 
 use super::balance::Balances;
+use super::frozen::Restoration;
 use super::items::Items;
 use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
@@ -23,6 +25,8 @@ use super::{Booked, Rows, Shared};
 /// A decision takes no more requests once it has grown to this, and its recalls stop once they have added as much.
 /// The request or the loan that takes it there may be larger.
 pub(super) const DECISION_BYTES_MAX: usize = 1 << 20;
+/// More than a fleet has devices.
+const RETIREES_MAX: usize = 1 << 16;
 
 /// Some rows by key, each with its value unless it is removed.
 type Values = BTreeMap<String, Option<Bytes>>;
@@ -41,6 +45,10 @@ pub struct Book {
     written: VecDeque<(u64, Vec<String>)>,
     pub(super) items: Items,
     seatings: Seatings,
+    /// Once it has been read. Every return asks for it.
+    pub(super) restoration: Cell<Option<Restoration>>,
+    /// Some of the devices whose homes have been told that a right of theirs was retired. Once is enough.
+    retirees: BTreeSet<(Scope, DeviceId)>,
     pub(super) loan_counts: LoanCounts,
     pub(super) postponed: Postponed,
     pub(super) tallies: Tallies,
@@ -80,6 +88,8 @@ impl Book {
             written,
             items: Items::default(),
             seatings,
+            restoration: Cell::default(),
+            retirees: BTreeSet::new(),
             loan_counts,
             postponed: Postponed::new(),
             tallies: Tallies::new(Duration::ZERO),
@@ -361,7 +371,12 @@ impl Draft<'_> {
     /// off a made-up right as such, and it gains no more than it could by spending the real one twice.
     pub(crate) fn retire(&mut self, loan: &Loan) {
         self.edit(loan.home, loan.grant.right_key(), Op::Retire);
-        self.edit(loan.home, Right::retired_key(loan.device), Op::Add(1));
+        if self.book.retirees.len() >= RETIREES_MAX {
+            self.book.retirees.clear();
+        }
+        if self.book.retirees.insert((loan.home, loan.device)) {
+            self.edit(loan.home, Right::retired_key(loan.device), Op::Add(1));
+        }
     }
 
     pub fn edit(&mut self, scope: Scope, key: String, op: Op) {

@@ -40,13 +40,17 @@ impl Restoration {
 impl Draft<'_> {
     /// All zeros if the scope was never restored.
     pub(super) fn restoration(&self) -> Restoration {
-        self.read(RESTORATION_KEY).unwrap_or_default()
+        let known = &self.book.restoration;
+        let restoration = known.get().unwrap_or_else(|| self.read(RESTORATION_KEY).unwrap_or_default());
+        known.set(Some(restoration));
+        restoration
     }
 
     /// Records that every grant so far is from before a restore.
     pub fn note_restoration(&mut self, incarnation: Incarnation) {
         let (first_grant, first_unit) = (self.next_grant_number(), incarnation.first_unit());
         self.write(RESTORATION_KEY.to_owned(), &Restoration { first_grant, first_unit });
+        self.book.restoration.set(None);
     }
 
     /// Closes an item's loans, and freezes all of it that is not known to be sold. The sites must go first, then the

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use seamline_core::rights::{Head, Item, Page};
 use seamline_core::{WriterId, codec, fail_point};
 
-use super::{Booked, Draft};
+use super::{Book, Booked, Draft};
 
 /// With so many kept, those that have not been used since the last such time are dropped.
 const ITEMS_MAX: usize = 1 << 15;
@@ -65,6 +65,13 @@ impl Items {
 
     fn keep(&mut self, name: &str, item: Item, is_stored: bool) {
         self.kept.insert(name.to_owned(), Kept { item, is_stored, used_in: self.draft });
+    }
+}
+
+impl Book {
+    /// Whether a customer may be waiting for an item's next free unit, as far as this leader knows.
+    pub fn is_short_of(&self, name: &str) -> bool {
+        self.items.kept.get(name).is_some_and(|Kept { item, .. }| item.free.is_empty() || item.recalling)
     }
 }
 

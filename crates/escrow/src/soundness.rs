@@ -5,7 +5,8 @@
 //! not treated as damage, for which a server would set its state aside.
 
 use seamline_core::rights::{
-    ClaimId, Enrolment, FirstDeal, Head, Item, Loan, Notice, Page, Return, SeatMap, Slice, StockOutcome, Totals,
+    ClaimId, Enrolment, FirstDeal, Head, Item, Loan, Notice, Page, Return, SeatMap, Slice, StockOutcome,
+    Totals,
 };
 use seamline_core::{Bytes, Units, codec};
 use serde::de::DeserializeOwned;

@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use seamline_cluster::{CHARTER_KEY, Charter, Epoch, Tuning};
 use seamline_core::rights::{
-    Claim, ClaimId, ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, Refusal, Return, Trim,
+    Claim, ClaimId, ITEM_PREFIX, NOTICE_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Refusal, Return, Trim,
 };
 use seamline_core::{Group, HolderId, Moment, Row, Scope, ServerId};
 use seamline_escrow::{Availability, Book, Claimant, Draft, Outcome, Rows};
 
+use super::inflow::Inflow;
 use super::message::{Answer, Answers, Request, RequestNumber};
 use super::publisher::{News, Publisher};
 use super::queue::{Asked, Queue, Sender};
@@ -129,28 +130,27 @@ impl Leader {
         }
     }
 
-    /// Notes that a return or a notice has come into the cut.
-    pub fn note_return(&mut self, key: &str) {
-        self.requests.returns.insert(key.to_owned());
-    }
-
-    /// Notes that a return or a notice may free units of an item. If routers are refusing it, that is urgent.
-    pub fn note_replenished(&mut self, item: &str) {
-        self.requests.is_anyone_waiting |= self.requests.publisher.is_watched(item);
-    }
-
-    /// Notes that a right has changed in the cut, perhaps by a sale that a refund waits for.
-    pub fn note_right(&mut self, key: &str, row: &Row) {
-        self.book.note_right(row);
-        let Requests { early_refunds, returns, .. } = &mut self.requests;
-        if !early_refunds.is_empty() {
-            returns.extend(early_refunds.take(&Return::early_refund_key(key)));
+    /// Notes a row of its scope that a cut has changed.
+    pub fn note_row(&mut self, key: &str, row: &Row, inflow: Option<&Inflow>) {
+        let Requests { early_refunds, returns, contested, publisher, is_anyone_waiting, .. } =
+            &mut self.requests;
+        if let Some(inflow) = inflow {
+            returns.insert(key.to_owned());
+            *is_anyone_waiting |= match inflow {
+                Inflow::Units(item) => publisher.is_watched(item) || self.book.is_short_of(item),
+                Inflow::Gathering => true,
+                Inflow::Word => false,
+            };
+        } else if key.starts_with(RIGHT_PREFIX) {
+            self.book.note_right(row);
+            // A refund may be waiting for this very sale.
+            if !early_refunds.is_empty() {
+                returns.extend(early_refunds.take(&Return::early_refund_key(key)));
+            }
+        } else if let Some(item) = contested_item(key, row) {
+            // Its audit cannot wait for a claim, since routers may be refusing those.
+            contested.insert(item.to_owned());
         }
-    }
-
-    /// Notes an item that needs an audit. That cannot wait for a claim, since routers may be refusing those.
-    pub fn note_contested(&mut self, item: &str) {
-        self.requests.contested.insert(item.to_owned());
     }
 
     /// Says that the cut includes this leader's decisions up to `mark`.
@@ -241,7 +241,7 @@ impl Leader {
 }
 
 /// The name of the item under this key, if two epochs have each left a version of it.
-pub(super) fn contested_item<'a>(key: &'a str, row: &Row) -> Option<&'a str> {
+fn contested_item<'a>(key: &'a str, row: &Row) -> Option<&'a str> {
     (row.versions.len() > 1).then(|| key.strip_prefix(ITEM_PREFIX)).flatten()
 }
 

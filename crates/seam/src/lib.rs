@@ -17,6 +17,7 @@
 
 mod baskets;
 mod clients;
+mod inflow;
 mod leader;
 mod message;
 mod outbox;
@@ -38,10 +39,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub use message::SeamMessage;
 use seamline_cluster::{Action, ClusterMap, Counters, Current, EnrolError, SessionId, Settings, Tuning};
 use seamline_core::protocol::ToDevice;
-use seamline_core::rights::{
-    Claim, ClaimId, Enrolment, NOTICE_PREFIX, Notice, RETURN_PREFIX, RIGHT_PREFIX, Return, StockError,
-    StockRequest, Trim,
-};
+use seamline_core::rights::{Claim, ClaimId, Enrolment, StockError, StockRequest, Trim};
 use seamline_core::{DeviceId, Group, HolderId, Identity, Moment, Scope, ServerId, codec};
 use seamline_escrow::{Claimant, Decree};
 use seamline_log::Health;
@@ -51,7 +49,7 @@ pub use status::{SeamCondition, SeamStatus, Unsound};
 pub use storage::with_rows;
 
 use self::clients::Client;
-use self::leader::contested_item;
+use self::inflow::Inflow;
 use self::message::{Body, Request};
 use self::outbox::Outbox;
 use self::raft::{Memory, Recollection, StartId, TICK};
@@ -275,32 +273,23 @@ impl Seams {
         Ok(())
     }
 
+    /// Tells the leaders and the routers of the rows that concern them.
     pub fn on_cut(&mut self, applied: &Applied, now: Moment) {
-        for (scope, keyed) in &applied.rows {
-            if let Some(item) = contested_item(&keyed.0, &keyed.1)
-                && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
-            {
-                leader.note_contested(item);
+        for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
+            let scope = rows[0].0;
+            let mut leader = self.voters.get_mut(&scope).and_then(|voter| voter.leader.as_mut());
+            let mut router = self.routers.get_mut(scope);
+            if leader.is_none() && router.is_none() {
+                continue;
             }
-            if keyed.0.starts_with(RIGHT_PREFIX)
-                && let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut())
-            {
-                leader.note_right(&keyed.0, &keyed.1);
-            }
-        }
-        let is_for_seam = |key: &str| key.starts_with(RETURN_PREFIX) || key.starts_with(NOTICE_PREFIX);
-        for (scope, keyed) in applied.rows.iter().filter(|(_, keyed)| is_for_seam(&keyed.0)) {
-            let (key, row) = &**keyed;
-            let Some(value) = row.value() else { continue };
-            if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
-                leader.note_return(key);
-            }
-            let Some(item) = replenished_item(key, value) else { continue };
-            if let Some(leader) = self.voters.get_mut(scope).and_then(|voter| voter.leader.as_mut()) {
-                leader.note_replenished(&item);
-            }
-            if let Some(router) = self.routers.get_mut(*scope) {
-                router.see_return(now, &item);
+            for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
+                let inflow = Inflow::of(key, row);
+                if let Some(leader) = &mut leader {
+                    leader.note_row(key, row, inflow.as_ref());
+                }
+                if let (Some(router), Some(Inflow::Units(item))) = (&mut router, &inflow) {
+                    router.see_return(now, item);
+                }
             }
         }
     }
@@ -394,13 +383,4 @@ impl Seams {
         }
         was_local
     }
-}
-
-/// The item of which a return or a notice may free something.
-fn replenished_item(key: &str, value: &[u8]) -> Option<String> {
-    if key.starts_with(NOTICE_PREFIX) {
-        return codec::decode::<Notice>(value).ok().map(|notice| notice.name);
-    }
-    let Return { grant, units, .. } = codec::decode(value).ok()?;
-    (!units.is_empty()).then(|| grant.name_at_lender())
 }

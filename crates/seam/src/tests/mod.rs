@@ -260,8 +260,7 @@ impl Fleet {
         let returned = Return::new(right.grant, choose(units), closes);
         let edit = returned.edit();
         let dot = Dot { writer: WriterId::of_run(right.device, RunId(0)), sequence: 1 };
-        self.leader.note_return(&edit.key);
-        self.leader.note_replenished(ITEM);
+        self.leader.note_row(&edit.key, &Row::default(), Some(&crate::Inflow::Units(ITEM.into())));
         self.rows.entry(edit.key).or_default().merge(dot, &edit.op);
     }
 }
