@@ -399,7 +399,7 @@ fn a_refund_frees_only_what_was_sold() {
     let Right { grant, units, .. } = seam.right(1);
     seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units.lowest(1)) });
     seam.upload(Return::new(grant, units.clone(), false).refund_edit());
-    assert_eq!(seam.values::<Item>(ITEM_PREFIX)[0].free, units.lowest(1));
+    assert_eq!(seam.item().free, units.lowest(1));
     seam.audit();
 }
 
