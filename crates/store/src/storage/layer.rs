@@ -16,69 +16,90 @@ use super::order::{Order, Span};
 use crate::disk::{Result, Snapshot, Visit};
 
 /// What a key costs in the table and the order, which are each about half full.
-const KEY_OVERHEAD_BYTES: usize = 64;
+const KEY_OVERHEAD_BYTES: usize = 40;
 /// The size at which a layer is full.
 const BYTES_MAX: usize = 48 << 20;
 /// Reserved at once, with room for the write that fills the layer, since moving it holds up the writer for a tenth of
 /// a second. It takes memory only as it is filled.
 const HEAP_BYTES: usize = BYTES_MAX + BYTES_MAX / 4;
+/// A value that has outgrown its place is likely to grow again, so its new place has this much to spare.
+const SPARE_BYTES: usize = 16;
 
 /// Changes to lay over an older map. A key with no value is deleted.
 ///
 /// Reads and overwrites go by hash. Only a key that is new to the layer pays for a place in the order.
 pub(super) struct Layer {
-    /// Every key and value that was set, one after another.
+    /// Each key is followed by its [`Slot`], and that by its first value. So a scan needs no lookup.
     heap: Vec<u8>,
-    latest: HashTable<Change>,
+    /// With the low half of each key's hash, so that the table can grow without reading the heap.
+    keys: HashTable<(u32, Span)>,
     order: Order,
     hasher: RandomState,
 }
 
-/// Where a key is in the heap. Its value follows it.
-struct Change {
-    hash: u64,
-    key: Span,
-    value_bytes: Option<u32>,
+/// Where a key's latest value is in the heap. Another that fits takes its place, so a hot row does not fill the layer.
+#[derive(Default)]
+struct Slot {
+    start: u32,
+    room_bytes: u32,
+    /// None if the key is deleted.
+    bytes: Option<u32>,
 }
 
-impl Change {
-    fn key<'a>(&self, heap: &'a [u8]) -> &'a [u8] {
-        self.key.of(heap)
+impl Slot {
+    const BYTES: usize = 3 * size_of::<u32>();
+
+    fn read(key: Span, heap: &[u8]) -> Self {
+        let (words, _) = heap[key.end()..][..Self::BYTES].as_chunks();
+        let [start, room_bytes, bytes] = std::array::from_fn(|index| u32::from_ne_bytes(words[index]));
+        Self { start, room_bytes, bytes: (bytes != u32::MAX).then_some(bytes) }
     }
 
-    fn value<'a>(&self, heap: &'a [u8]) -> Option<&'a [u8]> {
-        Some(Span { start: self.key.start + self.key.bytes, bytes: self.value_bytes? }.of(heap))
+    fn write(self, key: Span, heap: &mut [u8]) {
+        let words = [self.start, self.room_bytes, self.bytes.unwrap_or(u32::MAX)].map(u32::to_ne_bytes);
+        heap[key.end()..][..Self::BYTES].copy_from_slice(words.as_flattened());
     }
 }
 
 impl Default for Layer {
     fn default() -> Self {
-        let (latest, order, hasher) = Default::default();
-        Self { heap: Vec::with_capacity(HEAP_BYTES), latest, order, hasher }
+        let (keys, order, hasher) = Default::default();
+        Self { heap: Vec::with_capacity(HEAP_BYTES), keys, order, hasher }
     }
 }
 
 impl Layer {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let narrow = |bytes| u32::try_from(bytes).expect("a layer is filed long before it has 4 GiB");
-        let hash = self.hasher.hash_one(key);
-        let change = Change {
-            hash,
-            key: Span { start: narrow(self.heap.len()), bytes: narrow(key.len()) },
-            value_bytes: value.map(|value| narrow(value.len())),
+        let (hash, heap) = (self.hasher.hash_one(key) as u32, &mut self.heap);
+        let is_it = |&(other, span): &(u32, Span)| other == hash && span.of(heap) == key;
+        let (span, mut slot) = match self.keys.entry(widen(hash), is_it, |&(hash, _)| widen(hash)) {
+            Entry::Occupied(entry) => (entry.get().1, Slot::read(entry.get().1, heap)),
+            Entry::Vacant(entry) => {
+                let span = Span { start: narrow(heap.len()), bytes: narrow(key.len()) };
+                heap.extend_from_slice(key);
+                heap.extend_from_slice(&[0; Slot::BYTES]);
+                entry.insert((hash, span));
+                self.order.insert(span, heap);
+                (span, Slot::default())
+            }
         };
-        self.heap.extend_from_slice(key);
-        self.heap.extend_from_slice(value.unwrap_or_default());
-        let entry = self.latest.entry(hash, |old| old.key(&self.heap) == key, |old| old.hash);
-        if let Entry::Vacant(_) = entry {
-            self.order.insert(change.key, &self.heap);
+        let bytes = value.unwrap_or_default();
+        if bytes.len() <= slot.room_bytes as usize {
+            heap[slot.start as usize..][..bytes.len()].copy_from_slice(bytes);
+        } else {
+            let spare = if slot.room_bytes == 0 { &[][..] } else { &[0; SPARE_BYTES] };
+            slot.start = narrow(heap.len());
+            slot.room_bytes = narrow(bytes.len() + spare.len());
+            heap.extend_from_slice(bytes);
+            heap.extend_from_slice(spare);
         }
-        entry.insert(change);
+        slot.bytes = value.map(|value| narrow(value.len()));
+        slot.write(span, heap);
     }
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.heap.len() + self.latest.len() * KEY_OVERHEAD_BYTES
+        self.heap.len() + self.keys.len() * KEY_OVERHEAD_BYTES
     }
 
     pub fn is_full(&self) -> bool {
@@ -91,14 +112,28 @@ impl Layer {
         from: &'a [u8],
         to: Option<&'a [u8]>,
     ) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
-        let keys = self.order.range(from, to, &self.heap);
-        keys.map(|key| (key, self.get(key).expect("the order has only keys that were set")))
+        self.order.range(from, to, &self.heap).map(|key| (key.of(&self.heap), self.value_of(key)))
     }
 
     fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let change = self.latest.find(self.hasher.hash_one(key), |change| change.key(&self.heap) == key)?;
-        Some(change.value(&self.heap))
+        let hash = self.hasher.hash_one(key) as u32;
+        let is_it = |&(other, span): &(u32, Span)| other == hash && span.of(&self.heap) == key;
+        self.keys.find(widen(hash), is_it).map(|&(_, span)| self.value_of(span))
     }
+
+    fn value_of(&self, key: Span) -> Option<&[u8]> {
+        let Slot { start, bytes, .. } = Slot::read(key, &self.heap);
+        Some(Span { start, bytes: bytes? }.of(&self.heap))
+    }
+}
+
+fn narrow(bytes: usize) -> u32 {
+    u32::try_from(bytes).expect("a layer is filed long before it has 4 GiB")
+}
+
+/// The table uses both ends of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << u32::BITS | u64::from(hash)
 }
 
 /// A map, seen through some layers, of which the last is the newest.

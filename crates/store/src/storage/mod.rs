@@ -9,6 +9,7 @@
 //! ```
 
 mod files;
+mod filter;
 mod layer;
 mod order;
 mod rocks;

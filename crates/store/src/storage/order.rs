@@ -24,6 +24,10 @@ impl Span {
     pub fn of(self, heap: &[u8]) -> &[u8] {
         &heap[self.start as usize..][..self.bytes as usize]
     }
+
+    pub fn end(self) -> usize {
+        (self.start + self.bytes) as usize
+    }
 }
 
 impl Default for Order {
@@ -51,7 +55,7 @@ impl Order {
         from: &'a [u8],
         to: Option<&'a [u8]>,
         heap: &'a [u8],
-    ) -> impl Iterator<Item = &'a [u8]> {
+    ) -> impl Iterator<Item = Span> {
         let is_before_end = move |key: &[u8]| to.is_none_or(|to| key < to);
         let first = self.0.range::<[u8], _>((Bound::Unbounded, Bound::Included(from))).next_back();
         let later = self.0.range::<[u8], _>((Bound::Excluded(from), Bound::Unbounded));
@@ -60,7 +64,7 @@ impl Order {
             let is_wanted = |key: &Span| from <= key.of(heap) && is_before_end(key.of(heap));
             let mut keys: Vec<_> = bin.iter().copied().filter(is_wanted).collect();
             sort(&mut keys, heap);
-            keys.into_iter().map(|key| key.of(heap))
+            keys
         })
     }
 }
@@ -88,9 +92,9 @@ mod tests {
                 heap.extend(key);
                 order.insert(span, &heap);
             }
-            prop_assert!(order.range(&[], None, &heap).eq(&model));
+            prop_assert!(order.range(&[], None, &heap).map(|key| key.of(&heap)).eq(&model));
             let between = model.iter().filter(|&key| from <= *key && *key < to);
-            prop_assert!(order.range(&from, Some(&to), &heap).eq(between));
+            prop_assert!(order.range(&from, Some(&to), &heap).map(|key| key.of(&heap)).eq(between));
         }
     }
 }

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use rocksdb::{
     BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel, Options, PerfContext, PerfMetric,
-    ReadOptions, WriteBatch, WriteOptions,
+    ReadOptions, WriteBatch, WriteOptions, properties,
 };
 
+use super::filter::Filters;
 use super::layer::Layer;
 use crate::disk::{DiskError, Result, Snapshot, Visit, Volume};
 
@@ -18,6 +19,8 @@ const CACHE_BYTES: usize = 128 << 20;
 const BLOCK_BYTES: usize = 8 << 10;
 /// One flushes and two compact. Several servers may share a machine.
 const BACKGROUND_THREADS: i32 = 3;
+/// Twice the default. Each compaction of these rewrites most of the next level, and only scans look in them all.
+const UNSORTED_FILES_MAX: i32 = 8;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
 const MANIFEST_BYTES_MIN: usize = 16 << 10;
 const INFO_LOG_BYTES_MAX: usize = 4 << 20;
@@ -45,12 +48,17 @@ impl Rocks {
         Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?), ReadOptions::default()))
     }
 
-    pub fn write(&self, layer: &Layer) -> Result<()> {
+    /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
+    pub fn write(&self, layer: &Layer, filters: &mut Filters) -> Result<()> {
         let mut batch = WriteBatch::with_capacity_bytes(layer.bytes());
         for (key, value) in layer.changes(&[], None) {
             match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
+                Some(value) => {
+                    filters.add(key);
+                    batch.put(key, value);
+                }
+                None if filters.may_have(key) => batch.delete(key),
+                None => {}
             }
         }
         self.write_unlogged(batch)
@@ -67,6 +75,18 @@ impl Rocks {
         self.0.flush().map_err(failed)
     }
 
+    pub fn estimated_keys(&self) -> Result<usize> {
+        let keys = self.0.property_int_value(properties::ESTIMATE_NUM_KEYS).map_err(failed)?;
+        Ok(keys.unwrap_or(0) as usize)
+    }
+
+    /// Visits the keys from one to the last, and leaves the cache to the hot rows.
+    pub fn scan_once(&self, from: &[u8], visit: Visit<'_>) -> Result<()> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        scan(&self.0, options, from, None, visit)
+    }
+
     pub fn snapshot(&self) -> Frozen {
         Frozen::new(self.0.clone(), |database| database.snapshot())
     }
@@ -79,8 +99,8 @@ impl Rocks {
 }
 
 fn options() -> Options {
-    // Merging reads each row first, and most rows are new. The filters answer that without a search. They and
-    // the indexes stay in memory, outside the cache, so that a new row does not wait for the disk.
+    // A row that is read is in one file, and the filters of the others say so without a search. They and the indexes
+    // stay in memory, outside the cache.
     let mut tables = BlockBasedOptions::default();
     tables.set_bloom_filter(FILTER_BITS_PER_KEY, false);
     tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
@@ -93,6 +113,7 @@ fn options() -> Options {
     // With a single writer, each insert starts from the one before, which makes keys that come in order cheap.
     options.set_allow_concurrent_memtable_write(false);
     options.set_max_background_jobs(BACKGROUND_THREADS);
+    options.set_level_zero_file_num_compaction_trigger(UNSORTED_FILES_MAX);
     options.add_compact_on_deletion_collector_factory(2 * DELETIONS_MAX, DELETIONS_MAX, 0.0);
     options.set_compression_type(DBCompressionType::Lz4);
     // A large file written all at once would hold up the lane log's syncs behind it.
@@ -111,7 +132,7 @@ impl Snapshot for Rocks {
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        scan(&self.0, ReadOptions::default(), from, to, visit)
+        scan(&self.0, ReadOptions::default(), from, Some(to), visit)
     }
 }
 
@@ -125,12 +146,18 @@ impl Snapshot for Frozen {
         options.set_snapshot(self.borrow_dependent());
         // Snapshots are read from end to end, once, which would push the hot rows out.
         options.fill_cache(false);
-        scan(self.borrow_owner(), options, from, to, visit)
+        scan(self.borrow_owner(), options, from, Some(to), visit)
     }
 }
 
-fn scan(database: &DB, mut options: ReadOptions, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-    options.set_iterate_upper_bound(to);
+fn scan(
+    database: &DB,
+    mut options: ReadOptions,
+    from: &[u8],
+    to: Option<&[u8]>,
+    visit: Visit<'_>,
+) -> Result<()> {
+    to.into_iter().for_each(|to| options.set_iterate_upper_bound(to));
     let mut cursor = database.raw_iterator_opt(options);
     cursor.seek(from);
     while let Some((key, value)) = cursor.item()

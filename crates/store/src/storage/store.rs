@@ -12,10 +12,18 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
+use super::filter::{Filter, Filters};
 use super::layer::{self, Layer, Layered};
 use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
 use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit};
+
+/// The least that a filter has room for, in 4 MiB.
+const FILTER_KEYS_MIN: usize = 1 << 22;
+/// How many keys a census counts at the start, which is all that a small store has, and then at each filing. That is
+/// four times what a layer can add, and takes about as long as filing one.
+const CENSUS_KEYS_AT_START: usize = 1 << 16;
+const CENSUS_KEYS_PER_FILING: usize = 1 << 20;
 
 pub struct Database {
     shared: Arc<Shared>,
@@ -27,10 +35,16 @@ pub struct Database {
 
 struct Shared {
     rocks: Rocks,
-    /// Oldest first.
-    layers: Mutex<Vec<Arc<Layer>>>,
+    memory: Mutex<Memory>,
     /// Held throughout a filing, so that layers are written once and in order.
-    filing: Mutex<()>,
+    filing: Mutex<Filters>,
+}
+
+struct Memory {
+    /// Oldest first.
+    layers: Vec<Arc<Layer>>,
+    /// It has every key that has left the layers.
+    filter: Option<Arc<Filter>>,
 }
 
 struct DatabaseSnapshot {
@@ -41,7 +55,10 @@ struct DatabaseSnapshot {
 impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         create_private_directory(path).map_err(failed_at(path))?;
-        let shared = Shared { rocks: Rocks::open(path)?, layers: Mutex::default(), filing: Mutex::default() };
+        let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
+        filters.renew(&rocks, CENSUS_KEYS_AT_START)?;
+        let memory = Memory { layers: Vec::new(), filter: filters.whole.clone() };
+        let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
 
@@ -54,7 +71,7 @@ impl Database {
     fn start_filing(&mut self) -> Result<()> {
         self.finish_filing()?;
         let shared = self.shared.clone();
-        shared.layers().push(Arc::default());
+        shared.memory().layers.push(Arc::default());
         let filer = thread::Builder::new().name("file state".into()).spawn(move || shared.sync());
         self.filer = Some(filer.map_err(|error| DiskError::Io(error.to_string()))?);
         Ok(())
@@ -73,36 +90,41 @@ impl Drop for Database {
 }
 
 impl Shared {
-    fn layers(&self) -> MutexGuard<'_, Vec<Arc<Layer>>> {
-        self.layers.lock().expect("nothing panics while it holds the layers")
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics while it holds the layers")
     }
 
     fn file(&self) -> Result<()> {
-        let _filing = self.filing.lock().expect("filing does not panic");
-        let layers = self.layers().clone();
+        let mut filters = self.filing.lock().expect("filing does not panic");
+        let layers = self.memory().layers.clone();
         for layer in layers {
-            self.rocks.write(&layer)?;
-            self.layers().remove(0);
+            self.rocks.write(&layer, &mut filters)?;
+            self.memory().layers.remove(0);
         }
         Ok(())
     }
 
     fn sync(&self) -> Result<()> {
         self.file()?;
-        self.rocks.flush()
+        self.rocks.flush()?;
+        let mut filters = self.filing.lock().expect("filing does not panic");
+        filters.renew(&self.rocks, CENSUS_KEYS_PER_FILING)?;
+        self.memory().filter.clone_from(&filters.whole);
+        Ok(())
     }
 }
 
 impl Store for Database {
     fn write(&mut self, changes: Changes) -> Result<()> {
-        let mut layers = self.shared.layers();
+        let mut memory = self.shared.memory();
+        let layers = &mut memory.layers;
         if layers.last_mut().and_then(Arc::get_mut).is_none() {
             layers.push(Arc::default());
         }
         let top = layers.last_mut().and_then(Arc::get_mut).expect("nobody else holds the top layer");
         changes.iter().for_each(|(key, value)| top.set(key, value));
         let is_full = top.is_full();
-        drop(layers);
+        drop(memory);
         if is_full { self.start_filing() } else { Ok(()) }
     }
 
@@ -121,7 +143,7 @@ impl Store for Database {
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
-        let layers = self.shared.layers().clone();
+        let layers = self.shared.memory().layers.clone();
         Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
     }
 
@@ -132,12 +154,15 @@ impl Store for Database {
 
 impl Snapshot for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        let latest = layer::latest(&self.shared.layers(), key);
+        let memory = self.shared.memory();
+        let is_absent = || memory.filter.as_ref().is_some_and(|filter| !filter.may_have(key));
+        let latest = layer::latest(&memory.layers, key).or_else(|| is_absent().then_some(None));
+        drop(memory);
         latest.map_or_else(|| self.shared.rocks.get(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
-        let layers = self.shared.layers().clone();
+        let layers = self.shared.memory().layers.clone();
         Layered { base: &self.shared.rocks, layers: &layers, skipped_keys: &self.skipped_keys }
             .scan(from, to, visit)
     }
@@ -180,7 +205,13 @@ mod tests {
     fn a_scan_counts_the_deleted_keys_that_it_steps_over_until_many_are_compacted_away() -> Result<()> {
         let directory = tempfile::tempdir().unwrap();
         let mut database = Database::open(directory.path())?;
-        let deletions = |count| (0..count).map(|number| (format!("c{number}").into(), None)).collect();
+        let numbered = |count| (0..count).map(|number| Vec::from(format!("c{number}")));
+        let deletions = |count| numbered(count).map(|key| (key, None)).collect();
+        let file_and_delete = |database: &mut Database, count| {
+            database.write(numbered(count).map(|key| (key, Some(Vec::new()))).collect())?;
+            database.syncer()()?;
+            database.write(deletions(count))
+        };
         let skipped_by_a_scan = |database: &Database| {
             let before = database.skipped_keys();
             keys(database).map(|_| database.skipped_keys() - before)
@@ -190,9 +221,14 @@ mod tests {
         database.write(deletions(1000))?;
         assert_eq!(skipped_by_a_scan(&database)?, 1000);
         database.syncer()()?;
+        assert_eq!(skipped_by_a_scan(&database)?, 0, "keys that were never filed leave no trace");
+
+        file_and_delete(&mut database, 1000)?;
+        assert_eq!(skipped_by_a_scan(&database)?, 1000);
+        database.syncer()()?;
         assert_eq!(skipped_by_a_scan(&database)?, 1000);
 
-        database.write(deletions(2 * rocks::DELETIONS_MAX))?;
+        file_and_delete(&mut database, 2 * rocks::DELETIONS_MAX)?;
         database.syncer()()?;
         for _ in 0..600 {
             if skipped_by_a_scan(&database)? == 0 {
