@@ -21,7 +21,7 @@ pub struct Group {
 }
 
 /// One change to one row.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Edit {
     /// The row's scope.
     pub scope: Scope,
@@ -32,7 +32,7 @@ pub struct Edit {
 }
 
 /// What an edit does to its row. See [`crate::Row::merge`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// Writes a register, or adds a set's member.
     Write {

@@ -1,6 +1,7 @@
 //! Sets of an item's numbered units.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::{BitAnd, BitOr, Range, Sub};
 
 use range_collections::RangeSet2;
@@ -133,6 +134,12 @@ impl Sub for &Units {
 
     fn sub(self, other: Self) -> Units {
         Units::new(self.set.difference(&other.set))
+    }
+}
+
+impl Hash for Units {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.set.boundaries().hash(hasher);
     }
 }
 

@@ -282,7 +282,7 @@ impl Seams {
             if leader.is_none() && router.is_none() {
                 continue;
             }
-            for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
+            for (_, (key, row)) in rows {
                 let inflow = Inflow::of(key, row);
                 if let Some(leader) = &mut leader {
                     leader.note_row(key, row, inflow.as_ref());

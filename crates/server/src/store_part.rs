@@ -363,10 +363,11 @@ impl StorePart {
         }
         self.retention.on_cut(&applied, self.cluster_map.topology().root)?;
         self.seams.on_cut(&applied, now);
+        let has_news = has_news(&applied);
         self.post.probe.enter(Phase::Cuts);
-        self.sessions.on_cut(&applied, self.log.merged_parcel(), &current!(self, now))?;
+        self.sessions.on_cut(applied, self.log.merged_parcel(), &current!(self, now))?;
         self.collect();
-        if has_news(&applied) {
+        if has_news {
             self.learn(None, now)?;
         }
         Ok(true)

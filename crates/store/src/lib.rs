@@ -20,6 +20,6 @@ pub mod storage;
 pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
-    Applied, DOUBTED_KEY, Digest, Entries, MENDED_KEY, Readiness, Recount, ScopeSnapshot, ScopeStatus, Stamp,
-    State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, late_marker, may_be_lost,
+    Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, ScopeSnapshot,
+    ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, late_marker, may_be_lost,
 };

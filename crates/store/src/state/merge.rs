@@ -4,17 +4,17 @@
 //! log that the copy already had. Each scope keeps a *mark* for each writer and skips what is at or below it,
 //! which works because a writer's groups arrive in order. Only a restore breaks that: see [`late`].
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::protocol::KeyedRow;
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 use seamline_core::rights::TWICE_PREFIX;
 use seamline_core::{Dot, Edit, Group, Op, Row, Scope, WriterId, codec, fail_point, invariant};
 
 use super::large::{Surcharge, Unread};
 use super::layout::{self, Changes};
-use super::{DOUBTED_KEY, MENDED_KEY, Stamp, State, StoredRow, UNWATCHABLE_PREFIXES, late, uses};
+use super::{DOUBTED_KEY, EncodedRows, MENDED_KEY, State, StoredRow, is_watchable, late, uses};
 use crate::disk::Result;
 
 /// What a [note](super::orphans) is charged as. It is dear because one group may have to remove all that have piled
@@ -25,8 +25,10 @@ const CACHED_MARKS_MAX: usize = 1 << 18;
 /// What some groups changed.
 #[derive(Default)]
 pub struct Applied {
-    /// The rows' new values, in order of scope and key.
-    pub rows: Vec<(Scope, KeyedRow)>,
+    /// The rows' keys and new values, each once.
+    pub rows: Vec<(Scope, (String, Row))>,
+    /// Those of them that a device may watch, to be kept for longer.
+    pub encoded: EncodedRows,
     /// The rows that changed too, but were too large to be among those. None is a system row.
     pub unread: Vec<Unread>,
     pub surcharges: Vec<Surcharge>,
@@ -42,18 +44,26 @@ pub struct Applied {
 
 /// Marks as they were and as they will be.
 pub(super) type Marks = BTreeMap<(Scope, WriterId), (u64, u64)>;
-pub(super) type Rows = BTreeMap<(Scope, String), Row>;
 
-/// Whether these changed rows of one scope call for its devices to be sent their shapes afresh.
-fn voids_what_was_shown(rows: &[(Scope, KeyedRow)]) -> bool {
-    let find = |key| rows.binary_search_by_key(&key, |(_, keyed)| keyed.0.as_str());
-    find(MENDED_KEY).is_ok() || find(DOUBTED_KEY).is_ok_and(|index| rows[index].1.1.is_empty())
+/// The rows that a merge is changing.
+#[derive(Default)]
+pub(super) struct Rows {
+    /// In the order in which they were first edited, which no hasher's seed can change.
+    pub all: IndexMap<(Scope, String), Row, RandomState>,
+    /// Those that are a restore's [notes](super::orphans), which are looked for by range.
+    pub notes: BTreeSet<(Scope, String)>,
+}
+
+/// Whether a changed row calls for its scope's devices to be sent their shapes afresh.
+fn voids_what_was_shown(key: &str, row: &Row) -> bool {
+    key == MENDED_KEY || (key == DOUBTED_KEY && row.is_empty())
 }
 
 impl State {
     /// Merges groups into `scopes`, and returns the changes that the caller must write.
     pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
-        let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::new(), Marks::new());
+        let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::default(), Marks::new());
+        rows.all.reserve(groups.iter().map(|group| group.edits.len()).sum());
         for mut group in groups {
             let (dot, is_late) = (group.dot, late::is_late(&group));
             let fresh = self.note_group(&group, scopes, &mut marks, &mut applied)?;
@@ -78,21 +88,15 @@ impl State {
             }
         }
         let spilled = self.settle_spills(&mut rows, &mut applied)?;
+        applied.rows = rows.all.into_iter().map(|((scope, key), row)| (scope, (key, row))).collect();
         invariant!(
-            rows.keys().all(|(scope, _)| scopes.contains(scope)),
+            applied.rows.iter().all(|(scope, _)| scopes.contains(scope)),
             "a merge changes only the scopes it is for"
         );
-        applied.rows = rows.into_iter().map(|((scope, key), row)| (scope, Arc::new((key, row)))).collect();
-
+        applied.encoded = EncodedRows::with_capacity(applied.rows.len());
         let mut changes = Changes::with_capacity(applied.rows.len() + marks.len() + 8);
-        for rows in applied.rows.chunk_by(|one, other| one.0 == other.0) {
-            self.change_rows(rows, &mut changes)?;
-            if voids_what_was_shown(rows) {
-                if !fail_point!("devices-keep-mended-rows") {
-                    self.kept_mut(rows[0].0).graveyard.horizon = self.history.stamp;
-                }
-                applied.mended.push(rows[0].0);
-            }
+        for &scope in scopes {
+            self.change_rows(scope, &mut applied, &mut changes)?;
         }
         spilled.iter().for_each(|(key, value)| changes.set(key, value));
         self.change_marks(marks, &mut changes);
@@ -153,20 +157,9 @@ impl State {
 
     /// Returns whether the edit used a unit of a right for a second time, or says that one is out on two rights.
     fn merge_edit(&mut self, dot: Dot, edit: Edit, rows: &mut Rows) -> Result<bool> {
-        let is_twice;
-        match rows.entry((edit.scope, edit.key)) {
-            Entry::Occupied(mut entry) => {
-                let mut row = std::mem::take(entry.get_mut());
-                is_twice = self.merge_op(entry.key(), &mut row, dot, &edit.op)?;
-                entry.insert(row);
-            }
-            Entry::Vacant(entry) => {
-                let mut row = self.take_out_row(edit.scope, &entry.key().1)?;
-                is_twice = self.merge_op(entry.key(), &mut row, dot, &edit.op)?;
-                entry.insert(row);
-            }
-        }
-        Ok(is_twice)
+        let index = self.open_row((edit.scope, edit.key), rows)?;
+        let (place, row) = rows.all.get_index_mut(index).expect("the row was just opened");
+        self.merge_op(place, row, dot, &edit.op)
     }
 
     fn merge_op(&mut self, place: &(Scope, String), row: &mut Row, dot: Dot, op: &Op) -> Result<bool> {
@@ -180,20 +173,15 @@ impl State {
         Ok(twice || is_out_twice)
     }
 
-    /// A row among those that this merge will write.
-    pub(super) fn changing_row<'a>(
-        &mut self,
-        scope: Scope,
-        key: String,
-        rows: &'a mut Rows,
-    ) -> Result<&'a mut Row> {
-        Ok(match rows.entry((scope, key)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let row = self.take_out_row(scope, &entry.key().1)?;
-                entry.insert(row)
-            }
-        })
+    /// Returns where a row is among those that this merge will write.
+    pub(super) fn open_row(&mut self, place: (Scope, String), rows: &mut Rows) -> Result<usize> {
+        let entry = rows.all.entry(place);
+        let index = entry.index();
+        if let indexmap::map::Entry::Vacant(entry) = entry {
+            let row = self.take_out_row(entry.key().0, &entry.key().1)?;
+            entry.insert(row);
+        }
+        Ok(index)
     }
 
     /// Reads a row that is about to change, and takes it out of its scope's digest.
@@ -212,26 +200,36 @@ impl State {
         Ok(row)
     }
 
-    fn change_rows(&mut self, rows: &[(Scope, KeyedRow)], changes: &mut Changes) -> Result<()> {
-        let (scope, stamp): (Scope, Stamp) = (rows[0].0, self.history.stamp);
-        let kept = self.scopes.get_mut(&scope).expect("only kept scopes change");
-        // No device has seen a scope that is not hosted yet, so none needs to be told of its removals.
+    fn change_rows(&mut self, scope: Scope, applied: &mut Applied, changes: &mut Changes) -> Result<()> {
+        let rows = || applied.rows.iter().filter(|(other, _)| *other == scope).map(|(_, keyed)| keyed);
+        let (kept, stamp) =
+            (self.scopes.get_mut(&scope).expect("only kept scopes change"), self.history.stamp);
+        // No device has seen a scope that is not hosted yet, so none needs to be told of its changes.
         let is_hosted = kept.is_hosted();
-        let needs_tombstone =
-            |key: &str| is_hosted && !UNWATCHABLE_PREFIXES.iter().any(|prefix| key.starts_with(prefix));
-        let removed = rows.iter().filter(|(_, keyed)| keyed.1.is_empty() && needs_tombstone(&keyed.0));
-        let removed: Vec<&str> = removed.map(|(_, keyed)| keyed.0.as_str()).collect();
+        let may_be_watched = |key: &str| is_hosted && is_watchable(key);
+        let removed = rows().filter(|(key, row)| row.is_empty() && may_be_watched(key));
+        let removed: Vec<&str> = removed.map(|(key, _)| key.as_str()).collect();
         kept.graveyard.bury(&*self.store, (scope, stamp), &removed, self.tombstones, changes)?;
 
-        let (stored_key, mut value) = (&mut self.key_buffer, Vec::new());
-        for (key, row) in rows.iter().map(|(_, keyed)| &**keyed) {
+        let (stored_key, mut value) = (&mut self.key_buffer, codec::encode(&stamp));
+        let stamp_bytes = value.len();
+        for (key, row) in rows() {
             layout::put_row(stored_key, scope, key);
-            value.clear();
-            value = codec::encode_onto(value, &(stamp, row));
+            value.truncate(stamp_bytes);
+            value = codec::encode_onto(value, row);
             if !row.is_empty() {
-                kept.digest.rows.add(stored_key, &value[codec::encoded_len(&stamp)..]);
+                kept.digest.rows.add(stored_key, &value[stamp_bytes..]);
             }
-            changes.set(stored_key, (!row.is_empty() || needs_tombstone(key)).then_some(&value));
+            if may_be_watched(key) {
+                applied.encoded.push(scope, key, &value[stamp_bytes..]);
+            }
+            changes.set(stored_key, (!row.is_empty() || may_be_watched(key)).then_some(&value));
+        }
+        if rows().any(|(key, row)| voids_what_was_shown(key, row)) {
+            if !fail_point!("devices-keep-mended-rows") {
+                kept.graveyard.horizon = stamp;
+            }
+            applied.mended.push(scope);
         }
         Ok(())
     }

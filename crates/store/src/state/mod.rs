@@ -3,6 +3,7 @@
 //! Each step of the lane is one atomic write, so the state is always exactly some cut, also after a crash.
 
 mod digest;
+mod encoded;
 mod graveyard;
 mod history;
 mod kept;
@@ -23,6 +24,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 pub use digest::Digest;
+pub use encoded::EncodedRows;
 use foldhash::HashMap;
 pub use history::Stamp;
 pub use kept::{Entries, Readiness, Recount, ScopeSnapshot};
@@ -47,6 +49,10 @@ use crate::frontier::Frontier;
 /// The seam's own books and a restore's notes come and go all the time. Nobody may watch them, so they leave no tombstones.
 pub const UNWATCHABLE_PREFIXES: [&str; 6] =
     [OPEN_PREFIX, CLOSED_PREFIX, PAGE_PREFIX, RETURN_PREFIX, NOTICE_PREFIX, orphans::NOTES_PREFIX];
+
+fn is_watchable(key: &str) -> bool {
+    !key::is_system(key) || !UNWATCHABLE_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
+}
 
 /// Stepping over a deleted key costs about as much as reading this many bytes.
 const SKIPPED_KEY_BYTES: usize = 16;

@@ -6,11 +6,11 @@
 //! Groups are forgotten oldest first, and hashed with a secret key. So a forger can neither choose what is forgotten,
 //! nor make two groups look alike.
 
-use std::hash::{BuildHasher, Hash, Hasher};
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
-use seamline_core::{Edit, Group, Op, codec, fail_point};
+use seamline_core::{Group, fail_point};
 
 use super::State;
 
@@ -33,22 +33,10 @@ impl Namesakes {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
         }
-        let (name, edits) = (self.key.hash_one(group.dot), hash_of(&group.edits, &self.key));
+        let (name, edits) = (self.key.hash_one(group.dot), self.key.hash_one(&group.edits));
         let first = self.older.get(&name).unwrap_or_else(|| self.newer.entry(name).or_insert(edits));
         *first != edits && !fail_point!("forgery-unnoticed-in-log")
     }
-}
-
-/// Most edits are writes, which need no encoding to be told apart.
-fn hash_of(edits: &[Edit], key: &RandomState) -> u64 {
-    let mut hasher = key.build_hasher();
-    for Edit { scope, key, op } in edits {
-        match op {
-            Op::Write { replaces, value } => (scope, key, true, replaces, value).hash(&mut hasher),
-            other => (scope, key, false, codec::encode(other)).hash(&mut hasher),
-        }
-    }
-    hasher.finish()
 }
 
 impl State {
@@ -57,13 +45,13 @@ impl State {
         let Namesakes { newer, older, key, .. } = &self.namesakes;
         let name = key.hash_one(group.dot);
         let first = older.get(&name).or_else(|| newer.get(&name));
-        first.is_some_and(|&first| first != hash_of(&group.edits, key))
+        first.is_some_and(|&first| first != key.hash_one(&group.edits))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::{Dot, WriterId};
+    use seamline_core::{Dot, Edit, Op, WriterId};
 
     use super::*;
 

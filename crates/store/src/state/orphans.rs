@@ -16,7 +16,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use seamline_core::{Dot, Group, Op, Scope, WriterId};
+use seamline_core::{Dot, Group, Op, Row, Scope, WriterId};
 
 use super::merge::{Marks, Rows};
 use super::{State, late};
@@ -65,24 +65,32 @@ impl State {
         Ok(left)
     }
 
+    fn changing_note<'a>(&mut self, scope: Scope, key: String, rows: &'a mut Rows) -> Result<&'a mut Row> {
+        rows.notes.insert((scope, key.clone()));
+        let index = self.open_row((scope, key), rows)?;
+        Ok(&mut rows.all[index])
+    }
+
     fn leave_note(&mut self, scope: Scope, early: Dot, key: &str, rows: &mut Rows) -> Result<()> {
-        let earlier = std::mem::replace(&mut self.changing_row(scope, note_key(early, key), rows)?.count, 1);
-        self.changing_row(scope, count_key(early.writer), rows)?.count += 1 - earlier;
+        let earlier = std::mem::replace(&mut self.changing_note(scope, note_key(early, key), rows)?.count, 1);
+        self.changing_note(scope, count_key(early.writer), rows)?.count += 1 - earlier;
         Ok(())
     }
 
     /// Removes the notes for a group and for any that can no longer come, and returns their keys.
     fn take_notes(&mut self, scope: Scope, group: &Group, rows: &mut Rows) -> Result<BTreeSet<String>> {
         let (dot, place) = (group.dot, (scope, count_key(group.dot.writer)));
-        let count =
-            rows.get(&place).map_or_else(|| self.row(scope, &place.1).map(|it| it.count), |it| Ok(it.count));
+        let count = rows
+            .all
+            .get(&place)
+            .map_or_else(|| self.row(scope, &place.1).map(|it| it.count), |it| Ok(it.count));
         if count? == 0 {
             return Ok(BTreeSet::new());
         }
         let prefix = if late::is_late(group) { notes_prefix(dot) } else { format!("{}/", place.1) };
         let end = format!("{}~", notes_prefix(dot));
-        let changing = rows.range((scope, prefix.clone())..(scope, end.clone()));
-        let mut notes: BTreeSet<_> = changing.map(|((_, key), _)| key.clone()).collect();
+        let changing = rows.notes.range((scope, prefix.clone())..(scope, end.clone()));
+        let mut notes: BTreeSet<_> = changing.map(|(_, key)| key.clone()).collect();
         self.scan(scope, &prefix, None, |stored| {
             if stored.key >= end.as_str() {
                 return Ok(ControlFlow::Break(()));
@@ -92,11 +100,11 @@ impl State {
         })?;
         let mut taken = BTreeSet::new();
         for note in notes {
-            if std::mem::take(&mut self.changing_row(scope, note.clone(), rows)?.count) > 0 {
+            if std::mem::take(&mut self.changing_note(scope, note.clone(), rows)?.count) > 0 {
                 taken.insert(note);
             }
         }
-        self.changing_row(scope, place.1, rows)?.count -= taken.len() as i64;
+        self.changing_note(scope, place.1, rows)?.count -= taken.len() as i64;
         Ok(taken)
     }
 }

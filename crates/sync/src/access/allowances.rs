@@ -210,7 +210,7 @@ impl Allowances {
         if self.holdings.is_empty() {
             return;
         }
-        for (key, row) in applied.rows.iter().map(|(_, keyed)| &**keyed) {
+        for (_, (key, row)) in &applied.rows {
             let prefix = key.get(..Right::DEVICE_PREFIX_BYTES).filter(|_| key.starts_with(RIGHT_PREFIX));
             if let Some(holdings) = prefix.and_then(|prefix| self.holdings.get_mut(prefix)) {
                 holdings.note(key, row);

@@ -91,7 +91,7 @@ mod tests {
         let group =
             Group { dot: Dot { writer: WriterId([1; 10]), sequence: number }, home: shape.scope, edits };
         let position = Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
-        Ok(state.apply(Step { position, causes: Vec::new(), groups: vec![group] })?.rows.remove(0).1)
+        Ok(state.apply(Step { position, causes: Vec::new(), groups: vec![group] })?.rows.remove(0).1.into())
     }
 
     #[test]

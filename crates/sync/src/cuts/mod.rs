@@ -230,7 +230,7 @@ impl Cuts {
     }
 
     /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
-    pub fn on_cut(&mut self, applied: &Applied, has_backlog: impl Fn(SessionId) -> bool, current: &Current) {
+    pub fn on_cut(&mut self, applied: Applied, has_backlog: impl Fn(SessionId) -> bool, current: &Current) {
         self.latest.clear();
         self.has_stepped = true;
         let (now, stamp) = (current.now, current.state.stamp());
@@ -243,11 +243,11 @@ impl Cuts {
             reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
         };
         applied.mended.iter().for_each(|&scope| watches.forget(scope, stamp, &mut notify));
-        for row in &applied.rows {
+        for row in applied.rows {
             watches.record(row, stamp, &mut notify);
         }
         if applied.unread.is_empty() {
-            self.wake.push(stamp, applied.rows.clone(), self.tuning.recent_bytes);
+            self.wake.push(stamp, applied.encoded, self.tuning.recent_bytes);
         } else {
             applied.unread.iter().for_each(|row| watches.forget_row(row.scope, &row.key, stamp, &mut notify));
             self.wake = Wake::default();

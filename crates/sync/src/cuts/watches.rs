@@ -4,11 +4,12 @@
 //! itself costs only a stamp, so a slow one has no queue to grow.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use seamline_cluster::SessionId;
-use seamline_core::protocol::{KeyedRow, ShapeId};
+use seamline_core::protocol::ShapeId;
 use seamline_core::rights::{RIGHT_PREFIX, Right};
 use seamline_core::{Row, Scope, Shape, key};
 use seamline_store::disk::Result;
@@ -175,11 +176,15 @@ impl Watches {
     /// how long after its last cut the row should be sent.
     pub fn record(
         &mut self,
-        (scope, row): &(Scope, KeyedRow),
+        (scope, row): (Scope, (String, Row)),
         stamp: Stamp,
         notify: &mut impl FnMut(SessionId, Duration),
     ) {
-        let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(scope) else { return };
+        let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(&scope) else { return };
+        if !prefixes_of(&row.0, lengths).any(|prefix| by_prefix.contains_key(prefix)) {
+            return;
+        }
+        let row = Arc::new(row);
         let key = &row.0;
         for prefix in prefixes_of(key, lengths) {
             let Some(watch) = by_prefix.get_mut(prefix) else { continue };
@@ -189,7 +194,7 @@ impl Watches {
                     notify(session, if is_urgent { Duration::ZERO } else { interval });
                 }
             }
-            watch.changes.push(stamp, row);
+            watch.changes.push(stamp, &row);
             watch.trim(stamp);
         }
     }

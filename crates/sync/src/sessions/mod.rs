@@ -360,11 +360,11 @@ impl Sessions {
         self.uploads.on_handed_over(parcel);
     }
 
-    pub fn on_cut(&mut self, applied: &Applied, merged: ParcelNumber, current: &Current) -> disk::Result<()> {
+    pub fn on_cut(&mut self, applied: Applied, merged: ParcelNumber, current: &Current) -> disk::Result<()> {
         let has_bulk = self.credit.has_bulk_under_way();
         self.uploads.on_cut(merged, &mut self.credit, current, &mut self.outbox);
-        self.uploads.forgers.on_cut(applied, &mut self.outbox);
-        self.allowances.on_cut(applied);
+        self.uploads.forgers.on_cut(&applied, &mut self.outbox);
+        self.allowances.on_cut(&applied);
         self.credit.budgets.surcharge(&applied.surcharges, current.now);
         self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
         if has_bulk {

@@ -5,7 +5,6 @@
 //! Whoever watches those is caught up by a scan, a page at a time.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use seamline_core::limits::ROW_BYTES_SHOWN_MAX;
 use seamline_core::{Dot, Op, Row, Scope, WriterId, codec, key};
@@ -70,7 +69,7 @@ impl State {
     pub(super) fn settle_spills(&mut self, rows: &mut Rows, applied: &mut Applied) -> Result<Changes> {
         let mut changes = Changes::default();
         for (place, (spill, writer)) in std::mem::take(&mut self.spills) {
-            let row = rows.get_mut(&place).expect("only a row that is changing spills");
+            let row = rows.all.get_mut(&place).expect("only a row that is changing spills");
             let sum = &mut self.scopes.get_mut(&place.0).expect("only kept scopes change").digest.rows;
             let shelf = Shelf { store: &*self.store, scope: place.0, key: &place.1 };
             let (added_bytes, earlier_changes) = (spill.added_bytes(), changes.count());
@@ -83,7 +82,7 @@ impl State {
             let (stored_key, head) = (layout::row(place.0, &place.1), codec::encode(&(&*row, tally)));
             sum.add(&stored_key, &head);
             changes.push((stored_key, Some([codec::encode(&self.history.stamp), head].concat())));
-            rows.remove(&place);
+            rows.all.swap_remove(&place);
             applied.unread.push(Unread { scope: place.0, key: place.1, bytes });
         }
         Ok(changes)
@@ -99,12 +98,12 @@ impl State {
             if large.bytes <= left_bytes || key::is_system(&large.key) {
                 left_bytes = left_bytes.saturating_sub(large.bytes);
                 let row = self.row(large.scope, &large.key)?;
-                applied.rows.push((large.scope, Arc::new((large.key, row))));
+                applied.encoded.push(large.scope, &large.key, &codec::encode(&row));
+                applied.rows.push((large.scope, (large.key, row)));
             } else {
                 applied.unread.push(large);
             }
         }
-        applied.rows.sort_by(|one, other| (one.0, &one.1.0).cmp(&(other.0, &other.1.0)));
         Ok(())
     }
 

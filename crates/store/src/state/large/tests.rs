@@ -174,7 +174,7 @@ proptest! {
             let mut shown = BTreeMap::new();
             host.step(Vec::new())?;
             for (index, groups) in order.chunks(together).enumerate() {
-                shown.extend(host.step(groups.to_vec())?.0.rows.into_iter().map(|(_, row)| (*row).clone()));
+                shown.extend(host.step(groups.to_vec())?.0.rows.into_iter().map(|(_, row)| row));
                 for key in KEYS {
                     let expected = merged(order.iter().take((index + 1) * together), key);
                     prop_assert_eq!(&host.state.row(scope(), key)?, &expected);
