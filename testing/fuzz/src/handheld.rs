@@ -23,11 +23,13 @@ pub struct Handheld {
 impl Handheld {
     pub fn open(storage: Memory<Rows>, witness: Option<Witness>, now: Moment) -> Result<Self, Error> {
         let (identity, topology) = (identity(), topology(1));
+        // A store that is opened again must not draw the id of the run that wrote it.
+        let seed = 1 + storage.contents().len() as u64;
         let setup = Setup {
             identity,
             topology,
             witness,
-            seed: 1,
+            seed,
             unix_time: Duration::ZERO,
             tidy_step_rows: Setup::TIDY_STEP_ROWS,
         };

@@ -73,6 +73,15 @@ impl Queue {
             queue.push(&group);
             visit(&group);
         })?;
+        let earlier_lasts = iter::once(queue.covered).chain(queue.runs.iter().map(|run| run.last));
+        let is_possible = |(run, earlier_last): (&Run, GroupNumber)| {
+            (run.last.0 - earlier_last.0..NUMBERS_END).contains(&run.last_sequence)
+        };
+        if !queue.runs.iter().zip(earlier_lasts).all(is_possible) {
+            return Err(StorageError::Damaged(
+                "a group in the outbox has an impossible sequence number".into(),
+            ));
+        }
         Ok(queue)
     }
 
