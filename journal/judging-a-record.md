@@ -53,3 +53,12 @@ Walks cost watches times edges, so a larger fleet should record a sample of its 
 
 It makes no allowance for two servers that lose their disks at once, beyond a note in the verdict, nor for a device rolled back
 together with its witness. The promises exclude both, so violations in such a run need a person to read them.
+
+## Refunds by place, and passes for several days
+
+The checker's facts were of whole lines and of one gate list, so a recorded run could use neither. Giving each rule a case for part of a line would have touched a dozen of them.
+Instead, once the record is loaded, a sale that anyone asked to refund by place is [split into places](../testing/check/src/load/parts.rs), and the rules hold for each as they did for a line. Other sales cost what they did.
+
+That showed a fault in the events. A watch said `ended` of a line when one place of four had been refunded, so an app could not tell that from a void ticket. Such a refund now comes as `ended_places`.
+
+The lab's tills do neither, so [a process test](../crates/cli/tests/processes/judged.rs) records a short festival that does. Its record passes, and ten doctored copies each break the rule that they should.

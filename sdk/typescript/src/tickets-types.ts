@@ -200,7 +200,10 @@ export interface News {
   pending?: string[];
   declined?: string[];
   added?: [sale: string, line: string][];
+  /** Lines that were ended whole. */
   ended?: [sale: string, line: string][];
+  /** Lines of which only these places were. */
+  ended_places?: [sale: string, line: string, places: Units][];
   notes?: [sale: string, note: string][];
   scans?: [sale: string, scan: string][];
 }

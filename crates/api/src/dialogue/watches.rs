@@ -151,6 +151,7 @@ fn news(entries: &[Entry]) -> Value {
             News::Declined => ("declined", json!(sale)),
             News::Added(line) => ("added", json!([sale, line])),
             News::Ended(line) => ("ended", json!([sale, line])),
+            News::PlacesEnded(line, places) => ("ended_places", json!([sale, line, places])),
             News::Noted(note) => ("notes", json!([sale, note])),
             News::Scanned(scan) => ("scans", json!([sale, scan])),
         };

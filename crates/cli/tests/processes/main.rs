@@ -17,6 +17,7 @@ mod gateway_changes;
 mod harness;
 mod hostile;
 mod identity;
+mod judged;
 mod moving;
 mod on_site;
 mod placement;

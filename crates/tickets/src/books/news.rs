@@ -2,9 +2,10 @@
 //!
 //! Every gate of a site hears of every sale, so this is the busiest path on a device. It reads nothing more.
 
+use seamline_core::Units;
 use seamline_device::{Entry, PendingRow, PendingState};
 
-use super::{Slot, key};
+use super::{Ending, Slot, key};
 use crate::{Name, SaleName};
 
 /// One thing that has happened to a sale.
@@ -18,8 +19,10 @@ pub enum News {
     Declined,
     /// An upgrade added this line.
     Added(Name),
-    /// This line was refunded or upgraded away.
+    /// This line was refunded or upgraded away, all at once.
     Ended(Name),
+    /// These places of this line were. The line has ended once all of them have.
+    PlacesEnded(Name, Units),
     /// It has this note.
     Noted(Name),
     /// It has this scan.
@@ -39,7 +42,10 @@ impl News {
                 PendingState::Confirmed => return None,
             },
             Slot::Added(line) => Self::Added(line),
-            Slot::Ended { line, .. } => Self::Ended(line),
+            Slot::Ended { line, .. } => match Ending::read(value).part() {
+                Some(places) => Self::PlacesEnded(line, places.clone()),
+                None => Self::Ended(line),
+            },
             // The other books say what it was for.
             Slot::Payment(_) => return None,
             Slot::Note(id) => Self::Noted(id.unstamped()),

@@ -76,8 +76,8 @@ export class BoxOffice {
   }
 
   async #followOrders(): Promise<void> {
-    for await (const { sold = [], ended = [] } of await this.#till.followOrders(DAY)) {
-      for (const sale of new Set([...sold, ...ended.map(([sale]) => sale)])) {
+    for await (const { sold = [], ended = [], ended_places = [] } of await this.#till.followOrders(DAY)) {
+      for (const sale of new Set([...sold, ...[...ended, ...ended_places].map(([sale]) => sale)])) {
         const { lines } = await this.#till.order(sale);
         this.#seatsBySale.set(sale, lines.flatMap((line) => (line.ended ? [] : line.seats)));
       }

@@ -26,6 +26,7 @@ pub enum Deed {
     Settle,
     Refund {
         lines: Option<Box<[Name]>>,
+        places: Option<Box<[u64]>>,
     },
     Upgrade {
         line: Option<Name>,
@@ -61,6 +62,8 @@ pub struct Saved {
     pub changes: Changes,
     /// If it is a scan that let someone in, their places.
     pub admitted: Option<Box<Units>>,
+    /// Whether it is a scan that turned someone away as being inside already.
+    pub is_duplicate: bool,
     /// If it is a scan of a code, that code's line, unless the gate had not heard of it.
     pub listed_line: Option<Name>,
     /// What the till was told to take, or if negative to pay.
@@ -90,10 +93,16 @@ pub enum Fate {
 }
 
 impl Act {
-    /// Whether both are scans that let in one person.
+    /// The day at whose gates it was made, if it is a scan.
+    pub fn scan_day(&self) -> Option<Name> {
+        if let Deed::Scan { day, .. } = self.deed { Some(day) } else { None }
+    }
+
+    /// Whether both are scans that let in one person on one day.
     pub fn admitted_the_same_as(&self, other: &Self) -> bool {
+        let is_one_day = self.scan_day() == other.scan_day();
         let [one, other] = [self, other].map(|act| act.saved().and_then(|saved| saved.admitted.as_ref()));
-        one.zip(other).is_some_and(|(one, other)| !one.is_disjoint(other))
+        is_one_day && one.zip(other).is_some_and(|(one, other)| !one.is_disjoint(other))
     }
 
     /// Whether it may be a scan that went by a signature alone, and so has no need of its sale.
@@ -131,10 +140,12 @@ impl Deed {
         match (self, change) {
             (Self::Sell { .. }, Change::Sold) => true,
             (Self::Sell { may_pend }, Change::Pending | Change::Declined) => *may_pend,
-            (Self::Refund { lines }, Change::Ended(id)) => {
+            (Self::Refund { lines, places }, Change::Ended(id, part)) => {
+                let is_named = |places: &[u64]| part.place().is_none_or(|place| places.contains(&place));
                 lines.as_ref().is_none_or(|lines| lines.contains(&id))
+                    && places.as_deref().is_none_or(is_named)
             }
-            (Self::Upgrade { line: asked, .. }, Change::Ended(id))
+            (Self::Upgrade { line: asked, .. }, Change::Ended(id, _))
             | (Self::Upgrade { new_line: asked, .. }, Change::Added(id))
             | (Self::Scan { id: asked, .. }, Change::Scanned(id))
             | (Self::Note { id: asked }, Change::Noted(id)) => fits(asked, id),

@@ -14,8 +14,8 @@ pub use self::acts::{Act, ActId, Deed, Fate, Group, Outcome, Saved};
 pub use self::counters::{Addition, Counter, Counts};
 pub use self::devices::Device;
 pub use self::sales::{
-    Change, Changes, Fact, Goods, Item, Name, Names, Place, SaleId, Sales, SiteDay, SoldLine, Units,
-    unit_count, units, unstamped,
+    Change, Changes, Days, Fact, Goods, Item, Name, Names, Part, Place, SaleId, Sales, SiteDay, SoldLine,
+    Units, unit_count, units, unstamped,
 };
 pub use self::views::{Extent, Look, Shape, Source, View};
 use crate::findings::{Citation, Findings};
@@ -53,10 +53,21 @@ pub struct History {
     pub two_disks_lost: bool,
     /// For each line that any ledger credited more than once, the most payments that did.
     pub repeated_credits: HashMap<Fact, usize>,
+    /// The refunds and upgrades in any ledger.
+    pub later_payments: HashMap<SaleId, Vec<LaterPayment>>,
     /// Whether any ledger listed its payments. A build whose ledgers don't promises one credit for a line, and no more.
     pub lists_payments: bool,
     /// Each file's clock uncertainty.
     pub uncertainty_us: HashMap<u32, u32>,
+}
+
+/// A ledger's entry for a refund or an upgrade.
+pub struct LaterPayment {
+    pub group: Option<Group>,
+    pub amount: i64,
+    /// Whether it credits less than a whole line.
+    pub is_partial: bool,
+    pub shown: Moment,
 }
 
 /// What a gate said of a code.
@@ -174,7 +185,10 @@ impl History {
             Change::Declined => format!("the decline of {sale}"),
             Change::Sold => format!("the sale {sale}"),
             Change::Added(line) => format!("the new line {} of {sale}", name(line)),
-            Change::Ended(line) => format!("the end of line {} of {sale}", name(line)),
+            Change::Ended(line, part) => match part.place() {
+                Some(place) => format!("the end of place {place} in line {} of {sale}", name(line)),
+                None => format!("the end of line {} of {sale}", name(line)),
+            },
             Change::Scanned(scan) => format!("the scan {} of {sale}", name(scan)),
             Change::Noted(note) => format!("the note {} on {sale}", name(note)),
         }

@@ -67,9 +67,26 @@ pub enum Change {
     Declined,
     Sold,
     Added(Name),
-    Ended(Name),
+    Ended(Name, Part),
     Scanned(Name),
     Noted(Name),
+}
+
+/// How much of a line: all of it, or one place. A sale that anyone asked to refund by place has only the second kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Part(u16);
+
+impl Part {
+    pub const WHOLE: Self = Self(0);
+
+    /// There are millions of facts, so they keep to eight bytes. None if the place's number does not fit.
+    pub fn of_place(place: u64) -> Option<Self> {
+        u16::try_from(place).ok().filter(|&place| place > 0).map(Self)
+    }
+
+    pub fn place(self) -> Option<u64> {
+        (self != Self::WHOLE).then_some(self.0.into())
+    }
 }
 
 pub type Changes = SmallVec<[Change; 2]>;
@@ -77,7 +94,11 @@ pub type Changes = SmallVec<[Change; 2]>;
 impl Change {
     /// Whether a state that has `self` has `other` too, or what became of it.
     pub fn implies(self, other: Self) -> bool {
-        self == other || (other == Self::Pending && matches!(self, Self::Sold | Self::Declined))
+        match (self, other) {
+            (Self::Sold | Self::Declined, Self::Pending) => true,
+            (Self::Ended(line, Part::WHOLE), Self::Ended(other_line, _)) => line == other_line,
+            _ => self == other,
+        }
     }
 }
 
@@ -102,8 +123,20 @@ pub struct Place {
     pub gate: SiteDay,
 }
 
+/// The days of a sale that has a pass for any day but its gate list's.
+#[derive(Default)]
+pub struct Days {
+    /// Each day on whose list it is, with the places of its basket that are for that day.
+    pub places: Vec<(Name, Units)>,
+    /// The day of each scan.
+    pub of_scans: Vec<(Name, Name)>,
+}
+
 pub struct Sale {
     pub place: Place,
+    pub days: Option<Box<Days>>,
+    /// Whether its lines are taken place by place. See [`Part`].
+    pub is_in_parts: bool,
     /// How many lines it was sold with, if that is known. They are named "1", "2" and so on.
     pub first_line_count: Option<u32>,
     pub preloaded: bool,
@@ -121,12 +154,14 @@ pub struct Sale {
 pub struct Goods {
     pub item: Item,
     pub units: SmallVec<[(u64, u64); 1]>,
+    /// In the order of their units.
     pub seats: Box<[Name]>,
     pub price: i64,
 }
 
 pub struct SoldLine {
     pub id: Name,
+    pub part: Part,
     pub goods: Goods,
     /// `Sold` or `Added`.
     pub made_by: Change,
@@ -165,6 +200,8 @@ impl Sales {
             let place = Place { sold_at: SiteDay { site, day }, stall, gate: SiteDay { site, day } };
             self.sales.push(Sale {
                 place,
+                days: None,
+                is_in_parts: false,
                 first_line_count: None,
                 preloaded: false,
                 whole_name: None,
@@ -208,7 +245,28 @@ impl std::ops::IndexMut<SaleId> for Sales {
     }
 }
 
+impl SoldLine {
+    /// What ends it. That also tells it from the sale's other lines and places.
+    pub fn ending(&self) -> Change {
+        Change::Ended(self.id, self.part)
+    }
+}
+
 impl Sale {
+    /// The gate lists that it is on.
+    pub fn lists(&self) -> impl Iterator<Item = SiteDay> {
+        let (own, days) = (self.place.gate, self.days.iter().flat_map(|days| &days.places));
+        [own]
+            .into_iter()
+            .chain(days.map(move |&(day, _)| SiteDay { day, ..own }).filter(move |list| *list != own))
+    }
+
+    /// The gate list that has a scan of it.
+    pub fn list_of_scan(&self, scan: Name) -> SiteDay {
+        let known = self.days.iter().flat_map(|days| &days.of_scans).find(|(id, _)| *id == scan);
+        known.map_or(self.place.gate, |&(_, day)| SiteDay { day, ..self.place.gate })
+    }
+
     /// Adds a version of a line, or merges it with the same version from elsewhere in the record.
     pub fn learn(&mut self, line: SoldLine) {
         let same = |known: &&mut SoldLine| {

@@ -30,16 +30,21 @@ impl Shape {
     pub fn covers(&self, place: &Place, fact: Fact, sales: &Sales) -> bool {
         let (is_scan, is_note) =
             (matches!(fact.change, Change::Scanned(_)), matches!(fact.change, Change::Noted(_)));
+        let is_on = |list: &SiteDay| match fact.change {
+            _ if place.gate.site != list.site => false,
+            Change::Scanned(scan) => sales[fact.sale].list_of_scan(scan) == *list,
+            _ => place.gate == *list || sales[fact.sale].lists().any(|other| other == *list),
+        };
         match self {
             Self::Gate(list) => {
-                place.gate == *list && !is_note && !matches!(fact.change, Change::Pending | Change::Declined)
+                !is_note && !matches!(fact.change, Change::Pending | Change::Declined) && is_on(list)
             }
             Self::Orders(of, stall) => place.stall == *stall && place.sold_at == *of && !is_scan,
             Self::Audit { of, stall, id_prefix } => {
                 let id = || sales.name(fact.sale).rsplit('/').next().unwrap_or_default();
                 place.sold_at == *of
                     && stall.is_none_or(|stall| stall == place.stall)
-                    && (!is_scan || place.gate == *of)
+                    && (!is_scan || is_on(of))
                     && (id_prefix.is_empty() || id().starts_with(id_prefix))
             }
             Self::Glimpse => false,

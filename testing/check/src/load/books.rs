@@ -114,7 +114,11 @@ fn missing_half(order: &Order, parts: &Parts) -> Option<String> {
             let alike = |other: &BookLine| {
                 (&other.line, &other.item, &other.seats) == (&line.line, &line.item, &line.seats)
             };
-            book.iter().any(|other| alike(other) && other.ended == line.ended && same(line, other))
+            book.iter().any(|other| {
+                alike(other)
+                    && (other.ended, &other.ended_places) == (line.ended, &line.ended_places)
+                    && same(line, other)
+            })
         };
         book.len() == order.lines.len() && order.lines.iter().all(listed)
     };
@@ -134,7 +138,7 @@ fn missing_half(order: &Order, parts: &Parts) -> Option<String> {
         {
             "other lines at the gate than in its order"
         } else if !booked(&ledger.added, |line| line.replaces.is_some())
-            || !booked(&ledger.ended, |line| line.ended)
+            || !booked(&ledger.ended, |line| line.ended || line.ended_count() > 0)
         {
             "other lines in its ledger than in its order"
         } else if !order.lines.iter().filter_map(|line| line.replaces.as_ref()).all(replaced_is_ended) {
@@ -150,13 +154,16 @@ fn imbalance(sale: &str, order: &Order, ledger: &Ledger) -> Option<String> {
     if ledger.payments.is_none() && unstamped(sale) != sale {
         return Some("a ledger that lists no payments".to_owned());
     }
-    let amount = |line: &BookLine| i128::from(line.price) * i128::from(line.count);
+    let amount = |line: &BookLine| line.worth(line.count);
     let sum = |counts: fn(&BookLine) -> bool| {
         order.lines.iter().filter(|line| counts(line)).map(amount).sum::<i128>()
     };
     let rows_are_right = order.lines.iter().all(|line| {
         ledger.added.get(&line.line).is_none_or(|&charge| i128::from(charge) == amount(line))
-            && ledger.ended.get(&line.line).is_none_or(|&credit| i128::from(credit) == -amount(line))
+            && ledger
+                .ended
+                .get(&line.line)
+                .is_none_or(|&credit| i128::from(credit) == -line.worth(line.ended_count()))
     });
     let balances = rows_are_right
         && i128::from(ledger.sale) == sum(|line| line.replaces.is_none())
@@ -173,6 +180,7 @@ fn rows_add_up(ledger: &Ledger) -> bool {
 }
 
 /// Each line is charged by one payment. It is credited by one for each group that ended it, which may be several.
+/// Whether a credit may be for less than the whole line depends on what was asked for, and is judged with that.
 fn payments_add_up(ledger: &Ledger, payments: &[Payment]) -> bool {
     let Some((first, later)) = payments.split_first() else { return false };
     let is_its_lines = |payment: &Payment| {
@@ -181,11 +189,18 @@ fn payments_add_up(ledger: &Ledger, payments: &[Payment]) -> bool {
     };
     let mut charges: Vec<_> = later.iter().flat_map(|payment| &payment.added).collect();
     charges.sort();
-    let credits: BTreeSet<_> = later.iter().flat_map(|payment| &payment.ended).collect();
+    let credited: BTreeSet<_> = later.iter().flat_map(|payment| payment.ended.keys()).collect();
+    let is_covered = |(line, &due): (&String, &i64)| {
+        let credits =
+            later.iter().filter_map(|payment| payment.ended.get(line)).map(|&credit| i128::from(credit));
+        let (due, all) = (i128::from(due), credits.clone().sum::<i128>());
+        credits.clone().all(|credit| credit.abs() <= due.abs()) && all.abs() >= due.abs()
+    };
     first.amount == ledger.sale
         && later.iter().all(is_its_lines)
         && charges.into_iter().eq(&ledger.added)
-        && credits.into_iter().eq(&ledger.ended)
+        && credited.into_iter().eq(ledger.ended.keys())
+        && ledger.ended.iter().all(is_covered)
         && repeated(payments, |payment| &payment.group).is_none()
         && i128::from(ledger.balance) == payments.iter().map(|payment| i128::from(payment.amount)).sum()
 }

@@ -4,8 +4,8 @@ use super::{Loader, Origin, codes};
 use crate::Rule;
 use crate::findings::{Subject, because};
 use crate::history::{
-    Act, ActId, Change, Changes, Deed, Fact, Fate, Goods, Group, Outcome, SaleId, Saved, SoldLine, Units,
-    unit_count, units,
+    Act, ActId, Change, Changes, Deed, Fact, Fate, Goods, Group, Outcome, Part, SaleId, Saved, SoldLine,
+    Units, unit_count, units,
 };
 use crate::record::Line;
 use crate::record::reader::Moment;
@@ -46,6 +46,11 @@ impl Loader {
             && !matches!(outcome, Outcome::Refused { .. })
         {
             self.place(sale, sell);
+            self.note_days(sale, sell);
+        }
+        if matches!(deed, Deed::Refund { places: Some(_), .. }) && !matches!(outcome, Outcome::Refused { .. })
+        {
+            self.history.sales[sale].is_in_parts = true;
         }
         self.push_act(origin, sale, deed, outcome);
     }
@@ -79,8 +84,7 @@ impl Loader {
         seats: &[String],
         price: i64,
     ) -> Goods {
-        let mut seats: Box<[_]> = seats.iter().map(|seat| self.name(seat)).collect();
-        seats.sort();
+        let seats = seats.iter().map(|seat| self.name(seat)).collect();
         let units =
             units(ranges).ranges().map(|range| (*range.start(), range.end() - range.start() + 1)).collect();
         Goods { item: self.history.names.item(scope, item), units, seats, price }
@@ -92,9 +96,9 @@ impl Loader {
         let named;
         let (sale, deed) = match request {
             Request::Sell(sell) => (&sell.sale, Deed::Sell { may_pend: sell.pending }),
-            Request::Refund { sale, lines } => {
+            Request::Refund { sale, lines, places } => {
                 let lines = lines.as_ref().map(|lines| lines.iter().map(|line| names.intern(line)).collect());
-                (sale, Deed::Refund { lines })
+                (sale, Deed::Refund { lines, places: places.as_deref().map(Box::from) })
             }
             Request::Upgrade { sale, line, new_line, .. } => {
                 (sale, Deed::Upgrade { line: id(line), new_line: id(new_line) })
@@ -133,19 +137,21 @@ impl Loader {
             let why = written.reason.as_deref().or(written.verdict.as_deref()).unwrap_or("no group");
             return Outcome::Refused { told, why: self.name(why) };
         };
+        let ended = match deed {
+            Deed::Refund { .. } => &written.lines[..],
+            _ => written.ended.as_ref().map_or(&[][..], |ended| ended.as_slice()),
+        };
+        let mut endings =
+            self.told_endings(group, ended, matches!(deed, Deed::Refund { places: Some(_), .. }));
         let names = &mut self.history.names;
         let changes: Changes = match (deed, written.outcome.as_deref()) {
             (Deed::Sell { .. } | Deed::Settle, Some("confirmed")) => Changes::from_elem(Change::Sold, 1),
             (Deed::Sell { .. } | Deed::Settle, Some("pending")) => Changes::from_elem(Change::Pending, 1),
             (Deed::Sell { .. } | Deed::Settle, _) => Changes::from_elem(Change::Declined, 1),
-            (Deed::Refund { .. }, _) => {
-                written.lines.iter().map(|line| Change::Ended(names.intern(line.id()))).collect()
-            }
+            (Deed::Refund { .. }, _) => endings,
             (Deed::Upgrade { .. }, _) => {
-                let ended = written.ended.iter().flat_map(|ended| ended.as_slice());
-                let mut changes: Changes = ended.map(|line| Change::Ended(names.intern(line.id()))).collect();
-                changes.extend(written.lines.iter().map(|line| Change::Added(names.intern(line.id()))));
-                changes
+                endings.extend(written.lines.iter().map(|line| Change::Added(names.intern(line.id()))));
+                endings
             }
             (Deed::Scan { .. }, _) => {
                 written.scan.iter().map(|id| Change::Scanned(names.intern(id))).collect()
@@ -167,6 +173,7 @@ impl Loader {
             group,
             changes,
             admitted,
+            is_duplicate: written.verdict.as_deref() == Some("duplicate"),
             listed_line: written.line.as_deref().filter(|_| !written.on_trust).map(|line| self.name(line)),
             amount: if matches!(deed, Deed::Refund { .. }) { total.saturating_neg() } else { total },
             previous: None,
@@ -180,7 +187,16 @@ impl Loader {
             self.name(&line.line),
             self.goods(&line.scope, &line.item, &line.units, &line.seats, line.price),
         );
-        self.history.sales[sale].learn(SoldLine { id, goods, made_by, known_at, told: true, read: false });
+        self.note_places(sale, id, &line.places);
+        self.history.sales[sale].learn(SoldLine {
+            id,
+            part: Part::WHOLE,
+            goods,
+            made_by,
+            known_at,
+            told: true,
+            read: false,
+        });
     }
 
     /// Checks that what was saved is what was asked for, and notes what reads must show with it.

@@ -7,7 +7,9 @@ mod admissions;
 mod books;
 mod codes;
 mod counters;
+mod days;
 mod edits;
+mod parts;
 mod read_backs;
 mod reads;
 
@@ -18,6 +20,7 @@ use std::path::PathBuf;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 
+use self::parts::Places;
 use self::reads::{ViewKey, Watch};
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
@@ -48,6 +51,7 @@ struct Loader {
     views: HashMap<ViewKey, usize>,
     /// A hash of what goes with a fact (a customer, a text, a verdict), and where that was first said.
     details: HashMap<Fact, (u64, Moment)>,
+    places: Places,
     /// Lines that belong to no run, request or watch.
     strays: Vec<Moment>,
 }
@@ -199,6 +203,8 @@ impl Loader {
 
     fn finish(mut self) -> (History, Findings) {
         self.resolve_gate_lines();
+        self.split_into_parts();
+        self.resolve_days();
         let Self { mut history, mut findings, receipts, receipts_by_run, strays, .. } = self;
         for device in history.devices.values_mut() {
             device.trace_lineage(&mut history.acts);

@@ -4,12 +4,14 @@ use super::{Loader, Origin, books};
 use crate::Rule;
 use crate::findings::{Findings, Subject, because};
 use crate::history::{
-    Change, Digest, Extent, Fact, History, Look, Name, Place, SaleId, Shape, SiteDay, SoldLine, Source,
-    Stock, View,
+    Change, Digest, Extent, Fact, History, LaterPayment, Look, Name, Part, Place, SaleId, Shape, SiteDay,
+    SoldLine, Source, Stock, View,
 };
 use crate::record::DeviceNumber;
 use crate::record::reader::{Moment, WatchKind};
-use crate::record::traffic::{Answer, Gate, Order, Parts, Request, RequestId, RowRead, Selection, Tickets};
+use crate::record::traffic::{
+    Answer, BookLine, Gate, Order, Parts, Request, RequestId, RowRead, Selection, Tickets,
+};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ViewKey {
@@ -199,7 +201,7 @@ impl Loader {
         let mut judge = books::Judge { findings: &mut findings, device: asked.device, told };
         for parts in &tickets.sales {
             judge.parts(self.sale(&parts.sale), parts);
-            self.count_credits(parts);
+            self.count_credits(parts, told);
         }
         let orders =
             tickets.sales.iter().filter_map(|parts| parts.order.as_ref()).chain(tickets.order.as_deref());
@@ -226,16 +228,31 @@ impl Loader {
         self.history.views[view].looks.push(look);
     }
 
-    fn count_credits(&mut self, parts: &Parts) {
+    fn count_credits(&mut self, parts: &Parts, shown: Moment) {
         let Some(ledger) = &parts.ledger else { return };
         let Some(payments) = &ledger.payments else { return };
         self.history.lists_payments = true;
+        let sale = self.sale(&parts.sale);
         for line in ledger.ended.keys() {
             let credits = payments.iter().filter(|payment| payment.ended.contains_key(line)).count();
             if credits > 1 {
-                let fact = Fact { sale: self.sale(&parts.sale), change: Change::Ended(self.name(line)) };
+                let fact = Fact { sale, change: Change::Ended(self.name(line), Part::WHOLE) };
                 let most = self.history.repeated_credits.entry(fact).or_default();
                 *most = credits.max(*most);
+            }
+        }
+        for payment in payments.iter().skip(1) {
+            let mut lines = parts.order.iter().flat_map(|order| &order.lines);
+            let is_partial = lines.any(|line| {
+                payment
+                    .ended
+                    .get(&line.line)
+                    .is_some_and(|&credit| i128::from(credit) != -line.worth(line.count))
+            });
+            let (group, amount) = (self.group(&payment.group), payment.amount);
+            let known = self.history.later_payments.entry(sale).or_default();
+            if !known.iter().any(|it| (it.group, it.amount, it.is_partial) == (group, amount, is_partial)) {
+                known.push(LaterPayment { group, amount, is_partial, shown });
             }
         }
     }
@@ -250,11 +267,28 @@ impl Loader {
             gathered.facts.extend(sales.iter().map(|sale| Fact { sale: self.sale(sale), change }));
         }
         let lists = [&tickets.added, &tickets.ended, &tickets.scans, &tickets.notes];
-        let changes: [fn(Name) -> Change; 4] = [Change::Added, Change::Ended, Change::Scanned, Change::Noted];
+        let ended = |line| Change::Ended(line, Part::WHOLE);
+        let changes: [fn(Name) -> Change; 4] = [Change::Added, ended, Change::Scanned, Change::Noted];
         for (list, change) in lists.into_iter().zip(changes) {
             gathered.facts.extend(
                 list.iter().map(|(sale, id)| Fact { sale: self.sale(sale), change: change(self.name(id)) }),
             );
+        }
+        for (sale, line, places) in &tickets.ended_places {
+            let (sale, line) = (self.sale(sale), self.name(line));
+            gathered
+                .facts
+                .extend(self.endings_of(line, places).into_iter().map(|change| Fact { sale, change }));
+        }
+    }
+
+    fn gather_endings(&mut self, sale: SaleId, id: Name, line: &BookLine, gathered: &mut Gathered) {
+        self.note_places(sale, id, &line.places);
+        if line.ended {
+            gathered.facts.push(Fact { sale, change: Change::Ended(id, Part::WHOLE) });
+        } else {
+            let endings = self.endings_of(id, &line.ended_places);
+            gathered.facts.extend(endings.into_iter().map(|change| Fact { sale, change }));
         }
     }
 
@@ -287,6 +321,7 @@ impl Loader {
             let made_by = if line.replaces.is_some() { Change::Added(id) } else { Change::Sold };
             self.history.sales[sale].learn(SoldLine {
                 id,
+                part: Part::WHOLE,
                 goods,
                 made_by,
                 known_at: told,
@@ -294,7 +329,7 @@ impl Loader {
                 read: true,
             });
             gathered.facts.push(fact(made_by));
-            gathered.facts.extend(line.ended.then_some(fact(Change::Ended(id))));
+            self.gather_endings(sale, id, line, gathered);
         }
     }
 
@@ -309,7 +344,7 @@ impl Loader {
             let id = self.name(&line.line);
             self.agree(Fact { sale, change: Change::Added(id) }, (&line.item, line.count), told);
             gathered.facts.push(Fact { sale, change: Change::Added(id) });
-            gathered.facts.extend(line.ended.then_some(Fact { sale, change: Change::Ended(id) }));
+            self.gather_endings(sale, id, line, gathered);
         }
         self.gather_scans(gate, told, gathered);
     }

@@ -127,6 +127,9 @@ pub struct Line {
     /// Their labels, if they are seats.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seats: Vec<String>,
+    /// Its places in the sale, as ranges too. The nth has the nth unit.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub places: Vec<(u64, u64)>,
     /// The price of one unit.
     pub price: i64,
 }

@@ -24,6 +24,7 @@ pub enum Request {
     Refund {
         sale: String,
         lines: Option<Vec<String>>,
+        places: Option<Vec<u64>>,
     },
     Upgrade {
         sale: String,
@@ -93,6 +94,8 @@ pub struct WantedLine {
     pub count: Option<u64>,
     pub seats: Option<Vec<String>>,
     pub together: Option<u64>,
+    #[serde(default)]
+    pub days: Vec<String>,
     #[serde(default)]
     pub price: i64,
 }
@@ -211,6 +214,11 @@ pub enum LineOrId {
 }
 
 impl LineOrId {
+    /// None in the record of a build from before places.
+    pub fn places(&self) -> &[(u64, u64)] {
+        if let Self::Line(line) = self { &line.places } else { &[] }
+    }
+
     pub fn id(&self) -> &str {
         match self {
             Self::Line(Line { line, .. }) | Self::Id(line) => line,
@@ -246,6 +254,7 @@ pub struct Tickets {
     pub declined: Vec<String>,
     pub added: Vec<(String, String)>,
     pub ended: Vec<(String, String)>,
+    pub ended_places: Vec<(String, String, Ranges)>,
     pub scans: Vec<(String, String)>,
     pub notes: Vec<(String, String)>,
     pub sales: Vec<Parts>,
@@ -330,6 +339,22 @@ pub struct BookLine {
     pub ended: bool,
     pub places: Ranges,
     pub ended_places: Ranges,
+}
+
+impl BookLine {
+    /// The price of so many of its units.
+    pub fn worth(&self, count: u64) -> i128 {
+        i128::from(self.price) * i128::from(count)
+    }
+
+    /// How many of its units have ended. A build from before places ends all or none.
+    pub fn ended_count(&self) -> u64 {
+        if self.ended {
+            self.count
+        } else {
+            self.ended_places.iter().map(|&(_, count)| count).fold(0, u64::saturating_add)
+        }
+    }
 }
 
 #[derive(Debug, Deserialize)]

@@ -99,7 +99,7 @@ impl<'a> Causes<'a> {
             (Some(later), Some(earlier)) if later.device == earlier.device => {
                 "was saved on the same device after"
             }
-            _ if matches!(need.fact.change, Change::Ended(_)) => {
+            _ if matches!(need.fact.change, Change::Ended(..)) => {
                 "was made after seeing, or with units freed by,"
             }
             _ => "was made after seeing",
@@ -147,8 +147,8 @@ impl<'a> Causes<'a> {
                 Change::Pending | Change::Declined | Change::Sold => continue,
                 Change::Noted(_) if may_pend() => continue,
                 Change::Scanned(_) if may_be_on_trust(change) => continue,
-                Change::Ended(line) if was_added(line) => Change::Added(line),
-                Change::Added(_) | Change::Ended(_) | Change::Scanned(_) | Change::Noted(_) => Change::Sold,
+                Change::Ended(line, _) if was_added(line) => Change::Added(line),
+                Change::Added(_) | Change::Ended(..) | Change::Scanned(_) | Change::Noted(_) => Change::Sold,
             };
             let cause = self.node(Fact { sale, change: subject });
             self.nodes[index].causes.push(cause);

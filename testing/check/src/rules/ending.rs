@@ -18,6 +18,8 @@ pub struct Ending<'a> {
     states: Vec<State>,
     by_stall: HashMap<SiteDay, HashMap<Name, Vec<SaleId>>>,
     by_gate: HashMap<SiteDay, Vec<SaleId>>,
+    /// For a pass, the first final read that covers its entry in each other day's list.
+    other_days: HashMap<(SaleId, SiteDay), u32>,
     /// Whether the final reads cover every sale that anyone may have changed in the run.
     pub is_complete: bool,
 }
@@ -39,6 +41,7 @@ impl<'a> Ending<'a> {
             states: vec![State::default(); history.sales.len()],
             by_stall: HashMap::default(),
             by_gate: HashMap::default(),
+            other_days: HashMap::default(),
             is_complete: false,
         };
         for (id, sale) in history.sales.iter() {
@@ -49,7 +52,7 @@ impl<'a> Ending<'a> {
                 .entry(sale.place.stall)
                 .or_default()
                 .push(id);
-            ending.by_gate.entry(sale.place.gate).or_default().push(id);
+            sale.lists().for_each(|list| ending.by_gate.entry(list).or_default().push(id));
         }
         for fact in ending.reads.iter().flat_map(|(_, look)| &look.facts) {
             let changes = &mut ending.states[fact.sale.index()].changes;
@@ -147,16 +150,33 @@ impl<'a> Ending<'a> {
     fn witness(&self, fact: Fact) -> Option<Read<'a>> {
         let State { audit, gate, .. } = self.states[fact.sale.index()];
         let index = match fact.change {
-            Change::Scanned(_) => gate,
+            Change::Scanned(scan) => {
+                self.read_of_entry(fact.sale, self.history.sales[fact.sale].list_of_scan(scan))
+            }
             Change::Pending | Change::Declined | Change::Noted(_) => audit,
-            Change::Sold | Change::Added(_) | Change::Ended(_) => audit.or(gate),
+            Change::Sold | Change::Added(_) | Change::Ended(..) => audit.or(gate),
         };
         index.map(|index| self.reads[index as usize])
     }
 
+    /// The first final read that covers a sale's entry in a list.
+    fn read_of_entry(&self, sale: SaleId, list: SiteDay) -> Option<u32> {
+        if list == self.history.sales[sale].place.gate {
+            self.states[sale.index()].gate
+        } else {
+            self.other_days.get(&(sale, list)).copied()
+        }
+    }
+
+    /// Whether any final read has a sale's ledger.
+    pub fn has_audited(&self, sale: SaleId) -> bool {
+        self.states[sale.index()].audit.is_some()
+    }
+
     fn is_unread(&self, sale: SaleId) -> bool {
-        let State { audit, gate, .. } = self.states[sale.index()];
-        (audit.is_none() || gate.is_none())
+        let lacks_list =
+            self.history.sales[sale].lists().any(|list| self.read_of_entry(sale, list).is_none());
+        (!self.has_audited(sale) || lacks_list)
             && self.history.acts_on(sale).any(|act| act.saved().is_some() || act.is_unknown())
     }
 
@@ -187,8 +207,11 @@ impl<'a> Ending<'a> {
             if matches!(view.shape, Shape::Audit { .. }) {
                 state.audit.get_or_insert(index as u32);
             }
-            if matches!(view.shape, Shape::Gate(_)) || place.gate == place.sold_at {
+            let list = if let Shape::Gate(list) = view.shape { list } else { place.sold_at };
+            if list == place.gate {
                 state.gate.get_or_insert(index as u32);
+            } else if history.sales[sale].days.is_some() {
+                self.other_days.entry((sale, list)).or_insert(index as u32);
             }
         }
     }

@@ -3,6 +3,7 @@
 mod causes;
 mod codes;
 mod counters;
+mod days;
 mod edits;
 mod ending;
 mod origins;
@@ -63,6 +64,7 @@ fn judge_edits(history: &History, sightings: &Sightings, ending: &Ending, findin
         origins::judge(history, sightings, ending, sale, findings);
         edits::judge(history, ending, sale, findings);
         payments::judge(history, ending, sale, findings);
+        days::judge(history, sale, findings);
     }));
     edits::judge_group_names(history, findings);
     counters::judge(history, findings);

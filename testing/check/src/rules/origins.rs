@@ -125,7 +125,7 @@ fn blame(history: &History, sale: SaleId, mut orphans: Vec<(Change, Citation)>, 
         );
     }
     if has_author(history, Fact { sale, change: Change::Sold }) {
-        let revokes = |change| matches!(change, Change::Ended(_) | Change::Declined | Change::Pending);
+        let revokes = |change| matches!(change, Change::Ended(..) | Change::Declined | Change::Pending);
         report(
             Rule::NeverRevoked,
             "was confirmed, and then undone with no refund or upgrade",
@@ -149,7 +149,7 @@ fn judge_versions(history: &History, sale: SaleId, findings: &mut Findings) {
     for line in
         lines.iter().filter(|line| line.read && has_author(history, Fact { sale, change: line.made_by }))
     {
-        let versions = lines.iter().filter(|other| other.id == line.id);
+        let versions = lines.iter().filter(|other| other.ending() == line.ending());
         let unrecorded_authors =
             history.acts_on(sale).filter(|act| history.may_have_made(act, line.made_by)).count();
         let holds =

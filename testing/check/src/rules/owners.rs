@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::ending::Ending;
 use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
-use crate::history::{Change, Fact, History, Item, SaleId, SoldLine, Units, unit_count, units};
+use crate::history::{Fact, History, Item, SaleId, SoldLine, Units, unit_count, units};
 
 /// A store that sold one unit to everybody would otherwise cost a comparison for every pair of sales.
 const OVERLAPS_MAX: usize = 64;
@@ -27,13 +27,15 @@ impl Claim<'_> {
     }
 
     pub fn ended(&self) -> Fact {
-        Fact { sale: self.sale, change: Change::Ended(self.line.id) }
+        Fact { sale: self.sale, change: self.line.ending() }
     }
 
     /// Whether its sale was confirmed anew, as a pending one is when a rollback lost the first settlement.
     pub fn is_superseded(&self, history: &History) -> bool {
         let mut lines = history.sales[self.sale].lines.iter();
-        lines.any(|other| other.id == self.line.id && other.told && other.known_at > self.line.known_at)
+        lines.any(|other| {
+            other.ending() == self.line.ending() && other.told && other.known_at > self.line.known_at
+        })
     }
 
     pub fn cite(&self, history: &History) -> Citation {
@@ -98,9 +100,7 @@ fn judge_overlaps(
     for ((first_unit, count), claim) in ranges {
         open.retain(|&(end, _)| end > first_unit);
         let mut rival = None;
-        for &(_, other) in
-            open.iter().filter(|(_, other)| (other.sale, other.line.id) != (claim.sale, claim.line.id))
-        {
+        for &(_, other) in open.iter().filter(|(_, other)| other.ended() != claim.ended()) {
             let (earlier, later) = match (can_precede(other, claim), can_precede(claim, other)) {
                 (true, false) => (other, claim),
                 (false, true) => (claim, other),

@@ -11,7 +11,7 @@ use super::ending::Ending;
 use crate::Rule;
 use crate::findings::{Citation, Findings, Subject, because};
 use crate::history::{
-    Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Saved, Shape, Source, View,
+    Act, ActId, Change, Deed, Extent, Fact, History, Look, SaleId, Saved, Shape, Source, Units, View,
 };
 
 /// Only a view that `is_suspect` is walked: the sweep has found that the others lack no cause.
@@ -109,7 +109,7 @@ impl<'a> Viewer<'a> {
         };
         earlier.sort_unstable_by_key(|&(fact, _)| fact);
         for (fact, first) in earlier {
-            let rule = if matches!(fact.change, Change::Ended(_)) {
+            let rule = if matches!(fact.change, Change::Ended(..)) {
                 Rule::RemovalsStay
             } else {
                 Rule::MonotonicViews
@@ -205,7 +205,7 @@ impl<'a> Viewer<'a> {
         let is_exit = |act: &Act| matches!(act.deed, Deed::Scan { is_exit: true, .. });
         for (fact, look) in known {
             let (rule, holds, flaw) = match (&act.deed, fact.change) {
-                (Deed::Refund { .. } | Deed::Upgrade { .. }, Change::Ended(_)) if has_orders => {
+                (Deed::Refund { .. } | Deed::Upgrade { .. }, Change::Ended(..)) if has_orders => {
                     (Rule::RemovalsStay, !act.made(fact.change), "ended a line that it had shown as ended")
                 }
                 (Deed::Refund { .. }, Change::Sold) if has_orders => {
@@ -217,9 +217,11 @@ impl<'a> Viewer<'a> {
                     let refused = history.was_refused(act, &["unknown", "not_held"]);
                     (Rule::MonotonicViews, !refused, "did not know a ticket that it had shown")
                 }
-                (Deed::Scan { by_code: true, .. }, Change::Ended(line)) => {
-                    let is_let_in =
-                        |saved: &Saved| saved.admitted.is_some() && saved.listed_line == Some(line);
+                (Deed::Scan { by_code: true, .. }, Change::Ended(line, part)) => {
+                    let has_it = |places: &Units| part.place().is_none_or(|place| places.contains(place));
+                    let is_let_in = |saved: &Saved| {
+                        saved.admitted.as_deref().is_some_and(has_it) && saved.listed_line == Some(line)
+                    };
                     (
                         Rule::RemovalsStay,
                         !act.saved().is_some_and(is_let_in),

@@ -2,7 +2,7 @@
 
 mod cluster;
 #[path = "../../../src/demo/handheld.rs"]
-mod handheld;
+pub mod handheld;
 mod network;
 mod raw;
 mod shop;
