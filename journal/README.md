@@ -6,6 +6,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 **The causal store**
 
 - [Causal metadata that does not grow with writers](causal-metadata.md)
+- [A register in which the later write wins](later-write-wins.md)
 - [Catching a device up](catching-up-a-device.md)
 - [The server's storage engine](server-storage.md)
 - [The device's database, and who waits for it](device-storage.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_device::{Need, Scope, SeatMap, Supply, Want};
 use seamline_tickets::{Customer, Drawer, Money, Name, Offer, SaleName};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
 
 use super::failure::Failure;
@@ -32,6 +32,9 @@ pub enum Op {
     },
     Status {},
     Sync {},
+    SetOffline {
+        offline: bool,
+    },
     Spend(Spend),
     Abandon {
         sale: Option<SaleName>,
@@ -139,6 +142,11 @@ pub struct Edit {
     pub insert: Option<String>,
     pub discard: Option<String>,
     pub value: Option<String>,
+    /// Any JSON in place of a `value`, as its text.
+    #[serde(default, deserialize_with = "json_as_text")]
+    pub json: Option<String>,
+    #[serde(default)]
+    pub greatest: bool,
     pub amount: Option<i64>,
     pub member: Option<String>,
 }
@@ -358,6 +366,15 @@ impl Line {
             days: days.unwrap_or_default(),
             is_unlimited: unlimited == Some(true),
         })
+    }
+}
+
+/// A pending transaction keeps its edits in the binary encoding, where this is text already.
+fn json_as_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    if deserializer.is_human_readable() {
+        Value::deserialize(deserializer).map(|json| Some(json.to_string()))
+    } else {
+        Option::deserialize(deserializer)
     }
 }
 

@@ -36,13 +36,22 @@ pub fn rows(entries: &[Entry], as_digest: bool) -> Value {
 }
 
 pub fn row(entry: &Entry) -> Value {
+    let mut row = row_as_text(entry);
+    if let Ok(Some(json)) = entry.json() {
+        row["json"] = json;
+    }
+    row
+}
+
+/// A row for a reader that parses its value by itself.
+pub fn row_as_text(entry: &Entry) -> Value {
     let mut row = json!({ "scope": entry.scope, "key": entry.key });
     if let Some((set, member)) = entry.member() {
         (row["key"], row["member"]) = (set.into(), member.into());
     } else if let Some(winner) = entry.value() {
         row["value"] = bytes(winner);
         if entry.values().count() > 1 {
-            row["others"] = list(entry.values().skip(1), |other| bytes(other));
+            row["others"] = list(entry.values().skip(1), bytes);
         }
     }
     if entry.count() != 0 {

@@ -1,20 +1,19 @@
 //! `seamline server`: runs one real server.
 
+use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use seamline_console::Console;
 use seamline_link::{Dialer, Proxy, ServerIdentity};
 use seamline_server::FOUNDING_VERSION;
 use seamline_server::shell::{self, Addresses, Admin, Options};
-use tokio::sync::oneshot;
 
 use crate::config::Config;
 use crate::open_files::allow_many_connections;
-use crate::signals::stop_signal;
+use crate::signals::{input_closed, stop_signal};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -79,15 +78,8 @@ fn read_identity(path: &Path) -> Result<ServerIdentity> {
 }
 
 async fn until_asked_to_stop(supervised: bool) {
-    let signal = stop_signal().expect("these signals can be caught");
-    if !supervised {
-        return signal.await;
-    }
-    // A plain thread, because a runtime cannot shut down while it is reading standard input.
-    let (closed, on_closed) = oneshot::channel();
-    thread::spawn(move || closed.send(io::copy(&mut io::stdin(), &mut io::sink())));
     tokio::select! {
-        () = signal => {}
-        _ = on_closed => {}
+        () = stop_signal().expect("these signals can be caught") => {}
+        () = input_closed(), if supervised => {}
     }
 }

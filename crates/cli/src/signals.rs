@@ -21,3 +21,11 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 pub fn survive_the_file_size_limit() {
     SigSet::from(Signal::SIGXFSZ).thread_block().expect("this signal can be blocked");
 }
+
+/// Ends when standard input closes, which it does however the program that holds its other end dies.
+pub async fn input_closed() {
+    // A plain thread, because a runtime cannot shut down while it is reading standard input.
+    let (closed, on_closed) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || closed.send(std::io::copy(&mut std::io::stdin(), &mut std::io::sink())));
+    on_closed.await.ok();
+}

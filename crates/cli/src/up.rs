@@ -17,7 +17,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 
 use crate::config::{ClusterDirectory, Config, DEFAULT_DIRECTORY, ScopeEntry, ServerEntry, parse_roles};
-use crate::signals::stop_signal;
+use crate::signals::{input_closed, stop_signal};
 
 const SHIPPED_ROLES: &str = include_str!("../../../docs/roles.toml");
 const SERVERS_DEFAULT: u16 = 3;
@@ -42,6 +42,9 @@ pub struct Arguments {
     /// A new cluster's scopes, besides the root scope `tour` [default: north,south]
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     sites: Vec<Scope>,
+    /// Also stop when standard input closes, so as never to outlive the test that started this
+    #[arg(long)]
+    supervised: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -56,6 +59,7 @@ pub async fn run(arguments: &Arguments) -> Result<()> {
     let outcome = tokio::select! {
         outcome = supervise(directory, &topology, &mut servers) => outcome,
         () = stop => Ok(()),
+        () = input_closed(), if arguments.supervised => Ok(()),
     };
     drop(lifelines);
     join_all(servers.iter_mut().map(|server| server.child.wait())).await;
@@ -100,7 +104,7 @@ fn lock(directory: &Path) -> Result<File> {
     Ok(file)
 }
 
-fn open_or_create(Arguments { directory, servers, sites }: &Arguments) -> Result<Topology> {
+fn open_or_create(Arguments { directory, servers, sites, .. }: &Arguments) -> Result<Topology> {
     let cluster = ClusterDirectory(directory);
     if !cluster.holds_a_cluster() {
         cluster.create(&local_config(servers.unwrap_or(SERVERS_DEFAULT), sites)?)?;

@@ -321,7 +321,7 @@ impl Surveyor<'_> {
             Read { scope: read_scope, keys: Vec::new(), prefixes: vec![TWICE_PREFIX.into()], after: None };
         for entry in self.console.read_all(read).await? {
             if let Some(name) = entry.key.strip_prefix(TWICE_PREFIX)
-                && let Some(Ok(units)) = entry.value().map(|value| codec::decode::<Units>(value))
+                && let Some(Ok(units)) = entry.value().map(codec::decode::<Units>)
             {
                 let (scope, item) = Slice::parse_name(name).unwrap_or((read_scope, name));
                 found.add(OutTwice { scope, item: item.to_owned(), units: units.len() });

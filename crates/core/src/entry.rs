@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use crate::{Bytes, Row, Scope, key};
+use serde::de::DeserializeOwned;
+
+use crate::{Row, Scope, key, register};
 
 /// One row and where it lives.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -26,15 +28,31 @@ pub enum Kind {
     Set,
 }
 
+/// A register's value that is not JSON, or not of the type that was asked for.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{key:?} does not hold JSON of that type ({reason}): give new fields defaults, or read it as bytes")]
+pub struct WrongJson {
+    /// The register's key.
+    pub key: String,
+    /// What is wrong, and where.
+    pub reason: String,
+}
+
 impl Entry {
-    /// As a register, its value: of concurrent writes, the greatest as bytes.
-    pub fn value(&self) -> Option<&Bytes> {
-        self.row.value()
+    /// As a register, its value: of concurrent writes, [the winner](crate::register).
+    pub fn value(&self) -> Option<&[u8]> {
+        self.values().next()
+    }
+
+    /// The same, read as JSON.
+    pub fn json<T: DeserializeOwned>(&self) -> Result<Option<T>, WrongJson> {
+        let wrong = |error: serde_json::Error| WrongJson { key: self.key.clone(), reason: error.to_string() };
+        self.value().map(serde_json::from_slice).transpose().map_err(wrong)
     }
 
     /// As a register, all its concurrent writes, the winner first.
-    pub fn values(&self) -> impl Iterator<Item = &Bytes> {
-        self.row.versions.iter().map(|version| &version.value)
+    pub fn values(&self) -> impl Iterator<Item = &[u8]> {
+        self.row.versions.iter().map(|version| register::value_under(&self.key, &version.value))
     }
 
     /// As a counter, its sum.

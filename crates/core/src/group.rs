@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{GROUP_BYTES_MAX, GROUP_DOTS_MAX, GROUP_EDITS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::rights::{Grant, REFUND_PREFIX, RIGHT_PREFIX, Return};
-use crate::{Dot, Scope, Topology, Units, codec, key};
+use crate::{Dot, Scope, Topology, Units, codec, key, register};
 
 /// Edits, in any scopes, that every replica shows all at once.
 ///
@@ -131,7 +131,7 @@ pub fn check_edits(edits: &[Edit], home: Scope, topology: &Topology) -> Result<u
         if !topology.scopes.contains_key(&edit.scope) {
             return Err(InvalidGroup::UnknownScope(edit.scope));
         }
-        if matches!(&edit.op, Op::Write { value, .. } if value.len() > VALUE_BYTES_MAX) {
+        if matches!(&edit.op, Op::Write { value, .. } if register::value_of(value).len() > VALUE_BYTES_MAX) {
             return Err(InvalidGroup::ValueTooLarge(edit.key.clone()));
         }
         if !device_may_make(edit, edits.get(index + 1), home, topology) {

@@ -18,6 +18,7 @@ pub mod limits;
 mod moment;
 mod permissions;
 pub mod protocol;
+pub mod register;
 pub mod rights;
 mod role;
 mod row;
@@ -28,7 +29,7 @@ mod units;
 pub use area::{Area, InvalidArea};
 pub use bounds::{OverLimit, check_nesting};
 pub use bytes::Bytes;
-pub use entry::{Entry, Kind};
+pub use entry::{Entry, Kind, WrongJson};
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
 pub use id::{
     DeviceId, Dot, HolderId, Identity, Issuance, LaneId, LifeId, Position, RunId, ServerId, WriterId,

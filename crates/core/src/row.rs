@@ -29,7 +29,7 @@ pub struct Row {
 pub struct Version {
     /// The group that wrote it.
     pub dot: Dot,
-    /// What it wrote.
+    /// What it wrote, as that is [stored](crate::register).
     pub value: Bytes,
 }
 
@@ -45,7 +45,7 @@ pub struct Usage {
 }
 
 impl Row {
-    /// The register's value: the greatest of its concurrent writes, compared as bytes.
+    /// The greatest of the register's concurrent writes, as it is [stored](crate::register).
     pub fn value(&self) -> Option<&Bytes> {
         self.versions.first().map(|version| &version.value)
     }

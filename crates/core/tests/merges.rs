@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use seamline_core::{Bytes, Dot, Op, Row, Units, WriterId, codec};
+use seamline_core::{Bytes, Dot, Op, Row, Units, WriterId, codec, register};
 
 const WRITERS: usize = 4;
 
 #[derive(Debug, Clone)]
 enum Action {
     Write(u8),
+    /// With its writer's clock, which may show anything.
+    TimedWrite(u64, u8),
     Remove,
     Add(i64),
     Spend(u64, u64),
@@ -22,6 +24,8 @@ enum Action {
 struct Event {
     dot: Dot,
     op: Op,
+    /// For a timed write, the clock and the value.
+    timed: Option<(u64, u8)>,
     /// The indexes of the events that happened before this one.
     past: BTreeSet<usize>,
 }
@@ -29,6 +33,7 @@ struct Event {
 fn actions() -> impl Strategy<Value = Vec<(usize, Action)>> {
     let action = prop_oneof![
         3 => (0..4u8).prop_map(Action::Write),
+        3 => (prop_oneof![0..3u64, 0..1u64 << 48], any::<u8>()).prop_map(|(clock, value)| Action::TimedWrite(clock, value)),
         1 => Just(Action::Remove),
         1 => any::<i64>().prop_map(Action::Add),
         1 => (0..20u64, 1..4u64).prop_map(|(first, count)| Action::Spend(first, count)),
@@ -50,7 +55,11 @@ fn history(actions: Vec<(usize, Action)>) -> Vec<Event> {
     let mut known = vec![BTreeSet::new(); WRITERS];
     for (writer, action) in actions {
         let replaces = merge_all(known[writer].iter().map(|&index| &events[index])).dots();
+        let timed = if let Action::TimedWrite(clock, value) = action { Some((clock, value)) } else { None };
         let op = match action {
+            Action::TimedWrite(clock, value) => {
+                Op::Write { replaces, value: register::timed(clock, &[value]) }
+            }
             Action::Write(value) => Op::Write { replaces, value: vec![value].into() },
             Action::Remove => Op::Remove { replaces },
             Action::Add(amount) => Op::Add(amount),
@@ -62,7 +71,7 @@ fn history(actions: Vec<(usize, Action)>) -> Vec<Event> {
             }
         };
         let dot = Dot { writer: WriterId([writer as u8; 10]), sequence: events.len() as u64 + 1 };
-        events.push(Event { dot, op, past: known[writer].clone() });
+        events.push(Event { dot, op, timed, past: known[writer].clone() });
         known[writer].insert(events.len() - 1);
     }
     events
@@ -107,6 +116,31 @@ proptest! {
         let row = merge_all(&events);
         prop_assert_eq!(row.dots(), survivors.iter().rev().map(|(_, dot)| *dot).collect::<Vec<_>>());
         prop_assert_eq!(row.value(), survivors.last().map(|(value, _)| *value));
+    }
+
+    #[test]
+    fn the_winner_is_the_latest_timed_write_that_nothing_saw(actions in actions()) {
+        let events = history(actions);
+        let is_seen = |index: usize| events.iter().any(|later| {
+            later.past.contains(&index) && matches!(later.op, Op::Write { .. } | Op::Remove { .. })
+        });
+        let unseen = events.iter().enumerate().filter(|(index, _)| !is_seen(*index));
+        if let Some(((_, value), dot)) = unseen.filter_map(|(_, event)| Some((event.timed?, event.dot))).max() {
+            let winner = &merge_all(&events).versions[0];
+            prop_assert_eq!((winner.dot, register::value_of(&winner.value)), (dot, &[value][..]));
+        }
+    }
+
+    #[test]
+    fn any_value_is_read_as_it_was_written_and_untimed_ones_keep_their_order(
+        [one, other] in prop::array::uniform2(prop::collection::vec(prop::sample::select(&[0, 1, 0xff][..]), 0..12)),
+        clock in any::<u64>(),
+    ) {
+        let [stored, stored_other] = [&one, &other].map(|value| register::untimed(value.clone().into()));
+        prop_assert_eq!(stored.cmp(&stored_other), one.cmp(&other));
+        for stored in [stored, register::timed(clock, &one)] {
+            prop_assert_eq!(register::value_of(&stored), &one[..]);
+        }
     }
 
     #[test]

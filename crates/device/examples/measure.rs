@@ -81,7 +81,8 @@ async fn sell(device: &Device, list: &str) -> Result<Commit, Error> {
     let outcome = device.spend(Basket::new([Need::count(home, "item-0", 1)]), |tx, _| {
         let id = tx.dot();
         let rows = [("order", 250), ("stock", 40), ("ledger", 20), (list, 80)];
-        rows.into_iter().try_for_each(|(book, bytes)| tx.put(home, &format!("{book}/{id}"), vec![7; bytes]))
+        rows.into_iter()
+            .try_for_each(|(book, bytes)| tx.put_greatest(home, &format!("{book}/{id}"), vec![7; bytes]))
     });
     match outcome.await? {
         Outcome::Confirmed(commit) => Ok(commit),

@@ -6,7 +6,7 @@ use seamline_core::codec::Malformed;
 use seamline_core::limits::SHAPES_MAX;
 use seamline_core::protocol::{Bar, ReadError};
 use seamline_core::rights::StockError;
-use seamline_core::{Forbidden, InvalidGroup, Scope};
+use seamline_core::{Forbidden, InvalidGroup, Scope, WrongJson};
 
 use crate::{Kind, StorageError};
 
@@ -27,6 +27,8 @@ pub enum Error {
     WrongType { key: String, is: Kind, wanted: Kind },
     #[error("{0:?} is a counter, and counters cannot be removed: add the opposite of its count")]
     CounterRemoved(String),
+    #[error(transparent)]
+    WrongJson(#[from] WrongJson),
     #[error(transparent)]
     InvalidGroup(#[from] InvalidGroup),
     #[error(transparent)]

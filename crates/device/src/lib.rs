@@ -53,7 +53,7 @@ pub use seamline_core::rights::{
 };
 pub use seamline_core::{
     Bytes, DeviceId, Dot, Entry, Forbidden, HolderId, Identity, InvalidGroup, Kind, Role, Row, Scope,
-    ServerId, Shape, Units, WriterId,
+    ServerId, Shape, Units, WriterId, WrongJson,
 };
 pub use seamline_device_store::{SyncFailure, Witness};
 pub use seamline_link::{Proxy, Signatory, Token, Unproven};

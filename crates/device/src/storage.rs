@@ -22,6 +22,8 @@ pub(crate) enum Table {
     Outbox = b'j',
     LateRuns = b'k',
     Memos = b'm',
+    /// For each register and member that the device has written, the group that last did.
+    OwnWrites = b'n',
     /// A copy for a salvage, far enough from the first to be in another block.
     SpareCredentials = b'y',
     Certificate = b'z',

@@ -162,6 +162,10 @@ impl RawDevice {
         Ok(self.device()?.sync().await?)
     }
 
+    fn set_offline(&self, offline: bool) -> Result<()> {
+        Ok(self.device()?.set_offline(offline)?)
+    }
+
     fn status(&self) -> Result<Status> {
         Ok(self.device()?.status()?.into())
     }

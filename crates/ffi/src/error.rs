@@ -62,6 +62,7 @@ impl From<DeviceError> for SeamlineError {
             E::CannotWatch(_)
             | E::TooManyShapes
             | E::WrongType { .. }
+            | E::WrongJson(_)
             | E::CounterRemoved(_)
             | E::InvalidGroup(_)
             | E::InvalidArgument(_) => Self::InvalidArgument,

@@ -182,6 +182,10 @@ impl RawLoan {
         self.edit(|transaction| transaction.put(scope, key, value.clone()))
     }
 
+    fn put_greatest(&self, scope: Scope, key: &str, value: Vec<u8>) -> Result<()> {
+        self.edit(|transaction| transaction.put_greatest(scope, key, value.clone()))
+    }
+
     fn remove(&self, scope: Scope, key: &str) -> Result<()> {
         self.edit(|transaction| transaction.remove(scope, key))
     }

@@ -21,7 +21,7 @@ pub struct Entry {
     pub scope: Scope,
     /// For a member of a set: the set's key, a NUL, and the member.
     pub key: String,
-    /// As a register, its value: of concurrent writes, the greatest as bytes.
+    /// As a register, its value: of concurrent writes, the winner.
     pub value: Option<Vec<u8>>,
     /// The concurrent writes that lost.
     pub conflicts: Vec<Vec<u8>>,

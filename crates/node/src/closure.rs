@@ -103,7 +103,10 @@ pub fn use_loan(call: &str) -> Reply {
 
 /// A row as in JSON lines, and the names of its writes, so that a transaction can replace just those.
 pub fn row(entry: &Entry) -> Value {
-    show::merged(show::row(entry), json!({ "version": hex::encode(codec::encode(&entry.row.dots())) }))
+    show::merged(
+        show::row_as_text(entry),
+        json!({ "version": hex::encode(codec::encode(&entry.row.dots())) }),
+    )
 }
 
 fn read(view: &View<'_>, call: Call) -> Reply {

@@ -66,6 +66,7 @@ class Run:
     holder: str = None
     is_restored: bool = False
     pauses: int = 0
+    forebears: set = field(default_factory=set)  # The names of all the runs that had its disk before it.
     groups: list = field(default_factory=list)
     deferred: list = field(default_factory=list)
     views: list = field(default_factory=list)

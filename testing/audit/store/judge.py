@@ -30,6 +30,8 @@ class Audit:
     def __init__(self, runs):
         self.runs, self.verdict = {run.name: run for run in runs}, Verdict()
         self.expect = self.verdict.expect
+        for run in runs:
+            run.forebears = {earlier.name for earlier in self.lineage(run)} - {run.name}
         self.groups = {(run.name, group.number): group for run in runs for group in run.groups if group.may_exist}
         self.chains = {scope: collections.defaultdict(list) for scope in SCOPES}
         for group in self.groups.values():

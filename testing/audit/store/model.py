@@ -2,6 +2,8 @@
 
 import bisect
 import collections
+import itertools
+import math
 
 
 def has(view, scope, group):
@@ -9,9 +11,11 @@ def has(view, scope, group):
 
 
 def replaces(later, write, scope, surely):
-    """An edit replaces what its device could see, which lies between the reads before and after it."""
+    """An edit replaces its device's own, and what its device could see, which lies between the reads before and after it."""
     if later.run is write.run:
         return later.number > write.number
+    if write.run.name in later.run.forebears:
+        return True
     if scope not in (later.run.home, "tour"):
         return False
     bound = later.before if surely else later.after
@@ -69,4 +73,10 @@ class Replica:
         must, may = self.survivors(key)
         if isinstance(key, tuple):
             return "sets_merge", bool(must) <= bool(shown) <= bool(may), (must, may)
-        return "registers_merge", must <= set(shown or []) <= may and (not shown or shown[0] == max(shown)), (must, may)
+        return "registers_merge", must <= set(shown or []) <= may and self.has_latest_first(key, shown or []), (must, may)
+
+    def has_latest_first(self, key, shown):
+        """All devices have this machine's clock. A write reads it between its request and its answer, to the millisecond."""
+        writes = {repr(write): write for write, _ in self.latest[key].values()}
+        pairs = itertools.combinations(map(writes.get, shown), 2)
+        return all(loser.sent_at < (winner.answered_at or math.inf) + 0.001 for winner, loser in pairs)

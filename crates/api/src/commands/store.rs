@@ -25,16 +25,24 @@ impl Commands {
     }
 
     pub fn apply(&self, transaction: &mut Transaction<'_>, edits: &[Edit]) -> Result<(), Failure> {
-        for Edit { scope, set, remove, add, insert, discard, value, amount, member } in edits {
+        for Edit { scope, set, remove, add, insert, discard, value, json, greatest, amount, member } in edits
+        {
             let scope = self.scope(*scope);
+            if value.is_some() && json.is_some() || *greatest && set.is_none() {
+                return Err(Failure::bad_request(
+                    "set takes either a value or json, and only set takes greatest",
+                ));
+            }
+            let value = value.as_ref().or(json.as_ref());
             match ([set, remove, add, insert, discard], value, amount, member) {
+                ([Some(key), None, None, None, None], Some(value), None, None) if *greatest => transaction.put_greatest(scope, key, value.clone()),
                 ([Some(key), None, None, None, None], Some(value), None, None) => transaction.put(scope, key, value.clone()),
                 ([None, Some(key), None, None, None], None, None, None) => transaction.remove(scope, key),
                 ([None, None, Some(key), None, None], None, Some(amount), None) => transaction.add(scope, key, *amount),
                 ([None, None, None, Some(set), None], None, None, Some(member)) => transaction.insert_member(scope, set, member),
                 ([None, None, None, None, Some(set)], None, None, Some(member)) => transaction.remove_member(scope, set, member),
                 _ => Err(Error::InvalidArgument(
-                    "an edit is set with a value, remove, add with an amount, or insert or discard with a member".into(),
+                    "an edit is set with a value or json, remove, add with an amount, or insert or discard with a member".into(),
                 )),
             }?;
         }

@@ -93,6 +93,7 @@ fn describe(Edit { scope, key, op }: &Edit) -> String {
         Op::Write { .. } if key.starts_with(REFUND_PREFIX) => "refund".to_owned(),
         Op::Write { .. } if key::is_system(key) => "tell the seam".to_owned(),
         Op::Write { value, .. } => {
+            let value = seamline_core::register::value_of(value);
             format!("write \"{}\"", value[..value.len().min(VALUE_BYTES_SHOWN)].escape_ascii())
         }
         Op::Remove { .. } => "remove".to_owned(),

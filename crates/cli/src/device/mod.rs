@@ -51,7 +51,7 @@ pub struct Opening {
 impl Opening {
     pub fn options(self) -> Options {
         let Self { data, witness, token, proxy } = self;
-        Options { directory: data, witness, token, proxy }
+        Options { witness, token, proxy, ..Options::new(data) }
     }
 
     pub async fn open(self) -> Result<Device> {

@@ -137,7 +137,7 @@ impl Attempt {
 
     pub fn record(&self, transaction: &mut Transaction<'_>, answer: Value) -> Result<(), Error> {
         let record = Record { request_digest: self.request_digest.clone(), answer };
-        transaction.put(
+        transaction.put_greatest(
             self.scope,
             &self.key,
             serde_json::to_vec(&record).expect("JSON can be written to memory"),

@@ -110,6 +110,28 @@ async fn the_whole_store_can_be_driven_with_json() {
 }
 
 #[tokio::test]
+async fn json_values_are_written_and_read_also_by_a_sale_that_was_left_pending_offline() {
+    let cluster = Cluster::start(3).await;
+    let mut ada = Staff::open_shop(&cluster, "ada", north()).await;
+    let job = json!({ "state": "done", "parts": [1, 2] });
+    ada.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let edits = json!([{ "set": "k/job", "json": job }, { "set": "k/none", "json": null }, { "set": "k/text", "value": "done" }]);
+    let spend = json!({ "op": "spend", "needs": [{ "item": "arena" }], "edits": edits, "pending": true });
+    assert_has(&ada.ask(spend).await, json!({ "outcome": "pending" }));
+    ada.ask(json!({ "op": "set_offline", "offline": false })).await;
+    ada.event(json!({ "event": "settled" })).await;
+
+    let rows = json!([
+        { "scope": "north", "key": "k/job", "value": job.to_string(), "json": job },
+        { "scope": "north", "key": "k/none", "value": "null", "json": null },
+        { "scope": "north", "key": "k/text", "value": "done" },
+    ]);
+    assert_eq!(ada.until(json!({ "op": "fetch", "prefixes": ["k/"] }), json!({})).await["rows"], rows);
+    let both = json!({ "op": "commit", "edits": [{ "set": "k/job", "json": 1, "value": "1" }] });
+    assert_eq!(ada.error(both).await, "bad_request");
+}
+
+#[tokio::test]
 async fn a_catalog_is_imported_whole_or_not_at_all() {
     let cluster = Cluster::start(3).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;

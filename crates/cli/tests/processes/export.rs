@@ -127,7 +127,7 @@ async fn what_a_till_wrote_is_not_run_by_a_spreadsheet_or_a_terminal() {
     let commit = till.transact(|tx| {
         tx.put(north(), "sheet/formula", "=HYPERLINK(1)")?;
         tx.add(north(), "sheet/number", -5)?;
-        tx.put(north(), "order/fri/main/s~0000001aaaaaa/pending", codec::encode(&pending))
+        tx.put_greatest(north(), "order/fri/main/s~0000001aaaaaa/pending", codec::encode(&pending))
     });
     commit.await.unwrap();
     for server in 1..=3 {

@@ -157,7 +157,7 @@ async fn an_entry_in_a_gate_list_that_no_order_backs_is_named() {
         entries.swap_remove(0)
     };
     let put = async |till: &Device, scope, key: String, value: Vec<u8>| {
-        receipt(&till.transact(|tx| tx.put(scope, &key, value)).await.unwrap()).await;
+        receipt(&till.transact(|tx| tx.put_greatest(scope, &key, value)).await.unwrap()).await;
     };
     let ticket = read("gate/").await.value().unwrap().to_vec();
 

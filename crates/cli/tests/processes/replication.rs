@@ -44,7 +44,10 @@ async fn two_devices_edit_offline_and_converge_through_different_servers() {
     }
     assert_eq!(everything(&ada), everything(&bob));
     ada.read(|view| {
-        assert_eq!(view.entry(north(), "sign")?.unwrap().values().collect::<Vec<_>>(), ["right", "left"]);
+        assert_eq!(
+            view.entry(north(), "sign")?.unwrap().values().collect::<Vec<_>>(),
+            [&b"right"[..], b"left"]
+        );
         assert_eq!(view.get(north(), "notice")?, None);
         assert_eq!(view.members(north(), "crew")?, ["cy"]);
         Ok::<_, Error>(())

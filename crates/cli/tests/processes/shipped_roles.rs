@@ -160,7 +160,7 @@ async fn a_key_is_created_once_in_a_run_and_a_later_run_raises_an_alarm() {
     till.sell("s", &[line("1A", 100)]).await;
     let ticket = books(&auditors, 5).await.swap_remove(0).key;
     let mut till = till.restart(&cluster, || ()).await;
-    till.ask(json!({ "op": "commit", "edits": [{ "set": ticket, "value": "~~~" }] })).await;
+    till.ask(json!({ "op": "commit", "edits": [{ "set": ticket, "value": "~~~", "greatest": true }] })).await;
     till.ask(json!({ "op": "note", "sale": sale("s"), "text": "comes after it" })).await;
     assert_eq!(books(&auditors, 6).await[0].row.versions.len(), 2);
 

@@ -42,7 +42,7 @@ pub(crate) struct Outbox {
     /// Eight bytes for each key that this run has created under a role that may not change it.
     created: BTreeSet<KeyHash>,
     /// The monotonic and the wall clock at one instant.
-    opened: (Moment, Duration),
+    wall_clock: (Moment, Duration),
 
     epoch: HolderEpoch,
     /// What this run last wrote to the witness.
@@ -71,7 +71,7 @@ impl Outbox {
         device: DeviceId,
         run: RunId,
         epoch: HolderEpoch,
-        opened: (Moment, Duration),
+        wall_clock: (Moment, Duration),
         visit: impl FnMut(&Queued),
     ) -> Result<Self, StorageError> {
         let queue = Queue::load(storage, visit)?;
@@ -83,7 +83,7 @@ impl Outbox {
             run,
             next_dot: first_dot(device, run),
             created: BTreeSet::new(),
-            opened,
+            wall_clock,
             epoch,
             witnessed: None,
             required: None,
@@ -287,9 +287,15 @@ impl Outbox {
         io.signal(Signal::Covered(through));
     }
 
-    fn unix_ms(&self, now: Moment) -> u64 {
-        let (opened_at, unix_time) = self.opened;
-        u64::try_from(unix_time.saturating_add(now - opened_at).as_millis()).unwrap_or(u64::MAX)
+    /// Takes a new reading of the wall clock.
+    pub fn set_wall_clock(&mut self, now: Moment, unix_time: Duration) {
+        self.wall_clock = (now, unix_time);
+    }
+
+    /// The wall clock, since 1970, going by its last reading.
+    pub fn unix_ms(&self, now: Moment) -> u64 {
+        let (read_at, unix_time) = self.wall_clock;
+        u64::try_from(unix_time.saturating_add(now - read_at).as_millis()).unwrap_or(u64::MAX)
     }
 }
 

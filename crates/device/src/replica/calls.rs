@@ -226,13 +226,19 @@ impl<S: Storage> Replica<S> {
 
 /// Writing.
 impl<S: Storage> Replica<S> {
+    /// Takes a reading of the wall clock, as time since 1970. It only ranks concurrent writes and dates the outbox.
+    /// Give one before each transaction: a phone's monotonic clock stands still while it sleeps.
+    pub fn set_wall_clock(&mut self, now: Moment, unix_time: Duration) {
+        self.outbox.set_wall_clock(now, unix_time);
+    }
+
     /// Runs a transaction, and commits its edits as one group unless it fails.
     pub fn commit<T, E: From<Error>>(
         &mut self,
         now: Moment,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
-        let draft = self.draft(transaction)?;
+        let draft = self.draft(now, transaction)?;
         Ok(self.append(now, draft)?)
     }
 
@@ -241,7 +247,7 @@ impl<S: Storage> Replica<S> {
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        let draft = self.draft(transaction)?;
+        let draft = self.draft(Moment::default(), transaction)?;
         self.check(draft.edits)?;
         Ok(draft.value)
     }
@@ -260,8 +266,12 @@ impl<S: Storage> Replica<S> {
         Ok(last)
     }
 
-    fn draft<T, E>(&self, run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>) -> Result<Draft<T>, E> {
-        let mut transaction = Transaction::new(self.view(), self.outbox.next_dot());
+    fn draft<T, E>(
+        &self,
+        now: Moment,
+        run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Draft<T>, E> {
+        let mut transaction = Transaction::new(self.view(), self.outbox.next_dot(), self.outbox.unix_ms(now));
         let value = run(&mut transaction)?;
         let (edits, batch) = transaction.into_parts();
         Ok(Draft { value, edits, batch })
@@ -337,7 +347,7 @@ impl<S: Storage> Replica<S> {
             Err(revoked.into())
         } else if let Some(Ok(spends)) = self.wallet.decision(basket) {
             let spending = self.wallet.spend_edits(&spends);
-            self.draft(|draft| transaction(draft, spends)).and_then(|mut draft| {
+            self.draft(now, |draft| transaction(draft, spends)).and_then(|mut draft| {
                 draft.edits.extend(spending);
                 Ok(self.append(now, draft)?)
             })
@@ -406,7 +416,7 @@ impl<S: Storage> Replica<S> {
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         Need::check_all(&pending.needs, &self.topology)?;
-        let mut draft = self.draft(|draft| {
+        let mut draft = self.draft(now, |draft| {
             pending.write_row(draft, self.identity.home)?;
             transaction(draft)
         })?;
@@ -435,7 +445,7 @@ impl<S: Storage> Replica<S> {
     ) -> Result<Committed<T>, E> {
         self.check_may_confirm()?;
         let settlement = self.wallet.next_settlement(self.io.storage())?;
-        let draft = self.draft(|draft| {
+        let draft = self.draft(now, |draft| {
             settlement.write_row(draft, self.identity.home);
             transaction(draft, &settlement.pending, settlement.answer.clone())
         });

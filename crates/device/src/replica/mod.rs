@@ -59,7 +59,7 @@ pub struct Setup {
     pub witness: Option<Witness>,
     /// The source of the run's id. It must never have been used before, also not by a copy of this device.
     pub seed: u64,
-    /// The wall clock, as time since 1970. It is used only to tell people how old the outbox is.
+    /// The wall clock, as time since 1970. See [`Replica::set_wall_clock`].
     pub unix_time: Duration,
     /// How many rows are filed at a time after a catch-up. Normally [`Self::TIDY_STEP_ROWS`].
     pub tidy_step_rows: NonZeroUsize,

@@ -44,6 +44,11 @@ impl Connections {
         sender.queued_bytes()
     }
 
+    /// Those that are open, and the attempts.
+    pub fn all(&self) -> Vec<ConnectionId> {
+        self.open.keys().chain(self.dialling.keys()).copied().collect()
+    }
+
     pub fn close(&mut self, id: ConnectionId) {
         self.dialling.remove(&id).inspect(|handshake| handshake.abort());
         self.open.remove(&id);

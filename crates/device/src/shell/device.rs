@@ -76,10 +76,11 @@ impl Device {
         dialer: Dialer,
         notary: Notary,
         disk: Disk,
+        is_offline: bool,
     ) -> Self {
         let (identity, root) = (replica.identity().clone(), replica.topology().root);
         let (first_holder, first_writer) = (replica.holder(), replica.writer());
-        let shared = Arc::new(Shared::new(replica, started));
+        let shared = Arc::new(Shared::new(replica, started, is_offline));
         let (close, closing) = oneshot::channel();
         let driver =
             Mutex::new(Some((close, tokio::spawn(Driver::run(shared.clone(), dialer, disk, closing)))));
@@ -314,6 +315,18 @@ impl Device {
                 result => return result.map(drop),
             }
         }
+    }
+
+    /// Cuts the device off from every server, or lets it connect again. It is for tests and demonstrations: the library
+    /// notices a real loss of network by itself, and behaves just as it does then.
+    ///
+    /// Once this has cut it off, the device takes in nothing more, and nothing that it commits is sent.
+    pub fn set_offline(&self, is_offline: bool) -> Result<(), Error> {
+        let mut state = self.shared().lock();
+        state.open_replica()?;
+        state.is_switched_offline = is_offline;
+        self.shared().poke.notify_one();
+        Ok(())
     }
 
     /// How its syncing stands, and what it is waiting for.

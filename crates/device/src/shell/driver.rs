@@ -23,6 +23,8 @@ const UNSENT_BYTES_MAX: usize = 128 << 20;
 const STAGE_REST_RATIO: u32 = 3;
 const STAGE_REST_MAX: Duration = Duration::from_millis(20);
 
+const SWITCHED_OFFLINE: &str = "the app has set the device offline";
+
 enum Input {
     Network(ConnectionId, News),
     Synced(Result<(), SyncFailure>),
@@ -74,8 +76,18 @@ impl Driver {
     fn step(&mut self, input: Option<Input>) -> Option<Moment> {
         let shared = self.shared.clone();
         let mut state = shared.lock();
+        let is_offline = state.is_switched_offline;
         let (replica, now) = (state.replica.as_mut()?, shared.now());
+        if is_offline {
+            self.connections
+                .all()
+                .into_iter()
+                .for_each(|connection| self.end(replica, connection, SWITCHED_OFFLINE));
+        }
         match input {
+            Some(Input::Network(connection, _)) if is_offline => {
+                self.end(replica, connection, SWITCHED_OFFLINE)
+            }
             Some(Input::Network(connection, News::Connected)) => replica.connected(now, connection),
             Some(Input::Network(connection, News::Message(message))) => {
                 if let ToDevice::Certificate(certificate) = &message {
@@ -89,15 +101,22 @@ impl Driver {
             Some(Input::Synced(result)) => replica.synced(now, result),
             None => {}
         }
-        let signals: Vec<_> =
-            replica.poll(now).into_iter().filter_map(|output| self.act(replica, output)).collect();
+        let signals: Vec<_> = replica
+            .poll(now)
+            .into_iter()
+            .filter_map(|output| self.act(replica, output, is_offline))
+            .collect();
         let wake_at = replica.wake_at();
         signals.into_iter().for_each(|signal| state.wake(signal));
         wake_at
     }
 
-    fn act(&mut self, replica: &mut Replica<Store>, output: Output) -> Option<Signal> {
+    fn act(&mut self, replica: &mut Replica<Store>, output: Output, is_offline: bool) -> Option<Signal> {
         match output {
+            Output::Connect { connection, .. } if is_offline => {
+                self.end(replica, connection, SWITCHED_OFFLINE);
+                self.shared.poke.notify_one();
+            }
             Output::Connect { connection, server, address } => {
                 self.connections.dial(connection, self.dialer.clone(), server, address)
             }

@@ -18,7 +18,7 @@ impl Device {
     ) -> Result<Vec<BTreeMap<HolderId, Vec<Holding>>>, Error> {
         let mut places = BTreeMap::new();
         for entry in self.fetch(home, &[], &[Enrolment::PREFIX]).await?.entries {
-            let Some(Ok(Enrolment { identity, .. })) = entry.value().map(|value| codec::decode(value)) else {
+            let Some(Ok(Enrolment { identity, .. })) = entry.value().map(codec::decode) else {
                 continue;
             };
             places.extend(

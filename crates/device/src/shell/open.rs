@@ -31,6 +31,8 @@ pub struct Options {
     pub token: Option<Token>,
     /// Carries all its connections.
     pub proxy: Option<Proxy>,
+    /// Starts it [cut off](Device::set_offline), once it has enrolled.
+    pub is_offline: bool,
 }
 
 /// What [`Device::salvage`] made of a damaged device.
@@ -54,7 +56,7 @@ pub(super) enum Membership {
 impl Options {
     /// The options for a device in `directory`.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), witness: None, token: None, proxy: None }
+        Self { directory: directory.into(), witness: None, token: None, proxy: None, is_offline: false }
     }
 
     /// With a token to enrol with, if it hasn't yet.
@@ -78,7 +80,7 @@ impl Device {
     pub async fn open(options: Options) -> Result<Self, Error> {
         let witness_path = options.witness_path();
         let is_witness_backed_up = options.witness.is_none();
-        let Options { directory, token, proxy, .. } = options;
+        let Options { directory, token, proxy, is_offline, .. } = options;
         let path = directory.clone();
         let (mut store, disk, witness) = unblocked(move || Ok(Disk::open(&path, &witness_path)?)).await?;
         let witness = witness.filter(|_| !(is_witness_backed_up && disk.has_copied_witness));
@@ -125,7 +127,7 @@ impl Device {
             Ok((replica, disk))
         })
         .await?;
-        Ok(Self::start(replica, started, dialer, notary, disk))
+        Ok(Self::start(replica, started, dialer, notary, disk, is_offline))
     }
 
     /// Makes a closed device usable again after [`StorageError::Damaged`]. Open it afterwards, and let it sync.

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::mem;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use seamline_core::Moment;
 use seamline_device_store::Store;
@@ -30,6 +30,8 @@ pub(super) struct Shared {
 pub(super) struct State {
     /// None once the device is closed.
     pub replica: Option<Replica<Store>>,
+    /// See [`crate::Device::set_offline`].
+    pub is_switched_offline: bool,
     waiters: BTreeMap<Signal, Vec<Waker>>,
     /// The last group that was saved, and the last that was received, when the device was closed.
     closed_at: (GroupNumber, GroupNumber),
@@ -37,9 +39,10 @@ pub(super) struct State {
 
 impl Shared {
     /// Takes a replica that was opened at moment zero, which was `started`.
-    pub fn new(replica: Replica<Store>, started: Instant) -> Self {
+    pub fn new(replica: Replica<Store>, started: Instant, is_switched_offline: bool) -> Self {
         let state = Mutex::new(State {
             replica: Some(replica),
+            is_switched_offline,
             waiters: BTreeMap::new(),
             closed_at: Default::default(),
         });
@@ -71,9 +74,20 @@ impl Shared {
         &self,
         call: impl FnOnce(&mut Replica<Store>, Moment) -> Result<T, E>,
     ) -> Result<T, E> {
-        let result = call(self.lock().open_replica()?, self.now());
+        let result = self.with_time(self.lock().open_replica()?, call);
         self.poke.notify_one();
         result
+    }
+
+    /// Makes a call that may write, with both clocks freshly read.
+    fn with_time<T>(
+        &self,
+        replica: &mut Replica<Store>,
+        call: impl FnOnce(&mut Replica<Store>, Moment) -> T,
+    ) -> T {
+        let now = self.now();
+        replica.set_wall_clock(now, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        call(replica, now)
     }
 
     /// Tries `attempt` now and after each `signal`, until it has a result or the device has stopped.
@@ -85,7 +99,7 @@ impl Shared {
         poll_fn(|context| {
             let mut state = self.lock();
             let replica = state.open_replica()?;
-            if let Some(result) = attempt(replica, self.now()) {
+            if let Some(result) = self.with_time(replica, &mut attempt) {
                 return Poll::Ready(Ok(result));
             }
             replica.check_running()?;
@@ -131,7 +145,7 @@ impl Shared {
 }
 
 impl State {
-    fn open_replica(&mut self) -> Result<&mut Replica<Store>, Error> {
+    pub fn open_replica(&mut self) -> Result<&mut Replica<Store>, Error> {
         self.replica.as_mut().ok_or_else(|| Error::Stopped("it was closed".into()))
     }
 

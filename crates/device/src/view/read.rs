@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use seamline_core::protocol::ShapeId;
-use seamline_core::{Bytes, Row, Scope, Shape, codec, key};
+use seamline_core::{Bytes, Row, Scope, Shape, codec, key, register};
+use serde::de::DeserializeOwned;
 
 use super::shapes::Stack;
 use super::{Entry, Overlay, Shapes};
@@ -18,7 +19,7 @@ const SCAN_PAGE_ROWS: usize = 1024;
 /// Reading outside the held shapes is [`Error::NotHeld`]. So "none" always means that there is no such row,
 /// never that the device doesn't know.
 pub struct View<'a> {
-    storage: &'a dyn Storage,
+    pub(super) storage: &'a dyn Storage,
     shapes: &'a Shapes,
     overlay: &'a Overlay,
     /// The edits of the transaction that is reading, if one is.
@@ -37,7 +38,12 @@ impl<'a> View<'a> {
 
     /// A register's value. [`Self::entry`] has its concurrent writes too.
     pub fn get(&self, scope: Scope, key: &str) -> Result<Option<Bytes>, Error> {
-        Ok(self.row(scope, key)?.value().cloned())
+        Ok(self.row(scope, key)?.value().map(|stored| stored.slice_ref(register::value_under(key, stored))))
+    }
+
+    /// A register's value, read as JSON.
+    pub fn get_json<T: DeserializeOwned>(&self, scope: Scope, key: &str) -> Result<Option<T>, Error> {
+        self.entry(scope, key)?.map_or(Ok(None), |entry| Ok(entry.json()?))
     }
 
     /// A counter's sum, which starts at 0.

@@ -3,23 +3,26 @@
 use std::ops::Deref;
 
 use seamline_core::rights::{Return, Spend};
-use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, key};
+use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, fail_point, key, register};
 use serde::Serialize;
 
 use super::{Entry, Kind, View};
 use crate::Error;
-use crate::storage::{Table, WriteBatch};
+use crate::storage::{self, Table, WriteBatch};
 
 /// Edits, in any scopes, that every replica will show all at once.
 ///
 /// It reads like a [`View`] that includes its own edits so far. A write or a removal replaces what the
-/// device can see under its key. Keys that it doesn't hold can be written too, blindly: what others wrote
-/// there then stays, as if concurrent.
+/// device can see under its key, and what the device itself last wrote there. Keys that it doesn't hold can be
+/// written too, blindly: what others wrote there then stays, as if concurrent.
 pub struct Transaction<'a> {
     view: View<'a>,
     dot: Dot,
+    /// The device's wall clock, since 1970.
+    unix_ms: u64,
     edits: Vec<Edit>,
-    memos: WriteBatch,
+    /// Memos, and the record of the device's own writes.
+    local: WriteBatch,
 }
 
 impl<'a> Deref for Transaction<'a> {
@@ -31,8 +34,8 @@ impl<'a> Deref for Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(view: View<'a>, dot: Dot) -> Self {
-        Self { view, dot, edits: Vec::new(), memos: WriteBatch::default() }
+    pub(crate) fn new(view: View<'a>, dot: Dot, unix_ms: u64) -> Self {
+        Self { view, dot, unix_ms, edits: Vec::new(), local: WriteBatch::default() }
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
@@ -41,10 +44,30 @@ impl<'a> Transaction<'a> {
         self.dot
     }
 
-    /// Writes a register.
+    /// Writes a register. Of writes that did not see each other, the later by their devices' clocks wins.
     pub fn put(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;
-        self.write(scope, key, row.dots(), Some(value.into()));
+        self.write_over_own(scope, key, row.dots(), Some(self.timed(&value.into())))
+    }
+
+    /// Like [`Self::put`], for a value to be stored as JSON, which every SDK can read.
+    pub fn put_json(
+        &mut self,
+        scope: Scope,
+        key: &str,
+        value: &(impl Serialize + ?Sized),
+    ) -> Result<(), Error> {
+        let not_json =
+            |error| Error::InvalidArgument(format!("the value for {key:?} cannot be JSON: {error}"));
+        self.put(scope, key, serde_json::to_vec(value).map_err(not_json)?)
+    }
+
+    /// Writes a register in which, of writes that did not see each other, the greatest as bytes wins. It is for a
+    /// state that must never be undone by a race, and for keys that are written once: it stores no time, and the device
+    /// keeps no record of it. Use either this or [`Self::put`] for a key, not both.
+    pub fn put_greatest(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
+        let row = self.row_of_kind(scope, key, Kind::Register)?;
+        self.write(scope, key, row.dots(), Some(register::untimed(value.into())));
         Ok(())
     }
 
@@ -54,8 +77,7 @@ impl<'a> Transaction<'a> {
             Error::WrongType { key, is: Kind::Counter, .. } => Error::CounterRemoved(key),
             other => other,
         })?;
-        self.write(scope, key, row.dots(), None);
-        Ok(())
+        self.write_over_own(scope, key, row.dots(), None)
     }
 
     /// Adds to a counter.
@@ -75,21 +97,19 @@ impl<'a> Transaction<'a> {
         self.write_member(scope, set, member, None)
     }
 
-    /// Writes a register in place of just the versions in `seen`, which may come from a detached read.
+    /// Writes a register in place of just the versions in `seen`, which may come from a detached read, and the device's own.
     pub fn put_over(&mut self, seen: &Entry, value: impl Into<Bytes>) -> Result<(), Error> {
         check_not_system(&seen.key)?;
         check_kind(&seen.key, &seen.row, Kind::Register)?;
-        self.write(seen.scope, &seen.key, seen.row.dots(), Some(value.into()));
-        Ok(())
+        self.write_over_own(seen.scope, &seen.key, seen.row.dots(), Some(self.timed(&value.into())))
     }
 
-    /// Removes just the versions in `seen` of a register or a member. It may come from a detached read.
+    /// Removes just the versions in `seen` of a register or a member, and the device's own. It may come from a detached read.
     pub fn remove_seen(&mut self, seen: &Entry) -> Result<(), Error> {
         check_not_system(&seen.key)?;
         check_kind(&seen.key, &seen.row, Kind::Register)
             .map_err(|_| Error::CounterRemoved(seen.key.clone()))?;
-        self.write(seen.scope, &seen.key, seen.row.dots(), None);
-        Ok(())
+        self.write_over_own(seen.scope, &seen.key, seen.row.dots(), None)
     }
 
     /// Puts sold units back on sale, whichever device sold them. However often a spend is refunded, and by
@@ -106,7 +126,7 @@ impl<'a> Transaction<'a> {
 
     /// Like [`Self::memo`], with a value for [`View::memos`] to return, encoded by [`seamline_core::codec`].
     pub fn memo_with(&mut self, name: &str, value: &impl Serialize) {
-        self.memos.put(Table::Memos.key_at(0, name), value);
+        self.local.put(Table::Memos.key_at(0, name), value);
     }
 
     /// Writes a value, or with none removes, in place of the versions named.
@@ -126,7 +146,7 @@ impl<'a> Transaction<'a> {
 
     /// Its group, and what must be written to this device's disk along with it.
     pub(crate) fn into_parts(self) -> (Vec<Edit>, WriteBatch) {
-        (self.edits, self.memos)
+        (self.edits, self.local)
     }
 
     fn write_member(
@@ -139,7 +159,32 @@ impl<'a> Transaction<'a> {
         self.row_of_kind(scope, set, Kind::Set)?;
         let key = key::of_member(set, member);
         let row = self.view.row_as_known(scope, &key)?;
-        self.write(scope, &key, row.dots(), value);
+        self.write_over_own(scope, &key, row.dots(), value)
+    }
+
+    fn timed(&self, value: &[u8]) -> Bytes {
+        register::timed(self.unix_ms, value)
+    }
+
+    /// Like [`Self::write`], but also in place of what an earlier run of this device wrote. A merge cannot tell that two
+    /// runs are one device's, and the view lacks keys that it doesn't hold, so the device keeps a record for each key.
+    fn write_over_own(
+        &mut self,
+        scope: Scope,
+        key: &str,
+        mut replaces: Vec<Dot>,
+        value: Option<Bytes>,
+    ) -> Result<(), Error> {
+        let record_key = Table::OwnWrites.key_at(0, &format!("{scope}:{key}"));
+        let own: Option<Dot> = storage::load(self.view.storage, &record_key)?;
+        replaces
+            .extend(own.filter(|own| !replaces.contains(own) && !fail_point!("own-write-outlives-restart")));
+        if value.is_some() {
+            self.local.put(record_key, &self.dot);
+        } else {
+            self.local.delete(record_key);
+        }
+        self.write(scope, key, replaces, value);
         Ok(())
     }
 

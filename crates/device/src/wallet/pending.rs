@@ -110,7 +110,7 @@ impl Pending {
             needs: self.needs.clone(),
             intent: self.intent.clone(),
         };
-        transaction.put(home, &self.key, codec::encode(&row))
+        transaction.put_greatest(home, &self.key, codec::encode(&row))
     }
 }
 
@@ -122,7 +122,7 @@ impl PendingRow {
 
     /// Declines the pending transaction of any device, in place of its row as read.
     pub(crate) fn abandon(transaction: &mut Transaction<'_>, entry: &Entry) -> Result<(), Error> {
-        let row = entry.value().and_then(|value| Self::decode(value));
+        let row = entry.row.value().and_then(|value| Self::decode(value));
         if row.is_none_or(|row| row.state != PendingState::Pending) {
             return Err(Error::InvalidArgument(format!("no transaction is pending under {:?}", entry.key)));
         }

@@ -115,7 +115,10 @@ fn commit(bench: &mut Bench, changes: &[(u8, Change)]) {
 
 /// A row is filed under each of its values, and a counter under its sign.
 fn index_keys(row: &Row) -> Vec<String> {
-    let values = row.versions.iter().map(|version| format!("value {}", version.value[0]));
+    let values = row
+        .versions
+        .iter()
+        .map(|version| format!("value {}", seamline_core::register::value_of(&version.value)[0]));
     values.chain((row.count > 0).then(|| "positive".to_owned())).collect()
 }
 

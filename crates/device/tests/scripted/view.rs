@@ -177,6 +177,25 @@ fn dropping_a_shape_drops_its_rows_and_ignores_late_ones() {
 }
 
 #[test]
+fn a_write_replaces_the_devices_own_from_an_earlier_run_even_where_it_holds_nothing() {
+    let (mut bench, york) = (Bench::online(), "york".parse().unwrap());
+    let mut row = seamline_core::Row::default();
+    for (hour, state) in [(9, Some("working")), (8, Some("off duty")), (7, None)] {
+        bench.replica.set_wall_clock(bench.now, Duration::from_secs(hour * 3600));
+        let edit = |tx: &mut seamline_device::Transaction<'_>| match state {
+            Some(state) => tx.put(york, "van", state),
+            None => tx.remove(york, "van"),
+        };
+        let dot = bench.commit(edit).unwrap();
+        row.merge(dot, &bench.receipt()[0].op);
+        assert_eq!(row.dots(), Vec::from_iter(state.map(|_| dot)));
+        bench.cut(&[dot], Vec::new());
+        bench.restart();
+        bench.connect();
+    }
+}
+
+#[test]
 fn a_live_query_fires_once_for_each_change() {
     let mut bench = Bench::online();
     let query = bench.replica.add_query(vec![Shape::new(home(), "a/")]);

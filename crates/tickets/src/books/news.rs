@@ -32,7 +32,7 @@ pub enum News {
 impl News {
     /// What a row of any book says, and of which sale.
     pub fn of(entry: &Entry) -> Option<(SaleName, Self)> {
-        let ((sale, slot), value) = key::parse(entry.scope, &entry.key).zip(entry.value())?;
+        let ((sale, slot), value) = key::parse(entry.scope, &entry.key).zip(entry.row.value())?;
         let news = match slot {
             Slot::Sale => Self::Sold,
             Slot::Pending => match PendingRow::decode(value)?.state {

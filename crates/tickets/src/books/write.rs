@@ -85,7 +85,11 @@ impl Writer<'_, '_> {
                 drawer,
                 ..PaymentRow::default()
             };
-            self.transaction.put(home, &outside_payment("ledger", day, &stamp), row::encode(&copy))?;
+            self.transaction.put_greatest(
+                home,
+                &outside_payment("ledger", day, &stamp),
+                row::encode(&copy),
+            )?;
         }
         self.drawer.remember(self.transaction, &outside_payment("order", day, &stamp), receipt.total());
         Ok(receipt)
@@ -145,7 +149,7 @@ impl Writer<'_, '_> {
 
     fn put(&mut self, book: Book<'_>, slot: &Slot, value: &impl Serialize) -> Result<(), Error> {
         let (scope, key) = book.place(self.sale, slot);
-        self.transaction.put(scope, &key, row::encode(value))
+        self.transaction.put_greatest(scope, &key, row::encode(value))
     }
 }
 
@@ -157,7 +161,7 @@ pub fn write_note(
     text: &str,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Orders.place(sale, &Slot::Note(id.stamped(&stamp(author, transaction))));
-    transaction.put(scope, &key, row::encode(&text))
+    transaction.put_greatest(scope, &key, row::encode(&text))
 }
 
 pub fn write_scan(
@@ -169,7 +173,7 @@ pub fn write_scan(
     scan: &ScanRow,
 ) -> Result<(), Error> {
     let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(id.stamped(&stamp(author, transaction))));
-    transaction.put(scope, &key, row::encode(scan))
+    transaction.put_greatest(scope, &key, row::encode(scan))
 }
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {

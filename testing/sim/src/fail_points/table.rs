@@ -150,6 +150,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("return-frees-twice", General, &[NoOversell]),
     // A refund that comes before its sale is kept until the sale does.
     Guard::seeds("early-refund-dropped", General, &[NoLeak]),
+    // A write replaces what its device wrote in an earlier run, also under a key that the device does not hold.
+    Guard::seeds("own-write-outlives-restart", General, &[Exactness]),
     // A change to stock that was refused is refused again, if a late copy of it comes.
     Guard::seeds("refused-change-forgotten", General, &[NoLeak]),
     // A change to stock that an app repeats under its idempotency key is made once.

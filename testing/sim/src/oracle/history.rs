@@ -11,9 +11,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use seamline_core::{Bytes, Dot, Row, Scope, Version, WriterId};
+use seamline_core::{Bytes, Dot, Row, Scope, Version, WriterId, register};
 
-use super::{GroupId, Past, Rows};
+use super::{GroupId, Knowledge, Past, Rows};
 use crate::violation::{Rule, Verdict, Violation};
 
 /// The keys of one scope that start with one letter. A device holds a bucket whole or not at all.
@@ -43,7 +43,17 @@ pub(crate) struct Effect {
 pub(crate) enum Change {
     Add(i64),
     /// Writes a value, or with none removes, in place of what its author had seen.
-    Write(Option<Bytes>, Seen),
+    Write(Option<Bytes>, Seen, Style),
+}
+
+/// Which of the library's calls made a write or a removal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Style {
+    /// It replaces its own run's writes, and concurrent ones rank by their values.
+    Greatest,
+    /// It also replaces those of this style that earlier runs made on the same disk. Concurrent ones rank by their
+    /// devices' clocks first. A member has no clock.
+    Latest { clock_ms: Option<u64> },
 }
 
 /// Which writes to a key an author had seen, besides its own.
@@ -72,6 +82,9 @@ struct Key {
 struct Write {
     group: GroupId,
     version: Version,
+    style: Style,
+    /// Whether its device remembers it. The record names a group, so it covers that group's later write of any style.
+    is_recorded: bool,
     replaced_by: Vec<GroupId>,
 }
 
@@ -101,26 +114,40 @@ impl fmt::Display for Bucket {
 }
 
 impl History {
-    /// Notes a group whose author knew `past`, and adds the group to that.
-    pub fn commit(&mut self, dot: Dot, past: &mut Past, effects: Vec<Effect>) -> Verdict {
+    /// Notes a group, and adds it to what its author knew.
+    pub fn commit(&mut self, dot: Dot, known: &mut Knowledge, effects: Vec<Effect>) -> Verdict {
+        let Knowledge { all: past, own, .. } = known;
         let writers = self.writers.len();
         let group =
             GroupId { writer: *self.writers.entry(dot.writer).or_insert(writers), sequence: dot.sequence };
         past.add(group);
+        own.add(group);
         let is_new = self.pasts.insert(dot, past.clone()).is_none();
         Rule::Durability.require(is_new, || format!("two groups are named {dot}, so one will be skipped"))?;
         for Effect { bucket, key, change } in effects {
             let key = self.buckets.entry(bucket).or_default().entry(key).or_default();
             match change {
                 Change::Add(amount) => key.additions.push((group, amount)),
-                Change::Write(value, seen) => {
+                Change::Write(value, seen, style) => {
+                    let mut is_recorded = style != Style::Greatest;
                     for write in key.writes.iter_mut().filter(|write| write.survives_in(past)) {
-                        if write.group.writer == group.writer || seen.includes(write.version.dot) {
+                        is_recorded |= write.group == group && write.is_recorded;
+                        let is_remembered =
+                            style != Style::Greatest && write.is_recorded && own.includes(write.group);
+                        if write.group.writer == group.writer
+                            || is_remembered
+                            || seen.includes(write.version.dot)
+                        {
                             write.replaced_by.push(group);
                         }
                     }
-                    let write =
-                        |value| Write { group, version: Version { dot, value }, replaced_by: Vec::new() };
+                    let write = |value| Write {
+                        group,
+                        version: Version { dot, value },
+                        style,
+                        is_recorded,
+                        replaced_by: Vec::new(),
+                    };
                     key.writes.extend(value.map(write));
                 }
             }
@@ -187,7 +214,7 @@ impl History {
         for (key, edits) in keys {
             let row = shown.next_if(|(other, _)| other == key).map_or(&empty, |(_, row)| row);
             let due = edits.merged(past);
-            if *row != due {
+            if as_read(row) != due {
                 return Err(mismatch(reader, reading.bucket, key, row, &due));
             }
         }
@@ -197,9 +224,9 @@ impl History {
 
 impl Key {
     fn merged(&self, past: &Past) -> Row {
-        let surviving = self.writes.iter().filter(|write| write.survives_in(past));
-        let mut versions: Vec<_> = surviving.map(|write| write.version.clone()).collect();
-        versions.sort_by(|one, other| (&other.value, other.dot).cmp(&(&one.value, one.dot)));
+        let mut surviving: Vec<_> = self.writes.iter().filter(|write| write.survives_in(past)).collect();
+        surviving.sort_by_key(|&write| (write.style, &write.version.value, write.version.dot));
+        let versions = surviving.iter().rev().map(|write| write.version.clone()).collect();
         let added = self.additions.iter().filter(|(group, _)| past.includes(*group));
         Row { versions, count: added.map(|(_, amount)| amount).sum(), usage: None }
     }
@@ -218,6 +245,15 @@ impl Seen {
             Self::Only(dots) => dots.contains(&dot),
         }
     }
+}
+
+/// A row with its values as an app gets them.
+fn as_read(row: &Row) -> Row {
+    let mut row = row.clone();
+    for Version { value, .. } in &mut row.versions {
+        *value = value.slice_ref(register::value_of(value));
+    }
+    row
 }
 
 /// A tracer that lags means that a whole group is missing from the bucket. Any other difference is a wrong merge.

@@ -14,7 +14,7 @@ use std::fmt;
 
 pub(crate) use books::{Holders, Stock, seat_label};
 pub(crate) use forcing::is_of_slice;
-pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen};
+pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen, Style};
 pub(crate) use past::{GroupId, Past};
 pub(crate) use sales::Sales;
 use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
@@ -43,6 +43,8 @@ pub(crate) struct Knowledge {
     pub all: Past,
     /// The part that servers are known to have: other devices' groups, and their causes.
     pub from_servers: Past,
+    /// The groups that were committed on this disk, in this run or an earlier one, without their causes.
+    pub own: Past,
 }
 
 impl Oracle {

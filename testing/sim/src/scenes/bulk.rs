@@ -81,8 +81,10 @@ impl Site {
         let key = format!("{prefix}/{}/", self.sales);
         self.world.with_app(device, |app| {
             let outcome = app.run.replica.commit::<_, Error>(app.now, |tx| {
-                tx.put(scope("north"), &key, vec![7; 100])?;
-                (0..6).try_for_each(|row| tx.put(scope("north"), &format!("{device}/{row}"), vec![7; 30]))
+                tx.put_greatest(scope("north"), &key, vec![7; 100])?;
+                (0..6).try_for_each(|row| {
+                    tx.put_greatest(scope("north"), &format!("{device}/{row}"), vec![7; 30])
+                })
             });
             outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
         })?;

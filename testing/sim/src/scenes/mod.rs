@@ -90,8 +90,10 @@ fn edit(world: &mut World, device: usize) -> Verdict {
 /// Writes a row that the oracle does not know of.
 pub(crate) fn put(world: &mut World, device: usize, key: &str, bytes: usize) -> Verdict {
     world.with_app(device, |app| {
-        let outcome =
-            app.run.replica.commit::<_, Error>(app.now, |tx| tx.put(scope("north"), key, vec![7; bytes]));
+        let outcome = app
+            .run
+            .replica
+            .commit::<_, Error>(app.now, |tx| tx.put_greatest(scope("north"), key, vec![7; bytes]));
         outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
     })
 }

@@ -64,7 +64,9 @@ impl App<'_> {
     /// Writes some keys in one group.
     pub fn put(&mut self, keys: &[String]) -> Result {
         let keys = keys.iter().map(|key| parse_name(key, self.home())).collect::<Result<Vec<_>>>()?;
-        self.commit(|transaction| keys.iter().try_for_each(|&(scope, key)| transaction.put(scope, key, "x")))
+        self.commit(|transaction| {
+            keys.iter().try_for_each(|&(scope, key)| transaction.put_greatest(scope, key, "x"))
+        })
     }
 
     pub fn remove(&mut self, key: &str) -> Result {
@@ -106,7 +108,7 @@ impl App<'_> {
         let home = self.home();
         self.commit(|transaction| {
             spends.iter().for_each(|spend| transaction.refund(spend));
-            transaction.put(home, &format!("refund/{customer}"), "x")
+            transaction.put_greatest(home, &format!("refund/{customer}"), "x")
         })
     }
 
@@ -158,8 +160,8 @@ impl App<'_> {
     fn commit_sale(&mut self, basket: BasketId, customer: String) -> Result {
         let home = self.home();
         let committed = self.replica.confirm(self.now, basket, |transaction, spends| {
-            transaction.put(home, &format!("order/{customer}"), "x")?;
-            transaction.put(home, &format!("gate/{customer}"), "x")?;
+            transaction.put_greatest(home, &format!("order/{customer}"), "x")?;
+            transaction.put_greatest(home, &format!("gate/{customer}"), "x")?;
             Ok::<_, Error>(spends.concat())
         })?;
         self.waits.unsaved.push((committed.number, customer, committed.value));

@@ -1,13 +1,14 @@
 //! Edits with no limit, on so few keys that they collide all the time; and shapes and detached reads.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use seamline_core::protocol::{Page, Read};
 use seamline_core::{Bytes, Dot, Shape, key};
 use seamline_device::{Entry, Error, Transaction};
 
 use super::{App, Request};
-use crate::oracle::{Bucket, Change, Effect, Past, Reading, Seen};
+use crate::oracle::{Bucket, Change, Effect, Past, Reading, Seen, Style};
 use crate::violation::Verdict;
 
 /// How many registers, counters and members of its one set a bucket has.
@@ -22,9 +23,10 @@ pub(super) struct Intent {
 /// A value of `None` removes.
 enum Kind {
     Counter { key: String, amount: i64 },
-    Register { key: String, value: Option<Bytes> },
+    Register { key: String, value: Option<Bytes>, clock_ms: u64 },
+    Greatest { key: String, value: Bytes },
     Member { member: String, is_in: bool },
-    Fetched { entry: Entry, value: Option<Bytes> },
+    Fetched { entry: Entry, value: Option<Bytes>, clock_ms: u64 },
 }
 
 impl App<'_> {
@@ -75,23 +77,36 @@ impl App<'_> {
 
         let written: Vec<_> = readings[0].rows.iter().filter(|(key, _)| key.contains("/register-")).collect();
         let Some((key, row)) = self.dice.pick(&written).cloned() else { return Ok(()) };
-        let kind = Kind::Fetched { entry: Entry { scope: bucket.scope, key, row }, value: self.draw_value() };
+        let entry = Entry { scope: bucket.scope, key, row };
+        let kind = Kind::Fetched { entry, value: self.draw_value(), clock_ms: self.set_any_clock() };
         self.commit(&[Intent { bucket, kind }]).map(drop)
     }
 
     /// One to three edits, anywhere.
     pub(super) fn draw_intents(&mut self) -> Vec<Intent> {
-        (0..self.dice.within(1..=3)).map(|_| self.draw_intent()).collect()
+        let clock_ms = self.set_any_clock();
+        (0..self.dice.within(1..=3)).map(|_| self.draw_intent(clock_ms)).collect()
     }
 
-    fn draw_intent(&mut self) -> Intent {
+    /// The wall clock jumps either way, by up to thousands of years, and is often the same as another device's.
+    fn set_any_clock(&mut self) -> u64 {
+        let clock_ms = self.dice.one_of([0, 1, 255, 256, 1 << 40, (1 << 48) - 1]);
+        self.run.replica.set_wall_clock(self.now, Duration::from_millis(clock_ms));
+        clock_ms
+    }
+
+    fn draw_intent(&mut self, clock_ms: u64) -> Intent {
         let (bucket, name) = (self.draw_bucket(), self.dice.within(0..NAMES));
         // While a shape is on its way, what a write replaces depends on what happens to be in the outbox.
         let may_write = self.run.replica.view().holds(bucket.scope, &bucket.prefix())
             || !self.run.replica.shapes().iter().any(|shape| shape.covers(bucket.scope, &bucket.prefix()));
         let kind = match self.dice.within(0..5) {
             0 | 1 if may_write => {
-                Kind::Register { key: bucket.key(format_args!("register-{name}")), value: self.draw_value() }
+                let key = bucket.key(format_args!("register-{name}"));
+                match self.draw_value() {
+                    Some(value) if self.dice.percent(30) => Kind::Greatest { key, value },
+                    value => Kind::Register { key, value, clock_ms },
+                }
             }
             2 | 3 if may_write => Kind::Member { member: name.to_string(), is_in: self.dice.percent(50) },
             _ => Kind::Counter {
@@ -130,7 +145,7 @@ pub(super) fn carry_out(intents: &[Intent], transaction: &mut Transaction<'_>) -
     let writer = transaction.dot().writer;
     let tracer = |bucket: Bucket| Intent {
         bucket,
-        kind: Kind::Register { key: bucket.tracer_key(writer), value: Some(Bytes::new()) },
+        kind: Kind::Greatest { key: bucket.tracer_key(writer), value: Bytes::new() },
     };
     let tracers: Vec<_> = buckets.into_iter().map(tracer).collect();
     intents.iter().chain(&tracers).map(|intent| intent.carry_out(transaction)).collect()
@@ -149,25 +164,33 @@ impl Intent {
                 transaction.add(scope, key, *amount)?;
                 (key.clone(), Change::Add(*amount))
             }
-            Kind::Register { key, value } => {
+            Kind::Greatest { key, value } => {
+                transaction.put_greatest(scope, key, value.clone())?;
+                (key.clone(), Change::Write(Some(value.clone()), seen, Style::Greatest))
+            }
+            Kind::Register { key, value, clock_ms } => {
                 match value {
                     Some(value) => transaction.put(scope, key, value.clone())?,
                     None => transaction.remove(scope, key)?,
                 }
-                (key.clone(), Change::Write(value.clone(), seen))
+                (key.clone(), Change::Write(value.clone(), seen, Style::Latest { clock_ms: Some(*clock_ms) }))
             }
             Kind::Member { member, is_in } => {
                 let set = bucket.key("set");
                 let edit = if *is_in { Transaction::insert_member } else { Transaction::remove_member };
                 edit(transaction, scope, &set, member)?;
-                (key::of_member(&set, member), Change::Write(is_in.then(Bytes::new), seen))
+                (
+                    key::of_member(&set, member),
+                    Change::Write(is_in.then(Bytes::new), seen, Style::Latest { clock_ms: None }),
+                )
             }
-            Kind::Fetched { entry, value } => {
+            Kind::Fetched { entry, value, clock_ms } => {
                 match value {
                     Some(value) => transaction.put_over(entry, value.clone())?,
                     None => transaction.remove_seen(entry)?,
                 }
-                (entry.key.clone(), Change::Write(value.clone(), Seen::Only(entry.row.dots())))
+                let style = Style::Latest { clock_ms: Some(*clock_ms) };
+                (entry.key.clone(), Change::Write(value.clone(), Seen::Only(entry.row.dots()), style))
             }
         };
         Ok(Effect { bucket, key, change })

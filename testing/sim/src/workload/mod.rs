@@ -255,7 +255,7 @@ impl App<'_> {
         let dot = committed.dot.expect("every group has a tracer");
         tracing::info!(%dot, "committed");
         self.coverage.note("groups committed");
-        self.oracle.history.commit(dot, &mut self.memory.known.all, effects)?;
+        self.oracle.history.commit(dot, &mut self.memory.known, effects)?;
         self.run.unsaved.push_back((committed.number, dot));
         self.check_view().map(|()| dot)
     }

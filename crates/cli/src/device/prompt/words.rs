@@ -123,6 +123,10 @@ pub enum Words {
     Status,
     /// Wait until it is
     Sync,
+    /// Cut this device off from every server, to see what it can do with no network
+    Offline,
+    /// Let it connect again
+    Online,
     /// Close the device
     #[command(alias = "exit")]
     Quit,
@@ -185,6 +189,8 @@ impl Words {
                 ("fetch", json!({ "scope": shape["scope"], "prefixes": [shape["prefix"]] }))
             }
             Self::Status => ("status", json!({})),
+            Self::Offline => ("set_offline", json!({ "offline": true })),
+            Self::Online => ("set_offline", json!({ "offline": false })),
             Self::Sync | Self::Quit => ("sync", json!({})),
         };
         Ok(merged(fields, json!({ "op": op })))
