@@ -19,6 +19,7 @@ mod hostile;
 mod identity;
 mod judged;
 mod moving;
+mod newer_app;
 mod on_site;
 mod placement;
 mod races;
