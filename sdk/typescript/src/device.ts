@@ -171,6 +171,11 @@ export class Device<Rows = AnyRows> implements AsyncDisposable {
     return this.native.now({ op: "status" });
   }
 
+  /** For tests: cuts the device off from every server, or lets it connect again. */
+  setOffline(offline: boolean): void {
+    this.native.now({ op: "set_offline", offline });
+  }
+
   /** Receipts, changes of server, settlements and things to offer again, from now on. */
   events(): Stream<DeviceEvent> {
     return this.native.listen();

@@ -64,9 +64,14 @@ export class Edits<Rows = AnyRows> {
     this.#edit = edit;
   }
 
-  /** Writes a register, as JSON. */
+  /** Writes a register, as JSON. Of writes that did not see each other, the later by their devices' clocks wins. */
   put<K extends Key<Rows>>(scope: string, key: K, value: Rows[K]): void {
     this.#edit({ scope, set: key, value: JSON.stringify(value) });
+  }
+
+  /** Writes a register in which, of writes that did not see each other, the greatest as JSON text wins. */
+  putGreatest<K extends Key<Rows>>(scope: string, key: K, value: Rows[K]): void {
+    this.#edit({ scope, set: key, value: JSON.stringify(value), greatest: true });
   }
 
   /** Removes a register. A concurrent write survives. */
@@ -94,6 +99,7 @@ export class Edits<Rows = AnyRows> {
 export class Transaction<Rows = AnyRows> extends View<Rows> {
   readonly #edits = new Edits<Rows>((edit) => this.loan("edit", { edit }));
   readonly put: Edits<Rows>["put"] = this.#edits.put.bind(this.#edits);
+  readonly putGreatest: Edits<Rows>["putGreatest"] = this.#edits.putGreatest.bind(this.#edits);
   readonly remove: Edits["remove"] = this.#edits.remove.bind(this.#edits);
   readonly add: Edits["add"] = this.#edits.add.bind(this.#edits);
   readonly insertMember: Edits["insertMember"] = this.#edits.insertMember.bind(this.#edits);

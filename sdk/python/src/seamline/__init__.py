@@ -6,6 +6,7 @@ Start at `Device`, or for ticketing at `seamline.tickets`. Calls block, and any 
 from . import _records, errors as errors
 from ._device import Commit as Commit, Confirmed as Confirmed, Device as Device
 from ._device import Outcome as Outcome, Pending as Pending
+from ._json import json_of as json_of
 from ._native.seamline import Changes as Changes, Entry as Entry, Fetched as Fetched, Forecast as Forecast
 from ._native.seamline import Holding as Holding, ItemReport as ItemReport, Need as Need
 from ._native.seamline import Shortage as Shortage

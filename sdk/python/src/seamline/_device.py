@@ -173,6 +173,10 @@ class Device:
         """How its syncing stands, and what it is waiting for."""
         return self._raw.status()
 
+    def set_offline(self, offline: bool) -> None:
+        """For tests: cuts the device off from every server, or lets it connect again."""
+        self._raw.set_offline(offline)
+
     def received(self, timeout: float | None = None) -> None:
         """Waits until all that has been committed so far is on two servers."""
         wait_for(self._raw.received(), timeout)

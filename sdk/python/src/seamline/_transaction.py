@@ -2,8 +2,11 @@
 
 from collections.abc import Callable
 from types import TracebackType
-from typing import Generic, Self, TypeAlias, TypeVar
+from typing import Any, Generic, Self, TypeAlias, TypeVar, overload
 
+import msgspec
+
+from ._json import json_of
 from ._native.seamline import Entry, PendingTransaction, RawClosure, RawGiven, RawLoan, Refused, Spent
 
 T = TypeVar("T")
@@ -25,6 +28,14 @@ class View:
     def get(self, scope: str, key: str) -> bytes | None:
         """A register's value. `entry` has its concurrent writes too."""
         return self._loan.get(scope, key)
+
+    @overload
+    def get_json(self, scope: str, key: str) -> Any: ...
+    @overload
+    def get_json(self, scope: str, key: str, kind: type[T]) -> T | None: ...
+    def get_json(self, scope: str, key: str, kind: Any = Any) -> Any:
+        """A register's value, read as JSON of a `kind`, such as a dataclass. See `json_of`."""
+        return json_of(self.entry(scope, key), kind)
 
     def count(self, scope: str, key: str) -> int:
         """A counter's sum, which starts at 0."""
@@ -60,8 +71,16 @@ class Transaction(View):
         return self._loan.dot()
 
     def put(self, scope: str, key: str, value: bytes | str) -> None:
-        """Writes a register."""
+        """Writes a register. Of writes that did not see each other, the later by their devices' clocks wins."""
         self._loan.put(scope, key, as_bytes(value))
+
+    def put_json(self, scope: str, key: str, value: object) -> None:
+        """Like `put`, for a dataclass, a dictionary, a list or the like, which is stored as JSON."""
+        self.put(scope, key, msgspec.json.encode(value))
+
+    def put_greatest(self, scope: str, key: str, value: bytes | str) -> None:
+        """Writes a register in which, of writes that did not see each other, the greatest as bytes wins."""
+        self._loan.put_greatest(scope, key, as_bytes(value))
 
     def remove(self, scope: str, key: str) -> None:
         """Removes a register. A concurrent write survives."""

@@ -118,6 +118,9 @@ class Device private constructor(internal val raw: RawDevice) {
     /** How its syncing stands, and what it is waiting for. */
     suspend fun status(): Status = offload { raw.status() }
 
+    /** For tests: cuts the device off from every server, or lets it connect again. */
+    suspend fun setOffline(offline: Boolean) = offload { raw.setOffline(offline) }
+
     /** Waits until all that has been committed so far is on two servers. */
     suspend fun received() = offload { raw.received() }
 

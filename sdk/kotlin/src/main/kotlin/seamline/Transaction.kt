@@ -41,11 +41,14 @@ class Transaction internal constructor(loan: RawLoan) : View(loan) {
     /** The name that the group will have, which makes a good id for what it creates. */
     val dot: String get() = loan.dot()
 
-    /** Writes a register. */
+    /** Writes a register. Of writes that did not see each other, the later by their devices' clocks wins. */
     fun put(scope: Scope, key: String, value: ByteArray) = loan.put(scope, key, value)
 
     /** Writes a register, as UTF-8. */
     fun put(scope: Scope, key: String, value: String) = put(scope, key, value.encodeToByteArray())
+
+    /** Writes a register in which, of writes that did not see each other, the greatest as bytes wins. */
+    fun putGreatest(scope: Scope, key: String, value: ByteArray) = loan.putGreatest(scope, key, value)
 
     /** Removes a register. A concurrent write survives. */
     fun remove(scope: Scope, key: String) = loan.remove(scope, key)

@@ -1,0 +1,28 @@
+"""Registers that hold JSON, which every other SDK can read."""
+
+from typing import Any, TypeVar, overload
+
+import msgspec
+
+from ._native.seamline import Entry
+from .errors import InvalidArgument
+
+T = TypeVar("T")
+
+
+@overload
+def json_of(entry: Entry | None) -> Any: ...
+@overload
+def json_of(entry: Entry | None, kind: type[T]) -> T | None: ...
+def json_of(entry: Entry | None, kind: Any = Any) -> Any:
+    """A register's value, read as JSON, or `None` if it has none.
+
+    `kind` is checked, and may be a dataclass, a `TypedDict`, `list[int]` and the like. Fields that it lacks are ignored.
+    """
+    if entry is None or entry.value is None:
+        return None
+    try:
+        return msgspec.json.decode(entry.value, type=kind)
+    except msgspec.DecodeError as error:
+        advice = "give new fields defaults, or read it as bytes"
+        raise InvalidArgument(f"{entry.key!r} does not hold JSON of that type ({error}): {advice}") from error
