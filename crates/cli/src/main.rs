@@ -7,6 +7,7 @@ mod demo;
 mod device;
 mod export;
 mod gateway;
+mod huge_pages;
 mod import;
 mod init;
 mod moving;
@@ -82,7 +83,10 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Up(arguments) => up::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
-        Command::Server(arguments) => server::run(arguments),
+        Command::Server(arguments) => {
+            huge_pages::ask_for_them();
+            server::run(arguments)
+        }
         Command::Status(arguments) => status::run(arguments),
         Command::Password(arguments) => password::run(&arguments),
         Command::Cluster(arguments) => cluster::run(arguments),
