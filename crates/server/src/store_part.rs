@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use seamline_cluster::{
-    ClusterMap, Counters, Current, Outbox, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
+    ClusterMap, Counters, Current, Errand, Outbox, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
 };
 use seamline_control::{
     BackupRequest, BackupStep, Backups, BulkJob, BulkResult, CopyMessage, Order, Overview, PlacementMessage,
@@ -45,6 +45,8 @@ pub(crate) struct StorePart {
     /// What the start found in the logs.
     damage: Vec<DiskError>,
     post: Post,
+    /// Offers work to another thread. By default there is none, and the store does the work when it needs the result.
+    pub helper: Box<dyn Fn(Errand)>,
     /// What the merges have counted. Each part counts the rest for itself.
     counters: Counters,
     tick_at: Moment,
@@ -108,6 +110,7 @@ impl StorePart {
             sessions: Sessions::new(lane, &tuning),
             seams,
             post: Post::default(),
+            helper: Box::new(drop),
             counters: Counters::default(),
             tick_at: now,
             retention,
@@ -229,13 +232,13 @@ impl StorePart {
         }
         self.post.probe.enter(Phase::Devices);
         let bulk_at = self.sessions.spend_credit(&mut self.seams, &current!(self, now))?;
-        self.post.probe.enter(Phase::Cuts);
-        let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &current!(self, now))?;
         self.collect();
         self.post.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none();
         let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &current!(self, now))?;
         self.collect();
+        self.post.probe.enter(Phase::Cuts);
+        let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &current!(self, now))?;
         for (device, trims) in self.seams.take_trims() {
             self.sessions.send_trims(device, trims);
         }
@@ -365,7 +368,8 @@ impl StorePart {
         self.seams.on_cut(&applied, now);
         let has_news = has_news(&applied);
         self.post.probe.enter(Phase::Cuts);
-        self.sessions.on_cut(applied, self.log.merged_parcel(), &current!(self, now))?;
+        let errand = self.sessions.on_cut(applied, self.log.merged_parcel(), &current!(self, now))?;
+        errand.into_iter().for_each(&self.helper);
         self.collect();
         if has_news {
             self.learn(None, now)?;

@@ -21,5 +21,6 @@ pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
     Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, ScopeSnapshot,
-    ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, late_marker, may_be_lost,
+    ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, Unread, late_marker,
+    may_be_lost,
 };

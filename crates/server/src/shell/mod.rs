@@ -14,6 +14,7 @@
 mod backup;
 mod bulk_thread;
 mod driver;
+mod helper_thread;
 mod inbox;
 mod log_thread;
 mod meters;
@@ -194,7 +195,8 @@ fn keep_running(
     let mut on_serving = Some(on_serving);
     loop {
         let outcome = match run {
-            Ok((server, log, syncers)) => thread::scope(|scope| {
+            Ok((mut server, log, syncers)) => thread::scope(|scope| {
+                server.helper = helper_thread::start(scope, *real_time)?;
                 let start = |(volume, syncer)| {
                     Ok((volume, SyncThread::start(scope, (volume, syncer), inbox, meters, *real_time)?))
                 };

@@ -1,31 +1,37 @@
 //! The rows that one step changed, in a form that is cheap to keep.
 //!
 //! A decoded row is four allocations. Kept for a few seconds, they leave the cache, and then both freeing them and
-//! using their memory again wait for it. These are two allocations for a whole step.
+//! using their memory again wait for it. These are three allocations for a whole step.
 
 use seamline_core::{Row, Scope, codec};
 
 /// Rows of any scopes, in no order.
 #[derive(Default)]
 pub struct EncodedRows {
-    bytes: Vec<u8>,
-    /// Each row's scope, and where its key starts, its value starts, and its value ends.
-    places: Vec<(Scope, [usize; 3])>,
+    keys: String,
+    values: Vec<u8>,
+    /// Each row's scope, and where its key and its value start and end.
+    places: Vec<(Scope, [usize; 2], [usize; 2])>,
 }
 
 impl EncodedRows {
-    /// Room for a typical row's key and value.
-    const BYTES_EACH: usize = 128;
+    /// Room for a typical row's key, and for its value.
+    const BYTES_EACH: usize = 80;
 
     pub(super) fn with_capacity(count: usize) -> Self {
-        Self { bytes: Vec::with_capacity(count * Self::BYTES_EACH), places: Vec::with_capacity(count) }
+        let bytes = count * Self::BYTES_EACH;
+        Self {
+            keys: String::with_capacity(bytes),
+            values: Vec::with_capacity(bytes),
+            places: Vec::with_capacity(count),
+        }
     }
 
     pub fn push(&mut self, scope: Scope, key: &str, encoded_row: &[u8]) {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(key.as_bytes());
-        self.bytes.extend_from_slice(encoded_row);
-        self.places.push((scope, [start, start + key.len(), self.bytes.len()]));
+        let (key_start, value_start) = (self.keys.len(), self.values.len());
+        self.keys.push_str(key);
+        self.values.extend_from_slice(encoded_row);
+        self.places.push((scope, [key_start, self.keys.len()], [value_start, self.values.len()]));
     }
 
     pub fn count(&self) -> usize {
@@ -33,18 +39,18 @@ impl EncodedRows {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.keys.len() + self.values.len()
     }
 
     /// The scope and key of one row.
-    pub fn place(&self, index: usize) -> (Scope, &[u8]) {
-        let (scope, [start, key_end, _]) = self.places[index];
-        (scope, &self.bytes[start..key_end])
+    pub fn place(&self, index: usize) -> (Scope, &str) {
+        let (scope, [start, end], _) = self.places[index];
+        (scope, &self.keys[start..end])
     }
 
     pub fn decode(&self, index: usize) -> (String, Row) {
-        let (_, [start, key_end, end]) = self.places[index];
-        let key = String::from_utf8_lossy(&self.bytes[start..key_end]).into_owned();
-        (key, codec::decode(&self.bytes[key_end..end]).expect("this process encoded it"))
+        let (_, _, [start, end]) = self.places[index];
+        let row = codec::decode(&self.values[start..end]).expect("this process encoded it");
+        (self.place(index).1.to_owned(), row)
     }
 }

@@ -28,7 +28,7 @@ pub use encoded::EncodedRows;
 use foldhash::HashMap;
 pub use history::Stamp;
 pub use kept::{Entries, Readiness, Recount, ScopeSnapshot};
-pub use large::Surcharge;
+pub use large::{Surcharge, Unread};
 pub use late::late_marker;
 pub use merge::Applied;
 pub(crate) use meter::Meter;

@@ -26,7 +26,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 pub(crate) use reads::Reads;
 pub use reads::{ReadMessage, read_page};
-use seamline_cluster::{Current, SessionId, Tuning};
+use seamline_cluster::{Current, Deferred, Errand, SessionId, Tuning};
 use seamline_core::limits::SHAPES_MAX;
 use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
 use seamline_core::rights::RIGHT_PREFIX;
@@ -37,7 +37,6 @@ use seamline_store::{Applied, UNWATCHABLE_PREFIXES};
 use self::feed::Feed;
 use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
 use self::late::LateGroups;
-use self::wake::Wake;
 use self::watches::Watches;
 use self::window::Pace;
 use crate::outbox::Outbox;
@@ -56,16 +55,19 @@ const PIECES_PER_POLL: usize = 16;
 const SHORT_SCANS_PER_PAGE: usize = 16;
 /// Once a greeting has taken this many rows from the wake, its other shapes are scanned, a page at a time.
 const REACHED_BACK_ROWS_MAX: usize = 1 << 16;
+/// Filing so many rows takes about ten times as long as waking a thread to do it.
+const ERRAND_ROWS_MIN: usize = 256;
 
 pub(crate) struct Cuts {
     feeds: BTreeMap<SessionId, Feed>,
-    watches: Watches,
-    wake: Wake,
+    watches: Deferred<Watches>,
     /// Who wants each writer's mark. A device that has reconnected may briefly have two sessions.
     listeners: HashMap<WriterId, Vec<SessionId>>,
     schedule: BTreeSet<(Moment, SessionId)>,
     /// Whether there has been a step since the last poll.
     has_stepped: bool,
+    /// The same for a tick, which leaves the watches alone since rows may be being filed.
+    has_ticked: bool,
     scans: VecDeque<SessionId>,
     /// The feeds that wait their turn for a further piece.
     behind: VecDeque<SessionId>,
@@ -80,11 +82,11 @@ impl Cuts {
     pub fn new(tuning: Tuning) -> Self {
         Self {
             feeds: BTreeMap::new(),
-            watches: Watches::new(tuning.recent_bytes),
-            wake: Wake::default(),
+            watches: Deferred::new(Watches::new(tuning.recent_bytes)),
             listeners: HashMap::default(),
             schedule: BTreeSet::new(),
             has_stepped: false,
+            has_ticked: false,
             scans: VecDeque::new(),
             behind: VecDeque::new(),
             skipping: Vec::new(),
@@ -118,7 +120,9 @@ impl Cuts {
 
     pub fn close(&mut self, session: SessionId) {
         let Some(feed) = self.feeds.remove(&session) else { return };
-        feed.followers.iter().for_each(|(&id, follower)| self.watches.remove(&follower.shape, (session, id)));
+        feed.followers
+            .iter()
+            .for_each(|(&id, follower)| self.watches.lock().remove(&follower.shape, (session, id)));
         for writer in feed.writers {
             self.listeners.entry(writer).or_default().retain(|&other| other != session);
             if self.listeners[&writer].is_empty() {
@@ -155,14 +159,14 @@ impl Cuts {
         let least =
             if shape.prefix.starts_with(RIGHT_PREFIX) { ECHO_INTERVAL } else { self.tuning.cut_interval };
         let interval = watched.interval.min(REFRESH_INTERVAL).max(least);
-        self.watches.add(shape, (session, id), interval, current.state.stamp());
+        self.watches.lock().add(shape, (session, id), interval, current.state.stamp());
         let follower =
             feed.followers.entry(id).or_insert_with(|| Follower::resume(watched, shown, current.state));
         if let Some(since) =
             follower.since().filter(|&since| current.state.horizon(follower.shape.scope) <= since)
             && feed.reached_back_rows < REACHED_BACK_ROWS_MAX
         {
-            let rows = self.watches.reach_back(&follower.shape, since, &self.wake);
+            let rows = self.watches.lock().reach_back(&follower.shape, since);
             feed.reached_back_rows += rows;
             current.state.meter.count(rows, 0);
         }
@@ -183,7 +187,7 @@ impl Cuts {
 
     pub fn unwatch(&mut self, session: SessionId, id: ShapeId, now: Moment) {
         if let Some(follower) = self.feeds.get_mut(&session).and_then(|feed| feed.followers.remove(&id)) {
-            self.watches.remove(&follower.shape, (session, id));
+            self.watches.lock().remove(&follower.shape, (session, id));
             self.serve_by(session, now);
         }
     }
@@ -224,34 +228,24 @@ impl Cuts {
     /// Whether any of a device's shapes is too far behind for one cut.
     pub fn is_catching_up(&self, session: SessionId) -> bool {
         let is_behind = |follower: &Follower| {
-            follower.is_staged || follower.needs_scan(self.watches.get(&follower.shape))
+            follower.is_staged || follower.needs_scan(self.watches.lock().get(&follower.shape))
         };
         self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(is_behind))
     }
 
-    /// Notes who has news in a new cut. Devices whose shapes didn't change cost nothing here.
-    pub fn on_cut(&mut self, applied: Applied, has_backlog: impl Fn(SessionId) -> bool, current: &Current) {
+    /// Notes a new cut. Devices whose shapes didn't change cost nothing here.
+    ///
+    /// Its rows are filed by the next poll at the latest. If they are many, it returns that work for another thread.
+    pub fn on_cut(
+        &mut self,
+        applied: Applied,
+        has_backlog: impl Fn(SessionId) -> bool,
+        current: &Current,
+    ) -> Option<Errand> {
         self.latest.clear();
         self.has_stepped = true;
         let (now, stamp) = (current.now, current.state.stamp());
-        let Self { feeds, watches, schedule, tuning, .. } = self;
-        let mut notify = |session, interval| {
-            let feed = feeds.get_mut(&session).expect("watchers have feeds");
-            if interval <= tuning.cut_interval {
-                feed.news_at.get_or_insert(now);
-            }
-            reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
-        };
-        applied.mended.iter().for_each(|&scope| watches.forget(scope, stamp, &mut notify));
-        for row in applied.rows {
-            watches.record(row, stamp, &mut notify);
-        }
-        if applied.unread.is_empty() {
-            self.wake.push(stamp, applied.encoded, self.tuning.recent_bytes);
-        } else {
-            applied.unread.iter().for_each(|row| watches.forget_row(row.scope, &row.key, stamp, &mut notify));
-            self.wake = Wake::default();
-        }
+        let Self { feeds, schedule, .. } = self;
         for dot in &applied.marks {
             for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
                 let feed = feeds.get_mut(&session).expect("listeners have feeds");
@@ -262,11 +256,27 @@ impl Cuts {
                 reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
             }
         }
+        let Applied { encoded, unread, mended, .. } = applied;
+        let is_worth_a_wake = encoded.count() >= ERRAND_ROWS_MIN && !feeds.is_empty();
+        let errand = self.watches.defer(move |watches| watches.file(stamp, encoded, &unread, &mended));
+        is_worth_a_wake.then_some(errand)
+    }
+
+    /// Schedules the feeds for which rows have been filed.
+    fn take_news(&mut self, now: Moment) {
+        let mut watches = self.watches.lock();
+        for (session, interval) in watches.news.drain(..) {
+            let Some(feed) = self.feeds.get_mut(&session) else { continue };
+            if interval <= self.tuning.cut_interval {
+                feed.news_at.get_or_insert(now);
+            }
+            reschedule(&mut self.schedule, session, feed, now.max(feed.cut_at + interval));
+        }
     }
 
     pub fn tick(&mut self, current: &Current) {
         let now = current.now;
-        self.watches.tick(current.state.stamp());
+        self.has_ticked = true;
         for (&session, feed) in self.feeds.iter_mut().filter(|(_, feed)| now - feed.cut_at > REFRESH_INTERVAL)
         {
             feed.is_owed = true;
@@ -277,6 +287,10 @@ impl Cuts {
     /// Sends what is due, and returns when more will be.
     pub fn poll(&mut self, current: &Current, outbox: &mut Outbox) -> Result<Option<Moment>> {
         let (now, page_bytes) = (current.now, self.tuning.page_bytes);
+        self.take_news(now);
+        if std::mem::take(&mut self.has_ticked) {
+            self.watches.lock().tick(current.state.stamp());
+        }
         self.scan(current, outbox)?;
         for session in self.behind.drain(..self.behind.len().min(PIECES_PER_POLL)) {
             if let Some(feed) = self.feeds.get_mut(&session) {
@@ -301,7 +315,7 @@ impl Cuts {
             if feed.has_room() {
                 let latest = latest(&mut self.latest, feed.home, current);
                 let share_bytes = page_bytes * 4 / feed.followers.len().max(4);
-                let served = feed.serve(&self.watches, latest, share_bytes, current, outbox);
+                let served = feed.serve(&self.watches.lock(), latest, share_bytes, current, outbox);
                 if served.has_more && !std::mem::replace(&mut feed.is_behind, true) {
                     self.behind.push_back(session);
                 }
@@ -340,7 +354,7 @@ impl Cuts {
                 let (latest, mut left_bytes) = (latest(&mut self.latest, feed.home, current), page_bytes);
                 let state = current.state;
                 let skipped_bytes = state.measure_skipping();
-                feed.scan(&mut self.watches, latest, &mut left_bytes, current, outbox)?;
+                feed.scan(&mut self.watches.lock(), latest, &mut left_bytes, current, outbox)?;
                 self.skipping.push((session, skipped_bytes()));
                 spent_bytes += skipped_bytes();
                 spent_bytes += (page_bytes - left_bytes).max(page_bytes.div_ceil(SHORT_SCANS_PER_PAGE));

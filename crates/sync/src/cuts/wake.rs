@@ -56,7 +56,7 @@ impl Wake {
 
 impl Cut {
     fn rows_in<'a>(&'a self, shape: &'a Shape) -> impl Iterator<Item = &'a KeyedRow> {
-        let (rows, prefix) = (&self.rows, shape.prefix.as_bytes());
+        let (rows, prefix) = (&self.rows, shape.prefix.as_str());
         let sorted = self.sorted.get_or_init(|| {
             let mut sorted: Vec<_> = (0..rows.count()).map(|index| (index, OnceCell::new())).collect();
             sorted.sort_unstable_by_key(|&(index, _)| rows.place(index));

@@ -13,7 +13,7 @@ use seamline_core::protocol::ShapeId;
 use seamline_core::rights::{RIGHT_PREFIX, Right};
 use seamline_core::{Row, Scope, Shape, key};
 use seamline_store::disk::Result;
-use seamline_store::{Stamp, State};
+use seamline_store::{EncodedRows, Stamp, State, Unread};
 
 use super::changes::Changes;
 use super::look_back::LookBack;
@@ -32,7 +32,13 @@ pub(super) struct Watches {
     bytes_max: usize,
     /// What is held by the shapes that have lately looked back.
     looked_back_bytes: usize,
+    wake: Wake,
+    /// What has been filed since it was last taken.
+    pub news: News,
 }
+
+/// The sessions that have rows to be sent, each with how long after its last cut those should go.
+type News = Vec<(SessionId, Duration)>;
 
 #[derive(Default)]
 struct ScopeWatches {
@@ -48,6 +54,8 @@ pub(super) struct Watch {
     bytes_max: usize,
     /// The changes since any earlier cut than this are known not to fit.
     overflowed_at: Stamp,
+    /// The last cut in which it had an urgent row.
+    urgent_at: Stamp,
     look_back: Option<LookBack>,
     /// When a device last needed it to look back. What was found is kept as long as changes of that moment.
     needed_at: Option<Stamp>,
@@ -55,19 +63,26 @@ pub(super) struct Watch {
 
 impl Watches {
     pub fn new(bytes_max: usize) -> Self {
-        Self { scopes: BTreeMap::new(), bytes_max, looked_back_bytes: 0 }
+        Self {
+            scopes: BTreeMap::new(),
+            bytes_max,
+            looked_back_bytes: 0,
+            wake: Wake::default(),
+            news: News::new(),
+        }
     }
 
     pub fn add(&mut self, shape: &Shape, watcher: (SessionId, ShapeId), interval: Duration, now: Stamp) {
         let ScopeWatches { by_prefix, lengths } = self.scopes.entry(shape.scope).or_default();
         let watch = by_prefix.entry(shape.prefix.clone()).or_insert_with(|| {
             *lengths.entry(shape.prefix.len()).or_default() += 1;
-            let (watchers, overflowed_at, look_back, needed_at) = Default::default();
+            let (watchers, overflowed_at, urgent_at, look_back, needed_at) = Default::default();
             Watch {
                 watchers,
                 changes: Changes::new(now),
                 bytes_max: self.bytes_max,
                 overflowed_at,
+                urgent_at,
                 look_back,
                 needed_at,
             }
@@ -99,10 +114,11 @@ impl Watches {
 
     /// Makes a shape's changes reach back to a cut, if the wake still has those before the ones that it kept.
     /// Returns how many rows it went through.
-    pub fn reach_back(&mut self, shape: &Shape, since: Stamp, wake: &Wake) -> usize {
-        let (changes, mut rows) = (&mut self.get_mut(shape).changes, 0);
+    pub fn reach_back(&mut self, shape: &Shape, since: Stamp) -> usize {
+        let watch = self.scopes.get_mut(&shape.scope).and_then(|it| it.by_prefix.get_mut(&shape.prefix));
+        let (changes, mut rows) = (&mut watch.expect("the shape is watched").changes, 0);
         if !changes.reaches(since)
-            && let Some(older) = wake.changes(shape, since)
+            && let Some(older) = self.wake.changes(shape, since)
         {
             changes.reach_back(since, older.inspect(|_| rows += 1));
         }
@@ -147,64 +163,63 @@ impl Watches {
         }
     }
 
-    /// Forgets a scope's changes up to a cut, so that every watcher needs a pass. Calls `notify` for each.
-    pub fn forget(&mut self, scope: Scope, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
+    /// Files what a cut changed under the shapes that cover it, and notes their watchers in [`Self::news`].
+    pub fn file(&mut self, stamp: Stamp, rows: EncodedRows, unread: &[Unread], mended: &[Scope]) {
+        mended.iter().for_each(|&scope| self.forget(scope, stamp));
+        (0..rows.count()).for_each(|index| self.record(&rows, index, stamp));
+        if unread.is_empty() {
+            self.wake.push(stamp, rows, self.bytes_max);
+        } else {
+            unread.iter().for_each(|row| self.forget_row(row.scope, &row.key, stamp));
+            self.wake = Wake::default();
+        }
+    }
+
+    /// Forgets a scope's changes up to a cut, so that every watcher needs a pass.
+    fn forget(&mut self, scope: Scope, stamp: Stamp) {
         for watch in
             self.scopes.get_mut(&scope).into_iter().flat_map(|watches| watches.by_prefix.values_mut())
         {
-            watch.forget(stamp, notify);
+            watch.forget(stamp, &mut self.news);
         }
     }
 
     /// The same, for just the shapes that cover a row whose change cannot be recorded.
-    pub fn forget_row(
-        &mut self,
-        scope: Scope,
-        key: &str,
-        stamp: Stamp,
-        notify: &mut impl FnMut(SessionId, Duration),
-    ) {
+    fn forget_row(&mut self, scope: Scope, key: &str, stamp: Stamp) {
         let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(&scope) else { return };
         for prefix in prefixes_of(key, lengths) {
             if let Some(watch) = by_prefix.get_mut(prefix).filter(|it| it.changes.complete_since() < stamp) {
-                watch.forget(stamp, notify);
+                watch.forget(stamp, &mut self.news);
             }
         }
     }
 
-    /// Files a changed row under every shape that covers it. Calls `notify` for each of their watchers, with
-    /// how long after its last cut the row should be sent.
-    pub fn record(
-        &mut self,
-        (scope, row): (Scope, (String, Row)),
-        stamp: Stamp,
-        notify: &mut impl FnMut(SessionId, Duration),
-    ) {
+    /// Files one row. It is decoded only if some shape covers it, and then once for them all.
+    fn record(&mut self, rows: &EncodedRows, index: usize, stamp: Stamp) {
+        let ((scope, key), mut decoded) = (rows.place(index), None);
         let Some(ScopeWatches { by_prefix, lengths }) = self.scopes.get_mut(&scope) else { return };
-        if !prefixes_of(&row.0, lengths).any(|prefix| by_prefix.contains_key(prefix)) {
-            return;
-        }
-        let row = Arc::new(row);
-        let key = &row.0;
         for prefix in prefixes_of(key, lengths) {
             let Some(watch) = by_prefix.get_mut(prefix) else { continue };
+            let row = decoded.get_or_insert_with(|| Arc::new(rows.decode(index)));
             let is_urgent = is_awaited(key, &row.1);
-            if is_urgent || watch.changes.latest_stamp() < Some(stamp) {
+            // Each watcher is noted at most twice for a cut, however many of its rows are urgent.
+            if watch.changes.latest_stamp() < Some(stamp) || (is_urgent && watch.urgent_at < stamp) {
+                watch.urgent_at = if is_urgent { stamp } else { watch.urgent_at };
                 for (&(session, _), &interval) in &watch.watchers {
-                    notify(session, if is_urgent { Duration::ZERO } else { interval });
+                    self.news.push((session, if is_urgent { Duration::ZERO } else { interval }));
                 }
             }
-            watch.changes.push(stamp, &row);
+            watch.changes.push(stamp, row);
             watch.trim(stamp);
         }
     }
 }
 
 impl Watch {
-    fn forget(&mut self, stamp: Stamp, notify: &mut impl FnMut(SessionId, Duration)) {
+    fn forget(&mut self, stamp: Stamp, news: &mut News) {
         self.changes = Changes::new(stamp);
         self.look_back = None;
-        self.watchers.keys().for_each(|&(session, _)| notify(session, Duration::ZERO));
+        news.extend(self.watchers.keys().map(|&(session, _)| (session, Duration::ZERO)));
     }
 
     fn look_back(

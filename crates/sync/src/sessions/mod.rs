@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use contacts::{Contact, Presence};
-use seamline_cluster::{Action, Counters, Current, SessionId, TICK_INTERVAL, Tuning};
+use seamline_cluster::{Action, Counters, Current, Errand, SessionId, TICK_INTERVAL, Tuning};
 use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS_MAX};
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::rights::Trim;
@@ -360,17 +360,24 @@ impl Sessions {
         self.uploads.on_handed_over(parcel);
     }
 
-    pub fn on_cut(&mut self, applied: Applied, merged: ParcelNumber, current: &Current) -> disk::Result<()> {
+    /// Returns work that another thread may do before the next poll.
+    pub fn on_cut(
+        &mut self,
+        applied: Applied,
+        merged: ParcelNumber,
+        current: &Current,
+    ) -> disk::Result<Option<Errand>> {
         let has_bulk = self.credit.has_bulk_under_way();
         self.uploads.on_cut(merged, &mut self.credit, current, &mut self.outbox);
         self.uploads.forgers.on_cut(&applied, &mut self.outbox);
         self.allowances.on_cut(&applied);
         self.credit.budgets.surcharge(&applied.surcharges, current.now);
-        self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
+        let errand = self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
         if has_bulk {
             self.credit.note_merge(self.has_stray_backlog || self.cuts.are_gates_behind(current.now));
         }
-        self.open_waiting(current)
+        self.open_waiting(current)?;
+        Ok(errand)
     }
 
     fn open_waiting(&mut self, current: &Current) -> disk::Result<()> {
