@@ -44,9 +44,14 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// How much of the batches that a server had missed may be on their way into its store. A live sale waits for that much.
     pub causes_bytes: usize,
-    /// A server lets in as much bulk as makes its turns this long. A live sale waits for about seven of them.
-    #[serde(rename = "bulk_turn_ms", deserialize_with = "milliseconds")]
-    pub bulk_turn: Duration,
+    /// Bulk gives way once live work waits this long, on average, for the store of this server or of a neighbour. A sale
+    /// waits for a store three times on its way to a gate, and one that claims about eight.
+    #[serde(rename = "live_wait_ms", deserialize_with = "milliseconds")]
+    pub live_wait: Duration,
+    /// A site's bulk also gives way once most of its gates store their cuts this much later than they can. It is well
+    /// above a wireless link's jitter, and well below what a scan may take.
+    #[serde(rename = "gate_lag_ms", deserialize_with = "milliseconds")]
+    pub gate_lag: Duration,
     /// How much of this server's time one device may take, in milliseconds a second. Past that it is slowed.
     pub device_time_ms_per_s: u32,
     /// The same for the bytes that it uploads and fetches.
@@ -111,7 +116,8 @@ impl Tuning {
             ("share_interval_ms", self.share_interval.as_millis() as u64, 500),
             ("batch_bytes", self.batch_bytes as u64, 1 << 20),
             ("causes_bytes", self.causes_bytes as u64, 64 << 20),
-            ("bulk_turn_ms", self.bulk_turn.as_millis() as u64, 1000),
+            ("live_wait_ms", self.live_wait.as_millis() as u64, 1000),
+            ("gate_lag_ms", self.gate_lag.as_millis() as u64, 1000),
             ("device_time_ms_per_s", self.device_time_ms_per_s.into(), 1 << 20),
             ("device_bytes_per_s", self.device_bytes_per_s, 1 << 40),
             ("page_bytes", self.page_bytes as u64, 1 << 20),
@@ -138,7 +144,8 @@ impl Default for Tuning {
             probation: Duration::from_secs(2),
             batch_bytes: 256 << 10,
             causes_bytes: 256 << 10,
-            bulk_turn: Duration::from_millis(12),
+            live_wait: Duration::from_millis(4),
+            gate_lag: Duration::from_millis(60),
             device_time_ms_per_s: 200,
             device_bytes_per_s: 8 << 20,
             cut_interval: Duration::from_millis(25),

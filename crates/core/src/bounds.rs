@@ -50,9 +50,12 @@ impl ToServer {
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
             // A seam answers a stock request that is too large.
-            Self::Stock(_) | Self::Unwatch(_) | Self::Applied(_) | Self::Heartbeat | Self::Cancel(..) => {
-                Ok(())
-            }
+            Self::Stock(_)
+            | Self::Unwatch(_)
+            | Self::Applied(_)
+            | Self::Backlog(_)
+            | Self::Heartbeat
+            | Self::Cancel(..) => Ok(()),
         }
     }
 }

@@ -54,6 +54,8 @@ pub enum ToServer {
     Cancel(Scope, ClaimId),
     /// Requests to stock up. They are answered as claims are, and sending one again is harmless.
     TopUps(Vec<TopUp>),
+    /// After the uploads that follow, so many groups will still be waiting for credit. The shortest backlog goes first.
+    Backlog(u32),
 }
 
 /// A message from a server.

@@ -3,7 +3,7 @@
 //! Its frontiers leave out the lanes that stand exactly at the floor, which is where dead lanes end up. So gossip
 //! follows the number of live servers, not how often they have restarted.
 
-use seamline_cluster::{Checkpoint, Floor};
+use seamline_cluster::{Checkpoint, Floor, Pressure};
 use seamline_core::Scope;
 use seamline_store::{Digest, Frontier};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub struct Gossip {
     pub(super) is_serving: bool,
     /// Whether it may be handed the lead of a seam. See [`super::health`].
     pub(super) is_healthy: bool,
+    /// How late live work is at the sender. It merges what its neighbours let in, so they go by this too.
+    pub(super) pressure: Pressure,
     /// Sent only now and then, being larger and less urgent.
     pub(super) report: Option<Report>,
 }

@@ -293,8 +293,15 @@ impl Lanes {
             context.now,
         );
         let is_healthy = self.monitor.is_healthy(context.now);
-        let mut gossip =
-            Gossip { start: self.own.id.nonce, held, timeout_scale, is_serving, is_healthy, report: None };
+        let mut gossip = Gossip {
+            start: self.own.id.nonce,
+            held,
+            timeout_scale,
+            is_serving,
+            is_healthy,
+            pressure: context.state.pressure,
+            report: None,
+        };
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
             gossip.report = Some(Report::new(context.state, checkpoint, floor));

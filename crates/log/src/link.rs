@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use seamline_cluster::{Checkpoint, Floor};
+use seamline_cluster::{Checkpoint, Floor, Pressure};
 use seamline_core::{Group, Moment, Scope, ServerId, Topology, fail_point, invariant};
 use seamline_store::disk::{Result, Volume};
 use seamline_store::{Digest, Frontier, State, Step};
@@ -220,6 +220,12 @@ impl LogLink {
 
     pub fn health(&self) -> &Health {
         &self.log.health
+    }
+
+    /// The worst pressure on the other servers of this one's region.
+    pub fn pressure_nearby(&self, me: ServerId, topology: &Topology, now: Moment) -> Pressure {
+        let near = self.log.peers.pressures(now).filter(|&(peer, _)| topology.are_near(me, peer));
+        near.map(|(_, pressure)| pressure).max().unwrap_or_default()
     }
 
     /// Whether a peer has been heard from lately.

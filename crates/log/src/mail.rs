@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor};
+use seamline_cluster::{Checkpoint, ClusterMap, Counters, Floor, Pressure};
 use seamline_core::{Group, Position, Scope, ServerId};
 use seamline_store::{Digest, Frontier, State};
 
@@ -86,6 +86,7 @@ pub struct StoreSummary {
     pub floor: Floor,
     pub checkpoint: Checkpoint,
     pub root_leader: Option<ServerId>,
+    pub pressure: Pressure,
     /// Positions that something is waiting to see in a cut.
     pub awaited: Frontier,
 }
@@ -131,6 +132,7 @@ impl StoreSummary {
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),
             root_leader: None,
+            pressure: Pressure::default(),
             awaited: Frontier::default(),
         }
     }

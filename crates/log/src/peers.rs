@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use seamline_cluster::Pressure;
 use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
 use seamline_store::Frontier;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,7 @@ struct Peer {
     timeout_scale: TimeoutScale,
     is_serving: bool,
     is_healthy: bool,
+    pressure: Pressure,
     /// What it last said that it holds.
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
@@ -73,6 +75,7 @@ impl Peers {
         (peer.held, peer.timeout_scale) = (gossip.held, gossip.timeout_scale);
         peer.is_serving = gossip.is_serving;
         peer.is_healthy = gossip.is_healthy;
+        peer.pressure = gossip.pressure;
         if let Some(report) = gossip.report {
             compare_digests(from, &report, context);
             peer.report = report;
@@ -199,6 +202,13 @@ impl Peers {
         healthy
             .flat_map(|(&id, peer)| peer.report.digests.iter().map(move |(scope, _)| (*scope, id)))
             .collect()
+    }
+
+    /// The pressure on each peer that is present and serving.
+    pub fn pressures(&self, now: Moment) -> impl Iterator<Item = (ServerId, Pressure)> {
+        let serving =
+            self.known.iter().filter(move |(id, peer)| peer.is_serving && self.is_present(**id, now));
+        serving.map(|(&id, peer)| (id, peer.pressure))
     }
 
     pub fn forget_goals(&mut self) {

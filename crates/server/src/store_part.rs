@@ -4,9 +4,11 @@
 //! the log, nor the log for it: see [`seamline_log::LogLink`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use seamline_cluster::{
-    ClusterMap, Counters, Current, Errand, Outbox, Phase, Probe, SessionId, Settings, TICK_INTERVAL, Tuning,
+    ClusterMap, Counters, Current, Errand, Outbox, Phase, Pressure, Probe, SessionId, Settings,
+    TICK_INTERVAL, Tuning,
 };
 use seamline_control::{
     BackupRequest, BackupStep, Backups, BulkJob, BulkResult, CopyMessage, Order, Overview, PlacementMessage,
@@ -37,6 +39,7 @@ pub(crate) struct StorePart {
     /// What the log was last told is awaited.
     told_awaited: Frontier,
     root_leader: Option<ServerId>,
+    pressure: Pressure,
     sessions: Sessions,
     seams: Seams,
     retention: Retention,
@@ -107,6 +110,7 @@ impl StorePart {
             log: LogLink::default(),
             told_awaited: Frontier::default(),
             root_leader: None,
+            pressure: Pressure::default(),
             sessions: Sessions::new(lane, &tuning),
             seams,
             post: Post::default(),
@@ -264,6 +268,11 @@ impl StorePart {
         Ok(StoreTurn { mail: self.log.take_mail(), jobs: self.retention.take_jobs(), actions, wake_at })
     }
 
+    /// Notes how long the last turn took, from its first event to the end of its poll.
+    pub fn note_turn(&mut self, took: Duration) {
+        self.sessions.note_turn(took);
+    }
+
     /// Takes an operator's order, and says how the cluster looks. Call [`Self::poll`] afterwards.
     pub fn order(&mut self, order: &Order, now: Moment) -> Result<(Verdict, Overview)> {
         let checkpoints = self.retention.checkpoints(&self.log, &current!(self, now));
@@ -393,6 +402,7 @@ impl StorePart {
         let (floor, checkpoint) = (self.retention.floor(), self.retention.checkpoint());
         let mut summary = StoreSummary::new(&self.state, self.cluster_map.clone(), floor, checkpoint);
         summary.root_leader = self.root_leader;
+        summary.pressure = self.pressure;
         summary.awaited.clone_from(&self.post.awaited);
         summary
     }
@@ -402,6 +412,8 @@ impl StorePart {
         self.post.awaited = Frontier::default();
         self.seams.health = self.log.health().clone();
         self.sessions.follow_leaders(&self.seams.leaders(), self.log.health(), &current!(self, now));
+        self.pressure =
+            self.sessions.adjust_credit(self.log.pressure_nearby(self.id, self.topology(), now), now);
         self.sessions.tick(&current!(self, now))?;
         self.retention.tick(&mut self.log, &mut self.state, now)?;
         if self.sessions.clerk().note.is_none() {

@@ -4,6 +4,7 @@
 //! part takes the next turn.
 
 use std::mem::take;
+use std::time::Duration;
 
 use seamline_cluster::{Counters, SessionId, Settings};
 use seamline_control::{
@@ -87,6 +88,11 @@ impl Server {
             }
             Part::Bulk => Ok(Vec::new()),
         }
+    }
+
+    /// Notes how long the store's last turn took. Without that, it lets in bulk as if it had time to spare.
+    pub fn note_store_turn(&mut self, took: Duration) {
+        self.store.note_turn(took);
     }
 
     /// When a part next wants a turn, if it does. That may be long past.

@@ -223,7 +223,8 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         tuning.device_time_ms_per_s = 4;
     }
     if tuning.copy_bytes_per_s < 1 << 20 {
-        tuning.bulk_turn = Duration::from_micros(tuning.copy_bytes_per_s / 1000);
+        tuning.live_wait = Duration::from_micros(tuning.copy_bytes_per_s / 10_000);
+        tuning.gate_lag = 15 * tuning.live_wait;
     }
     tuning.recall_wait = dice.millis(0..=600);
     tuning.recall_timeout = dice.millis(1500..=2500);

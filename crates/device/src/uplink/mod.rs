@@ -351,6 +351,11 @@ impl Uplink {
                 }
             }
         }
+        let backlog = last.0.saturating_sub(session.uploaded.max(outbox.covered()).0);
+        let backlog = u32::try_from(backlog).unwrap_or(u32::MAX);
+        if (backlog == 0 || !uploads.is_empty()) && mem::replace(&mut session.backlog, backlog) != backlog {
+            self.send(now, io, ToServer::Backlog(backlog));
+        }
         for upload in uploads {
             self.send(now, io, ToServer::Upload(upload));
         }
@@ -377,7 +382,10 @@ impl Uplink {
 
     pub fn send_claims(&mut self, now: Moment, io: &mut Io<impl Storage>, claims: &[Claim]) {
         let largest_bytes = claims.iter().map(codec::encoded_len).max().unwrap_or(1);
-        for frame in claims.chunks(CLAIMS_MAX.min(MESSAGE_BYTES_MAX / largest_bytes)) {
+        // A server puts off the claims for which no customer is waiting, so those have messages of their own.
+        let (live, others): (Vec<_>, _) = claims.iter().cloned().partition(Claim::is_live);
+        let count_max = CLAIMS_MAX.min(MESSAGE_BYTES_MAX / largest_bytes);
+        for frame in live.chunks(count_max).chain(others.chunks(count_max)) {
             self.send(now, io, ToServer::Claims(frame.to_vec()));
         }
     }

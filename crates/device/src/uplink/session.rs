@@ -32,6 +32,8 @@ pub(super) struct Session {
     pub announced: BTreeMap<ShapeId, Duration>,
     /// The last group that has been sent.
     pub uploaded: GroupNumber,
+    /// How many more the server was last told that there are.
+    pub backlog: u32,
     /// The last group whose run was named in `Hello`, if the outbox had too many runs to name them all.
     pub last_named: Option<GroupNumber>,
     applied_reported: u64,
@@ -71,6 +73,7 @@ impl Session {
             applied: 0,
             announced: BTreeMap::new(),
             uploaded: GroupNumber::default(),
+            backlog: 0,
             last_named: None,
             applied_reported: 0,
             spoke_at: now,

@@ -82,6 +82,7 @@ impl Driver<'_> {
                 self.recovery.on_repaired()?;
             }
             let took = self.clock.now() - began_at;
+            self.server.note_turn(took);
             self.meters.turns.observe(took.as_secs_f64());
             let cpu = self.turns.end(began_at);
             if took > SLOW_TURN {

@@ -23,6 +23,9 @@ const SHAPE_NS: usize = 100_000;
 const SEAT_NS: usize = 400;
 /// To search a seat map for seats side by side.
 const TOGETHER_NS: usize = 50_000;
+/// To decide a top-up or a pending sale's claim, and merge the grant. The seam's leader limits what one device can
+/// make it do, so this counts against the server's credit, and not the device's budget.
+const RESTOCKING: Duration = Duration::from_micros(100);
 
 /// The bytes that a server must keep or send for something, and the time that it takes.
 #[derive(Debug, Clone, Copy, Default)]
@@ -34,6 +37,26 @@ pub(crate) struct Cost {
 impl Cost {
     /// Of any message, however empty.
     pub const MESSAGE: Self = Self { bytes: 0, time: Duration::from_micros(2) };
+    /// Of a group that has not been seen.
+    pub const USUAL_GROUP: Self = Self { bytes: 0, time: Duration::from_micros(40) };
+
+    /// What a message of this cost takes of the credit.
+    pub fn price(self, message: &ToServer) -> Duration {
+        let restockings = match message {
+            ToServer::Claims(claims) => claims.iter().filter(|claim| !claim.is_live()).count(),
+            ToServer::TopUps(top_ups) => top_ups.len(),
+            _ => 0,
+        };
+        self.time + RESTOCKING * restockings as u32
+    }
+
+    pub fn price_of_claim(claim: &Claim) -> Duration {
+        Self::of_claim(claim).time + RESTOCKING * u32::from(!claim.is_live())
+    }
+
+    pub fn price_of_top_up(top_up: &TopUp) -> Duration {
+        Self::of_top_up(top_up).time + RESTOCKING
+    }
 
     /// Of as much as can be told from the message alone.
     pub fn of_message(message: &ToServer) -> Self {
@@ -56,7 +79,9 @@ impl Cost {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
-            ToServer::Applied(_) | ToServer::Heartbeat | ToServer::Cancel(..) => Self::default(),
+            ToServer::Applied(_) | ToServer::Backlog(_) | ToServer::Heartbeat | ToServer::Cancel(..) => {
+                Self::default()
+            }
         };
         content + Self::MESSAGE
     }
@@ -75,7 +100,7 @@ impl Cost {
         Self::of_time(lookups * LOOKUP_NS) + Self::of_bytes(bytes)
     }
 
-    pub fn of_claim(claim: &Claim) -> Self {
+    fn of_claim(claim: &Claim) -> Self {
         let nanoseconds = match &claim.want {
             Want::Count(_) => LOOKUP_NS,
             Want::Seats(labels) => LOOKUP_NS + labels.len() * SEAT_NS,
@@ -84,7 +109,7 @@ impl Cost {
         Self::of_time(nanoseconds) + Self::of_bytes(codec::encoded_len(claim))
     }
 
-    pub fn of_top_up(top_up: &TopUp) -> Self {
+    fn of_top_up(top_up: &TopUp) -> Self {
         Self::of_time(SCAN_NS) + Self::of_bytes(codec::encoded_len(top_up))
     }
 

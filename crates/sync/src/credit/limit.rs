@@ -1,84 +1,85 @@
-//! How much credit a server has: as much as keeps its turns short.
+//! How much credit a server has: as much as keeps live work on time, wherever the bulk goes.
 //!
-//! A live sale waits for about seven turns on its way to a gate, on two or three servers. Prices cannot say how long a
-//! turn will be, since that depends on the machine, on the neighbours' bulk and on how many gates watch. So the server
-//! times its turns. Each time that credit comes back, the limit moves towards what would have made them just long enough.
+//! A backlog is merged by three hosts and stored by its site's gates, and a live sale queues behind it at each. Prices
+//! cannot say for how long. That depends on the machines, and on what else they are doing. So each server measures how
+//! late live work is, as its [`Pressure`], and tells its neighbours. At every tick the credit moves by the worst.
 //!
-//! A gate shows cuts in order, so bulk that comes faster than gates store it would only queue up again in front of them.
-//! The limit therefore also falls while a site's gates are behind.
-//!
-//! Waiting for a disk or an acknowledgement is not part of a turn. So slow ones raise the limit until it covers them.
+//! Waiting for a disk or an acknowledgement is no pressure. So slow ones raise the credit until it covers them.
 
 use std::time::Duration;
 
+use seamline_cluster::{Pressure, Tuning};
 use seamline_core::{Moment, fail_point};
 
-/// The most that one step lowers the limit, and raises it, in percent. So one hiccup is forgotten in four steps.
-const STEP_PERCENT: (u128, u128) = (70, 110);
-/// The highest limit, in turns. After a stall, all that is under way may be merged at once.
-const TURNS_MAX: u32 = 4;
-/// The lowest, however long turns are for other reasons: about 30 sales.
-const PRICE_MIN: Duration = Duration::from_millis(1);
+/// The lowest credit, however late live work is for other reasons: one turn of one backlog. So nobody can stop those.
+const PRICE_MIN: Duration = Duration::from_micros(500);
+/// Where it starts, and sinks back to while unused. Gates may be far slower than servers, and by the time that they
+/// are seen to lag, three hosts have sent them several ticks' worth.
+const PRICE_AT_REST: Duration = Duration::from_millis(1);
+/// The highest. After a stall, all that is under way may be merged at once.
+const PRICE_MAX: Duration = Duration::from_millis(48);
+/// How far one tick raises it with no pressure, and lowers it with twice too much. A neighbour's answer takes three.
+const RISE_PERCENT: u32 = 35;
+const FALL_PERCENT: u32 = 40;
 
 pub(super) struct Limit {
     price: Duration,
-    /// How long a turn should be.
-    turn: Duration,
-    /// When the turn that is being timed began.
-    began_at: Option<Moment>,
-    /// The longest turn since the last step, and whether any bulk has had to wait.
-    longest_turn: Duration,
-    has_held_back: bool,
-    /// Whether bulk came back in the turn that is being timed.
-    is_step_due: bool,
+    /// Since the last tick, whether any bulk has been finished, and whether any has had to wait for that.
+    pub has_repaid: bool,
+    pub has_held_back: bool,
+}
+
+impl Default for Limit {
+    fn default() -> Self {
+        Self { price: PRICE_AT_REST, has_repaid: false, has_held_back: false }
+    }
 }
 
 impl Limit {
-    /// It starts low, since a machine may be far slower than the prices suppose.
-    pub fn new(turn: Duration) -> Self {
-        let (began_at, longest_turn, has_held_back, is_step_due) = Default::default();
-        Self { price: PRICE_MIN.max(turn / 4), turn, began_at, longest_turn, has_held_back, is_step_due }
-    }
-
     /// How much bulk may be under way, by its price.
     pub fn price(&self) -> Duration {
-        if fail_point!("credit-ignores-turns") { self.turn } else { self.price }
+        self.price
     }
 
-    /// Ends the timing of the last turn, if any, and times this one if it had bulk or merged. The next turn must then
-    /// follow at once.
-    pub fn on_turn(&mut self, turn: Turn, now: Moment) {
-        if let Some(began_at) = self.began_at.take() {
-            self.longest_turn = self.longest_turn.max(now - began_at);
-        }
-        if self.is_step_due {
-            self.step();
-        }
-        if turn.are_gates_behind && !fail_point!("credit-ignores-gates") {
-            self.longest_turn = Duration::MAX;
-        }
-        self.began_at = turn.is_timed.then_some(now);
-        self.is_step_due = turn.has_repaid;
-        self.has_held_back |= turn.has_held_back;
-    }
-
-    fn step(&mut self) {
-        let longest_turn = std::mem::take(&mut self.longest_turn);
-        // Short turns say nothing of a limit that was not reached.
-        let most = if std::mem::take(&mut self.has_held_back) { STEP_PERCENT.1 } else { 100 };
-        let percent =
-            (100 * self.turn.as_nanos() / longest_turn.as_nanos().max(1)).clamp(STEP_PERCENT.0, most);
-        self.price = (self.price * percent as u32 / 100).min(self.turn * TURNS_MAX).max(PRICE_MIN);
+    pub fn tick(&mut self, pressure: Pressure) {
+        let ceiling = match (self.has_held_back, self.has_repaid) {
+            (true, true) => PRICE_MAX,
+            // Nothing has moved, so nothing has been learned.
+            (true, false) => self.price,
+            (false, _) => PRICE_AT_REST.max(self.price * (100 - FALL_PERCENT) / 100),
+        };
+        let percent = match pressure.percent() {
+            low @ ..100 => 100 + RISE_PERCENT * (100 - low) / 100,
+            high => 100 - FALL_PERCENT * (high.min(200) - 100) / 100,
+        };
+        *self = Self { price: (self.price * percent / 100).clamp(PRICE_MIN, ceiling), ..Self::default() };
     }
 }
 
-/// What happened in one turn.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Turn {
-    pub is_timed: bool,
-    /// Whether any bulk was finished, and whether any had to wait for that.
-    pub has_repaid: bool,
-    pub has_held_back: bool,
-    /// If so, it counts as far too long.
-    pub are_gates_behind: bool,
+/// How long a live message waits for the store's turn to end, on average.
+///
+/// One that comes at a random moment meets a turn in proportion to its length, and then waits for half of it.
+pub(super) struct TurnWaits {
+    allowed: Duration,
+    since: Moment,
+    squares_us: u128,
+}
+
+impl TurnWaits {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { allowed: tuning.live_wait, since: Moment::default(), squares_us: 0 }
+    }
+
+    pub fn note(&mut self, turn: Duration) {
+        if !fail_point!("credit-ignores-turns") {
+            self.squares_us += turn.as_micros().pow(2);
+        }
+    }
+
+    /// The pressure since the last call.
+    pub fn take(&mut self, now: Moment) -> Pressure {
+        let elapsed = now - std::mem::replace(&mut self.since, now);
+        let wait_us = std::mem::take(&mut self.squares_us) / (2 * elapsed.as_micros()).max(1);
+        Pressure::of(Duration::from_micros(wait_us as u64), self.allowed)
+    }
 }

@@ -1,63 +1,64 @@
 //! Admission control: the one rule by which devices' work enters a server.
 //!
-//! Every message has a [price](cost). A small one is *live*, and goes in at once. All else is *bulk*: a backlog, a
-//! greeting, a large request, and anything from a device that is over its [budget](budgets). Bulk waits here, unchecked,
-//! in a [fair queue](queue), and goes in only while the bulk that is under way costs less than the server's [credit](limit).
+//! Every message has a [price](cost). A small one that somebody is waiting for is *live*, and goes in at once. All else
+//! is *bulk*: a backlog, a greeting, restocking, a large request. Bulk waits here, unchecked, [shortest first](queue), and
+//! goes in only while the bulk that is under way costs less than the server's [credit](limit).
 //!
-//! A group is under way until it has been merged, and other work until the end of its turn. So a live sale waits for
-//! one credit's worth of bulk at most, however much is queued, and a backlog drains as fast as this machine merges it.
-//! No rate is set anywhere. Live work has a bound too, past which it queues like bulk, so the same holds in an overload.
+//! So a live sale waits for one credit's worth of bulk at most, however much is queued, and a backlog drains as fast as
+//! its hosts and gates can take it. No rate is set anywhere. Live work has a bound too, past which it waits at the head
+//! of the same queue, so the same holds in an overload. A device that is over its [budget](budgets) loses its turns.
 //!
-//! To the rest of the server all this is a slow network, so it can break no promise. A session's uploads keep their
-//! order, and so do its other messages. Neither depends on the other, so a claim passes its own till's backlog.
+//! To the rest of the server all this is a slow network, so it can break no promise. Each of a session's three
+//! [lines](line) keeps its order. None depends on another, so a customer's claim passes its own till's backlog.
 
 mod budgets;
 mod cost;
 mod limit;
+mod line;
 mod queue;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use budgets::Budgets;
 pub use budgets::SlowedDevice;
 pub(crate) use cost::Cost;
-use limit::{Limit, Turn};
-use queue::{FairQueue, Flooded, LineId, Traffic};
-use seamline_cluster::{SessionId, Tuning};
+use limit::{Limit, TurnWaits};
+use line::{Flooded, Line, LineId, Size, Traffic};
+use queue::Queue;
+use seamline_cluster::{Pressure, SessionId, Tuning};
 use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS};
-use seamline_core::protocol::{ToServer, Upload};
+use seamline_core::protocol::ToServer;
 use seamline_core::{DeviceId, Moment, fail_point};
 
-/// The dearest message that is live, and the most groups in one: a few sales, or a basket's claims.
-const LIVE_TIME_MAX: Duration = Duration::from_micros(500);
-pub(crate) const LIVE_GROUPS_MAX: usize = UPLOAD_GROUPS_UNASKED / 2;
-/// A line's turn ends once it has cost this much.
-const TURN_TIME: Duration = Duration::from_millis(1);
-/// What checking a group reads is known only afterwards, so a turn also ends after so many.
-const TURN_GROUPS_MAX: usize = UPLOAD_GROUPS_UNASKED;
+/// How much live work may be under way in each pool, by price: about 300 sales.
+const LIVE_PRICE_MAX: Duration = Duration::from_millis(12);
+/// How much of the large requests one turn takes: a dozen greetings. Turns follow at once, with live work in between.
+const REQUESTS_PRICE_MAX: Duration = Duration::from_millis(4);
 /// How many groups the devices with a backlog may send ahead between them: a round trip of 200 ms at 20,000 a second.
 const SENT_AHEAD_GROUPS: usize = 4096;
 
 pub(crate) struct Credit {
     pub budgets: Budgets,
-    /// Each has a credit of its own, so that a greeting or a claim never waits for an upload's round trip to a disk.
+    /// Requests cost only this turn. They are apart, so that a failover's greetings wait for no disk, neighbour or gate.
     requests: Pool,
-    uploads: Pool,
-    /// The lines that are out of their queues until their devices have paid, and when that will be.
+    /// Uploads and restocking end in the lane, and are under way until they have been merged.
+    writes: Pool,
+    limit: Limit,
+    turn_waits: TurnWaits,
+    /// Restocking has no receipt, and may be decided anywhere. It is taken to be under way as long as an upload would be.
+    restocking: VecDeque<(Moment, Work)>,
+    restocking_time: Duration,
+    /// The lines that get no turns until their devices have paid, and when that will be.
     slowed: BTreeSet<(Moment, LineId)>,
-    /// How much live work of each kind may be under way: a turn's worth.
-    live_max: Duration,
 }
 
-/// One kind of traffic: what waits, what is under way, and how much may be.
+#[derive(Default)]
 struct Pool {
-    queue: FairQueue,
+    queue: Queue,
     under_way: Work,
-    limit: Limit,
-    turn: Turn,
 }
 
 /// Some work that has been let in, by its price.
@@ -83,36 +84,33 @@ impl Work {
         !self.bulk.is_zero()
     }
 
-    fn add(&mut self, other: Self) {
-        self.live += other.live;
-        self.bulk += other.bulk;
+    fn of(price: Duration, is_live: bool) -> Self {
+        if is_live {
+            Self { live: price, ..Self::default() }
+        } else {
+            Self { bulk: price, ..Self::default() }
+        }
     }
 }
 
 impl Pool {
-    fn new(tuning: &Tuning) -> Self {
-        let (queue, under_way, turn) = Default::default();
-        Self { queue, under_way, limit: Limit::new(tuning.bulk_turn), turn }
+    fn has_live_room(&self) -> bool {
+        self.under_way.live < LIVE_PRICE_MAX || fail_point!("live-without-bound")
     }
 
-    /// Whether more bulk may be begun. The last piece may overdraw, so one that is dearer than the credit still goes in.
-    fn has_room(&self) -> bool {
-        self.under_way.bulk < self.limit.price() || fail_point!("bulk-without-credit")
+    /// The last piece may overdraw, so one that is dearer than the credit still goes in.
+    fn has_bulk_room(&self, credit: Duration) -> bool {
+        self.under_way.bulk < credit || fail_point!("bulk-without-credit")
     }
 
-    fn repay(&mut self, work: Work) {
-        self.under_way.live -= work.live;
-        self.under_way.bulk -= work.bulk;
-        self.turn.has_repaid |= work.is_bulk();
-    }
-
-    /// Returns whether the next turn must follow at once, either to be timed or to let more in.
-    fn end_turn(&mut self, now: Moment) -> bool {
-        let mut turn = std::mem::take(&mut self.turn);
-        turn.has_held_back = self.queue.has_turns();
-        turn.is_timed |= turn.has_repaid;
-        self.limit.on_turn(turn, now);
-        turn.is_timed || (self.queue.has_turns() && self.has_room())
+    /// The line that may go in now, and whether as live work.
+    fn next_turn(&mut self, credit: Duration) -> Option<((LineId, DeviceId), bool)> {
+        if self.has_live_room()
+            && let Some(line) = self.queue.next_live()
+        {
+            return Some((line, true));
+        }
+        self.has_bulk_room(credit).then(|| Some((self.queue.next_turn()?, false)))?
     }
 }
 
@@ -120,18 +118,26 @@ impl Credit {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             budgets: Budgets::new(tuning),
-            requests: Pool::new(tuning),
-            uploads: Pool::new(tuning),
+            requests: Pool::default(),
+            writes: Pool::default(),
+            limit: Limit::default(),
+            turn_waits: TurnWaits::new(tuning),
+            restocking: VecDeque::new(),
+            restocking_time: 2 * tuning.seal_interval,
             slowed: BTreeSet::new(),
-            live_max: tuning.bulk_turn,
         }
     }
 
     fn pool(&mut self, traffic: Traffic) -> &mut Pool {
-        match traffic {
-            Traffic::Requests => &mut self.requests,
-            Traffic::Uploads => &mut self.uploads,
-        }
+        if traffic == Traffic::Requests { &mut self.requests } else { &mut self.writes }
+    }
+
+    fn line(&self, id: LineId) -> Option<&Line> {
+        if id.traffic == Traffic::Requests { &self.requests } else { &self.writes }.queue.line(id)
+    }
+
+    fn uploads(&self, session: SessionId) -> Option<&Line> {
+        self.line(LineId { session, traffic: Traffic::Uploads })
     }
 
     /// Returns a message if it is live, and otherwise queues it.
@@ -141,27 +147,27 @@ impl Credit {
         message: ToServer,
         now: Moment,
     ) -> Result<Option<Admitted>, Flooded> {
+        if let ToServer::Backlog(groups) = message {
+            let id = LineId { session, traffic: Traffic::Uploads };
+            self.writes.queue.change(id, device, |line| line.backlog = groups);
+        }
         // These cost next to nothing, need no order, and keep the device's cuts coming.
-        if matches!(message, ToServer::Heartbeat | ToServer::Applied(_)) {
+        if matches!(message, ToServer::Heartbeat | ToServer::Applied(_) | ToServer::Backlog(_)) {
             return Ok(Some(Admitted { session, message, work: Work::default(), arrived_at: now }));
         }
-        let line = LineId { session, traffic: Traffic::of(&message) };
+        let id = LineId { session, traffic: Traffic::of(&message) };
         let cost = Cost::of_message(&message);
-        let (live_max, can_pay) = (self.live_max, self.budgets.due_at(device) <= now);
-        let pool = self.pool(line.traffic);
-        let is_live = can_pay
-            && is_small(&message, cost)
-            && (pool.under_way.live < live_max || fail_point!("live-without-bound"))
-            && !pool.queue.has_waiting(line);
-        if !is_live {
-            pool.queue.push(line, device, message, cost, now)?;
-            return Ok(None);
+        let is_live = Size::of(&message, cost).is_live()
+            && self.line(id).is_none_or(|line| line.is_empty() && line.backlog == 0)
+            && self.budgets.due_at(device) <= now
+            && self.pool(id.traffic).has_live_room();
+        if is_live {
+            return Ok(Some(self.admit((id, device), (message, cost, now), true, now)));
         }
-        let work = Work { live: cost.time, bulk: Duration::ZERO };
-        Ok(Some(self.admit(device, Admitted { session, message, work, arrived_at: now }, cost, now)))
+        self.pool(id.traffic).queue.change(id, device, |line| line.push(message, now)).map(|()| None)
     }
 
-    /// The next piece of bulk, if there is credit for it.
+    /// The next piece of what has been waiting, if there is credit for it.
     pub fn take_bulk(&mut self, now: Moment) -> Option<Admitted> {
         while let Some(&(due_at, line)) = self.slowed.first()
             && due_at <= now
@@ -169,37 +175,48 @@ impl Credit {
             self.slowed.pop_first();
             self.pool(line.traffic).queue.rejoin(line);
         }
-        self.take_from(Traffic::Requests, now).or_else(|| self.take_from(Traffic::Uploads, now))
-    }
-
-    fn take_from(&mut self, traffic: Traffic, now: Moment) -> Option<Admitted> {
-        while self.pool(traffic).has_room() {
-            let (line, device) = self.pool(traffic).queue.next_turn()?;
+        while let Some(&(due_at, work)) = self.restocking.front()
+            && due_at <= now
+        {
+            self.restocking.pop_front();
+            self.repay(work);
+        }
+        loop {
+            let turn = self.requests.next_turn(REQUESTS_PRICE_MAX);
+            let ((id, device), is_live) = turn.or_else(|| self.writes.next_turn(self.limit.price()))?;
             let due_at = self.budgets.due_at(device);
             if due_at > now {
-                self.slowed.insert((due_at, line));
-                continue;
+                self.pool(id.traffic).queue.bench(id);
+                self.slowed.insert((due_at, id));
+            } else if let Some(part) = self.pool(id.traffic).queue.change(id, device, |line| line.take(now)) {
+                return Some(self.admit((id, device), part, is_live, now));
             }
-            let (message, cost, arrived_at) = self.pool(traffic).queue.take(line, split_turn);
-            let work = Work { live: Duration::ZERO, bulk: cost.time };
-            let admitted = Admitted { session: line.session, message, work, arrived_at };
-            return Some(self.admit(device, admitted, cost, now));
         }
-        None
     }
 
-    fn admit(&mut self, device: DeviceId, admitted: Admitted, cost: Cost, now: Moment) -> Admitted {
+    fn admit(
+        &mut self,
+        (id, device): (LineId, DeviceId),
+        (message, cost, arrived_at): (ToServer, Cost, Moment),
+        is_live: bool,
+        now: Moment,
+    ) -> Admitted {
+        let work = Work::of(cost.price(&message), is_live);
+        let under_way = &mut self.pool(id.traffic).under_way;
+        under_way.live += work.live;
+        under_way.bulk += work.bulk;
         self.budgets.charge(device, cost, now);
-        self.pool(Traffic::of(&admitted.message)).under_way.add(admitted.work);
-        if let ToServer::Upload(upload) = &admitted.message {
+        if let ToServer::Upload(upload) = &message {
             self.budgets.note_run(device, upload.run);
+        } else if id.traffic == Traffic::Restocking {
+            self.restocking.push_back((now + self.restocking_time, work));
         }
-        admitted
+        Admitted { session: id.session, message, work, arrived_at }
     }
 
     /// Whether uploads are moving, or would be if any were waiting.
     pub fn has_room(&self) -> bool {
-        self.uploads.has_room()
+        self.writes.has_bulk_room(self.limit.price())
     }
 
     /// Counts what a request turned out to cost beyond its price, if this turn has had any that were bulk.
@@ -211,96 +228,73 @@ impl Credit {
 
     /// Takes back what an upload was lent.
     pub fn repay(&mut self, work: Work) {
-        self.uploads.repay(work);
-    }
-
-    pub fn has_bulk_under_way(&self) -> bool {
-        self.uploads.under_way.is_bulk()
-    }
-
-    /// Notes that this turn has merged something while bulk was under way, and whether gates are behind.
-    pub fn note_merge(&mut self, are_gates_behind: bool) {
-        self.uploads.turn.is_timed = true;
-        self.uploads.turn.are_gates_behind |= are_gates_behind;
+        self.writes.under_way.live -= work.live;
+        self.writes.under_way.bulk -= work.bulk;
+        self.limit.has_repaid |= work.is_bulk();
     }
 
     /// Repays the requests, which are done. Returns when the next turn must be, short of a merge.
     pub fn end_turn(&mut self, now: Moment) -> Option<Moment> {
-        self.requests.repay(self.requests.under_way);
-        let is_due = self.requests.end_turn(now) | self.uploads.end_turn(now);
-        is_due.then_some(now).or(self.slowed.first().map(|&(at, _)| at))
+        self.requests.under_way = Work::default();
+        let is_held_back = self.writes.queue.len() > 0;
+        self.limit.has_held_back |= is_held_back;
+        let wishes = [
+            (self.requests.queue.len() > 0).then_some(now),
+            self.restocking.front().map(|&(at, _)| at).filter(|_| is_held_back),
+            self.slowed.first().map(|&(at, _)| at),
+        ];
+        wishes.into_iter().flatten().min()
+    }
+
+    pub fn note_turn(&mut self, took: Duration) {
+        self.turn_waits.note(took);
+    }
+
+    /// Moves the credit. Returns the pressure on this server, for its neighbours to do the same.
+    pub fn tick(&mut self, at_gates: Pressure, at_neighbours: Pressure, now: Moment) -> Pressure {
+        let at_gates = if fail_point!("credit-ignores-gates") { Pressure::default() } else { at_gates };
+        let own = self.turn_waits.take(now).max(at_gates);
+        self.limit.tick(if fail_point!("credit-ignores-neighbours") { own } else { own.max(at_neighbours) });
+        self.budgets.tick(now);
+        own
     }
 
     /// How many groups a device with a backlog should have on their way. The rest stay in its outbox.
     ///
     /// It is a power of two, so that it seldom changes.
     pub fn upload_window(&self) -> usize {
-        let share = SENT_AHEAD_GROUPS / self.uploads.queue.backlogs().max(1);
+        let share = SENT_AHEAD_GROUPS / self.writes.queue.len().max(1);
         1 << share.clamp(UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS).ilog2()
     }
 
     /// The sessions that have messages waiting.
     pub fn waiting(&self) -> BTreeSet<SessionId> {
-        self.requests.queue.sessions().chain(self.uploads.queue.sessions()).collect()
+        self.requests.queue.sessions().chain(self.writes.queue.sessions()).collect()
     }
 
+    /// Whether a device has groups that it has not been allowed to send.
+    pub fn has_backlog(&self, session: SessionId) -> bool {
+        self.uploads(session).is_some_and(|line| line.backlog > 0)
+    }
+
+    /// Whether it has any that have not gone in, here or in its outbox.
     pub fn has_uploads(&self, session: SessionId) -> bool {
-        self.uploads.queue.has_waiting(LineId { session, traffic: Traffic::Uploads })
+        self.uploads(session).is_some_and(|line| line.backlog > 0 || !line.is_empty())
     }
 
     pub fn waiting_groups(&self, session: SessionId) -> usize {
-        self.uploads.queue.groups(session)
+        self.uploads(session).map_or(0, Line::groups)
     }
 
     /// Whether a session's messages wait because its device is over its budget.
     pub fn is_slowed(&self, (session, device): (SessionId, DeviceId), now: Moment) -> bool {
-        let is_waiting = |line| self.requests.queue.has_waiting(line) || self.uploads.queue.has_waiting(line);
-        self.budgets.due_at(device) > now && LineId::both(session).any(is_waiting)
+        let is_waiting = |id| self.line(id).is_some_and(|line| !line.is_empty());
+        self.budgets.due_at(device) > now && LineId::all(session).into_iter().any(is_waiting)
     }
 
     /// Drops a session's waiting messages. Its device sends them again.
     pub fn close(&mut self, session: SessionId) {
         self.requests.queue.close(session);
-        self.uploads.queue.close(session);
+        self.writes.queue.close(session);
     }
-}
-
-/// A greeting is never small: it leads to a first cut, and thousands come at once.
-fn is_small(message: &ToServer, cost: Cost) -> bool {
-    match message {
-        ToServer::Hello(_) => false,
-        ToServer::Upload(upload) if upload.groups.len() > LIVE_GROUPS_MAX => false,
-        _ => cost.time <= LIVE_TIME_MAX,
-    }
-}
-
-/// Leaves one turn's groups, claims or top-ups in a message, and returns the rest.
-fn split_turn(message: &mut ToServer) -> Option<ToServer> {
-    match message {
-        ToServer::Upload(Upload { run, first, groups }) => {
-            let count = turn_length(groups.iter().take(TURN_GROUPS_MAX).map(|edits| Cost::of_group(edits)));
-            let (first, groups) = (first.saturating_add(count as u64), groups.split_off(count));
-            (!groups.is_empty()).then_some(ToServer::Upload(Upload { run: *run, first, groups }))
-        }
-        ToServer::Claims(claims) => {
-            let rest = claims.split_off(turn_length(claims.iter().map(Cost::of_claim)));
-            (!rest.is_empty()).then_some(ToServer::Claims(rest))
-        }
-        ToServer::TopUps(top_ups) => {
-            let rest = top_ups.split_off(turn_length(top_ups.iter().map(Cost::of_top_up)));
-            (!rest.is_empty()).then_some(ToServer::TopUps(rest))
-        }
-        _ => None,
-    }
-}
-
-/// How many parts begin within one turn.
-fn turn_length(parts: impl Iterator<Item = Cost>) -> usize {
-    let mut spent = Duration::ZERO;
-    let begins_in_time = |part: &Cost| {
-        let began = spent;
-        spent += part.time;
-        began < TURN_TIME
-    };
-    parts.take_while(begins_in_time).count()
 }

@@ -1,9 +1,10 @@
 use seamline_core::limits::{GROUP_EDITS_MAX, SEATS_MAX, VALUE_BYTES_MAX};
-use seamline_core::protocol::{Read, RequestId, ShapeId};
+use seamline_core::protocol::{Read, RequestId, ShapeId, Upload};
 use seamline_core::rights::{Claim, ClaimId, Want};
 use seamline_core::{Edit, Op, RunId, WriterId};
 use seamline_store::Surcharge;
 
+use super::line::TURN_GROUPS_MAX;
 use super::*;
 
 const START: Moment = Moment(Duration::from_secs(5));
@@ -43,14 +44,15 @@ fn drain(credit: &mut Credit, message: ToServer) -> Vec<Moment> {
     assert!(!is_live(credit, 1, message));
     let mut times = Vec::new();
     let mut now = START;
-    while let Some(at) = credit.end_turn(now) {
-        now = at;
-        for Admitted { message, work, .. } in take_all(credit, now) {
+    loop {
+        while let Some(Admitted { message, work, .. }) = credit.take_bulk(now) {
             let ToServer::Upload(upload) = message else { unreachable!() };
             assert_eq!(upload.first, times.len() as u64 + 1);
             times.extend(upload.groups.iter().map(|_| now));
             credit.repay(work);
         }
+        let Some(at) = credit.end_turn(now) else { break };
+        now = at;
     }
     times
 }
@@ -60,7 +62,7 @@ fn bulk_goes_in_only_as_earlier_bulk_is_merged() {
     let mut credit = with_backlogs();
     let first = take_all(&mut credit, START);
     let price: Duration = first.iter().map(|admitted| admitted.work.bulk).sum();
-    assert!((credit.uploads.limit.price()..credit.uploads.limit.price() + TURN_TIME).contains(&price));
+    assert!((credit.limit.price()..credit.limit.price() + first[0].work.bulk).contains(&price));
 
     let later = START + Duration::from_secs(60);
     assert_eq!(credit.end_turn(START), None);
@@ -92,38 +94,93 @@ fn a_large_request_does_not_wait_for_uploads_to_be_merged() {
     assert_eq!(credit.take_bulk(START).unwrap().session, SessionId(999));
 }
 
+/// Lets in all that there is credit for, has it merged unless `is_stalled`, and returns the credit after the tick.
+fn tick(credit: &mut Credit, pressure_percent: u64, is_stalled: bool) -> Duration {
+    let admitted = take_all(credit, START);
+    credit.end_turn(START);
+    admitted.into_iter().filter(|_| !is_stalled).for_each(|admitted| credit.repay(admitted.work));
+    let pressure = Pressure::of(Duration::from_millis(pressure_percent), Duration::from_millis(100));
+    credit.tick(Pressure::default(), pressure, START);
+    credit.limit.price()
+}
+
 #[test]
-fn quick_turns_that_merge_nothing_do_not_raise_the_credit() {
+fn the_credit_rises_only_while_bulk_moves_and_falls_for_a_neighbour_but_not_to_nothing() {
+    let mut credit = with_backlogs();
+    let at_rest = credit.limit.price();
+    let raised = tick(&mut credit, 0, false);
+    assert!(raised > at_rest);
+    assert_eq!(tick(&mut credit, 100, false), raised);
+    let lowest = (0..20).map(|_| tick(&mut credit, 1000, false)).last().unwrap();
+    assert!(!lowest.is_zero() && lowest < at_rest);
+    assert_eq!(tick(&mut credit, 0, true), lowest);
+}
+
+#[test]
+fn the_shortest_backlog_is_finished_first_and_the_longest_still_gets_turns() {
+    let mut credit = Credit::new(&Tuning::default());
+    for (number, backlog) in [(1, 5000), (2, 0), (3, 500)] {
+        assert!(is_live(&mut credit, number, ToServer::Backlog(backlog)));
+        assert!(!is_live(&mut credit, number, sales(9 * TURN_GROUPS_MAX)));
+    }
+    let mut serve = || credit.take_bulk(START).inspect(|it| credit.repay(it.work)).map(|it| it.session.0);
+    assert!(std::iter::from_fn(&mut serve).take(12).eq([2, 2, 2, 2, 2, 2, 2, 1, 2, 2, 3, 3]));
+}
+
+#[test]
+fn a_few_groups_with_a_backlog_behind_them_are_not_live() {
+    let mut credit = Credit::new(&Tuning::default());
+    assert!(is_live(&mut credit, 1, ToServer::Backlog(100)));
+    assert!(!is_live(&mut credit, 1, sales(1)));
+}
+
+#[test]
+fn live_work_is_bounded_too_and_then_waits_at_the_head_of_the_queue() {
     let mut credit = with_backlogs();
     take_all(&mut credit, START);
-    for _ in 0..100 {
-        credit.spend(Cost::of_reading(100));
-        credit.end_turn(START);
-    }
-    assert!(credit.take_bulk(START).is_none());
+    let offer = |number| credit.offer(till(number), sales(1), START).unwrap();
+    let live: Vec<_> = (1000..2000).filter_map(offer).collect();
+    assert_eq!(live.len() as u128, LIVE_PRICE_MAX.as_nanos().div_ceil(live[0].work.live.as_nanos()));
+    credit.repay(live[0].work);
+    assert!(take_all(&mut credit, START).iter().map(|it| it.session.0).eq([1000 + live.len() as u64]));
+}
+
+/// The claims of some pending sales, of three lines each.
+fn pending(baskets: std::ops::Range<u64>) -> ToServer {
+    let claim = |id| Claim::new(ClaimId(id), "north".parse().unwrap(), "beer", Want::Count(1));
+    let line = |id| Claim { is_pending: true, basket: ClaimId(id / 3 * 3), ..claim(id) };
+    ToServer::Claims((3 * baskets.start..3 * baskets.end).map(line).collect())
+}
+
+fn claims_in(admitted: Vec<Admitted>) -> Vec<Vec<Claim>> {
+    let claims = |it: Admitted| if let ToServer::Claims(claims) = it.message { claims } else { Vec::new() };
+    admitted.into_iter().map(claims).collect()
 }
 
 #[test]
-fn a_line_that_has_had_little_goes_to_the_front() {
-    let mut credit = with_backlogs();
-    let mut served = Vec::new();
-    for turn in 0..500 {
-        if turn == 450 {
-            assert!(!is_live(&mut credit, 999, sales(LIVE_GROUPS_MAX + 1)));
-        }
-        let admitted = credit.take_bulk(START).unwrap();
-        credit.repay(admitted.work);
-        served.push(admitted.session.0);
-    }
-    assert_eq!(served[448..453], [448, 449, 999, 0, 1]);
-}
-
-#[test]
-fn live_work_is_bounded_too() {
+fn pending_sales_go_in_by_credit_whole_and_once_and_a_customer_passes_them() {
     let mut credit = Credit::new(&Tuning::default());
-    let live = (0..10_000).filter(|&number| is_live(&mut credit, number, sales(1))).count();
-    assert!(Cost::of_message(&sales(1)).time * live as u32 <= credit.live_max + LIVE_TIME_MAX);
-    assert!(credit.take_bulk(START).is_some());
+    assert!(!is_live(&mut credit, 1, pending(0..60)) && !is_live(&mut credit, 1, pending(0..64)));
+    let customer = Claim::new(ClaimId(999), "north".parse().unwrap(), "beer", Want::Count(1));
+    assert!(is_live(&mut credit, 1, ToServer::Claims(vec![customer])));
+
+    let (mut parts, mut now) = (claims_in(take_all(&mut credit, START)), START);
+    assert!(parts.concat().len() < 64);
+    while let Some(at) = credit.end_turn(now) {
+        now = at;
+        parts.extend(claims_in(take_all(&mut credit, now)));
+    }
+    assert!(parts.iter().all(|part| part.len() % 3 == 0));
+    assert!(parts.concat().iter().map(|claim| claim.id.0).eq(0..3 * 64));
+    assert_eq!(parts.concat().last().unwrap().time_left, Claim::TIME_MAX - (now - START));
+}
+
+#[test]
+fn claims_that_have_expired_in_the_queue_take_no_credit() {
+    let (mut credit, later) = (Credit::new(&Tuning::default()), START + Claim::TIME_MAX);
+    assert!(!is_live(&mut credit, 1, pending(0..64)));
+    assert!(credit.offer(till(1), pending(64..65), later).unwrap().is_none());
+    assert!(claims_in(take_all(&mut credit, later)).concat().iter().map(|claim| claim.id.0).eq(192..195));
 }
 
 #[test]

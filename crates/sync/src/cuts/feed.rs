@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seamline_cluster::{Current, SessionId, Wait};
+use seamline_cluster::{Current, SessionId, TICK_INTERVAL, Wait};
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
@@ -33,6 +33,7 @@ pub(super) struct Feed {
     pub cut_at: Moment,
     /// When the oldest unsent row that the device wants at once was merged.
     pub news_at: Option<Moment>,
+    news_sent_at: Option<Moment>,
     /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
     pub due_at: Option<Moment>,
     pub is_scanning: bool,
@@ -70,11 +71,17 @@ impl Feed {
             window: Window::default(),
             cut_at: now,
             news_at: None,
+            news_sent_at: None,
             due_at: None,
             is_scanning: false,
             is_behind: false,
             reached_back_rows: 0,
         }
+    }
+
+    /// Whether it is owed rows at once, or has been within a tick.
+    pub fn has_had_news(&self, now: Moment) -> bool {
+        self.news_at.is_some() || self.news_sent_at.is_some_and(|at| now - at <= TICK_INTERVAL)
     }
 
     pub fn has_room(&self) -> bool {
@@ -171,6 +178,7 @@ impl Feed {
             has_news
         });
         if let Some(news_at) = self.news_at.take() {
+            self.news_sent_at = Some(current.now);
             outbox.waited(Wait::MergeToCut, current.now - news_at);
         }
         if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {

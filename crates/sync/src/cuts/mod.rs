@@ -38,7 +38,6 @@ use self::feed::Feed;
 use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
 use self::late::LateGroups;
 use self::watches::Watches;
-use self::window::Pace;
 use crate::outbox::Outbox;
 
 /// A device whose shapes never change still gets a cut this often, so that its bookmark stays usable.
@@ -328,17 +327,15 @@ impl Cuts {
         Ok(if has_more { Some(now) } else { self.schedule.first().map(|&(at, _)| at) })
     }
 
-    /// Whether, at some site, most of the devices that are owed rows at once are behind with those that they were sent.
-    pub fn are_gates_behind(&self, now: Moment) -> bool {
-        let mut votes = BTreeMap::<Scope, i64>::new();
-        for feed in self.feeds.values().filter(|feed| feed.news_at.is_some()) {
-            *votes.entry(feed.home).or_default() += match feed.window.pace(now) {
-                Pace::Behind => 1,
-                Pace::Absent => 0,
-                Pace::KeepingUp => -1,
-            };
-        }
-        votes.into_values().any(|majority| majority > 0)
+    /// How far most of the gates lag, at the worst of some sites. A gate is a device that was lately owed rows at once.
+    pub fn gate_lag(&self, homes: &BTreeSet<Scope>, now: Moment) -> Duration {
+        let median = |&home: &Scope| {
+            let gates = self.feeds.values().filter(|feed| feed.home == home && feed.has_had_news(now));
+            let mut lags: Vec<_> = gates.filter_map(|feed| feed.window.lag(now)).collect();
+            let middle = lags.len().checked_sub(1)? / 2;
+            Some(*lags.select_nth_unstable(middle).1)
+        };
+        homes.iter().filter_map(median).max().unwrap_or_default()
     }
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.

@@ -6,8 +6,6 @@ use std::time::Duration;
 use seamline_core::Moment;
 use seamline_core::limits::CUT_WINDOW;
 
-/// A device is behind if a message has waited this much longer than its quickest round trip.
-const LAG_MAX: Duration = Duration::from_millis(100);
 /// After this long it is not slow but absent, and nobody waits for it.
 const ABSENT_AFTER: Duration = Duration::from_secs(3);
 
@@ -17,13 +15,8 @@ pub(super) struct Window {
     applied: u64,
     sent_at: VecDeque<Moment>,
     quickest_round_trip: Option<Duration>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Pace {
-    KeepingUp,
-    Behind,
-    Absent,
+    /// Of the last message that the device had to report at once.
+    last_round_trip: Duration,
 }
 
 impl Window {
@@ -42,19 +35,20 @@ impl Window {
         self.applied += stored;
         if let Some(sent_at) = self.sent_at.drain(..stored as usize).next_back() {
             let round_trip = now - sent_at;
+            self.last_round_trip = if stored >= CUT_WINDOW / 2 { round_trip } else { Duration::ZERO };
             self.quickest_round_trip =
                 Some(self.quickest_round_trip.map_or(round_trip, |it| it.min(round_trip)));
         }
         !had_room && self.has_room()
     }
 
-    /// It goes by the first message that the device must report at once. A far device is no more behind than a near one.
-    pub fn pace(&self, now: Moment) -> Pace {
-        match self.sent_at.get(CUT_WINDOW as usize / 2 - 1).map(|&sent_at| now - sent_at) {
-            Some(wait) if wait > ABSENT_AFTER => Pace::Absent,
-            Some(wait) if wait > self.quickest_round_trip.unwrap_or_default() + LAG_MAX => Pace::Behind,
-            _ => Pace::KeepingUp,
-        }
+    /// How much later than it can the device is storing what it is sent, unless it is absent.
+    ///
+    /// It goes by the messages that the device must report at once. A far device lags no more than a near one.
+    pub fn lag(&self, now: Moment) -> Option<Duration> {
+        let wait = self.sent_at.get(CUT_WINDOW as usize / 2 - 1).map_or(Duration::ZERO, |&at| now - at);
+        let quickest = self.quickest_round_trip?;
+        (wait <= ABSENT_AFTER).then(|| wait.max(self.last_round_trip).saturating_sub(quickest))
     }
 }
 
@@ -68,7 +62,7 @@ mod tests {
         window.on_sent(at(0));
         window.on_applied(1, at(600));
         (0..CUT_WINDOW).for_each(|_| window.on_sent(at(1000)));
-        let paces = [1650, 1900, 5000].map(|ms| window.pace(at(ms)));
-        assert_eq!(paces, [Pace::KeepingUp, Pace::Behind, Pace::Absent]);
+        let lags = [1500, 1900, 5000].map(|ms| window.lag(at(ms)).map(|lag| lag.as_millis()));
+        assert_eq!(lags, [Some(0), Some(300), None]);
     }
 }

@@ -15,7 +15,6 @@ use seamline_core::{Scope, ServerId, fail_point};
 use seamline_log::Health;
 
 use super::{Phase, Sessions};
-use crate::credit::LIVE_GROUPS_MAX;
 
 /// A device that has just come may be fleeing a leader that has failed. By this time, that leader's heartbeats are missed here.
 const STAY_MIN: Duration = Duration::from_millis(300);
@@ -37,12 +36,10 @@ impl Sessions {
         let refuge = health.better_host(me, root, &neighbours).filter(|_| health.is_degraded);
 
         let mut moves_left = if health.is_degraded { usize::MAX } else { MOVES_PER_TICK };
-        self.has_stray_backlog = false;
         for (&id, session) in &mut self.sessions {
             let home = session.identity.home;
             let lead = if home == root { refuge } else { leaders.get(&home).copied() };
             let lead = lead.filter(|_| !fail_point!("devices-ignore-the-lead")).unwrap_or(me);
-            self.has_stray_backlog |= lead != me && self.credit.waiting_groups(id) > LIVE_GROUPS_MAX;
             let is_settled =
                 matches!(session.phase, Phase::Open(_)) && current.now - session.connected_at >= STAY_MIN;
             if lead != session.lead && is_settled && (moves_left > 0 || lead == me) {

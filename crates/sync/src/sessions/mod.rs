@@ -21,7 +21,7 @@ use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::rights::Trim;
 use seamline_core::{
-    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, ServerId, codec, fail_point,
+    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
 };
 use seamline_escrow::Claimant;
 use seamline_log::ParcelNumber;
@@ -47,8 +47,9 @@ pub struct Sessions {
     allowances: Allowances,
     credit: Credit,
     departures: Departures,
-    /// Whether a backlog waits here whose site's gates are at another host. They may be behind, so it must go slowly.
-    has_stray_backlog: bool,
+    /// The homes of the devices whose bulk has gone in since the last tick. Only their gates have a say in the credit.
+    draining: BTreeSet<Scope>,
+    gate_lag: Duration,
     /// When bulk last went in, and when those that wait for credit were last told so.
     moved_at: Moment,
     reassured_at: Moment,
@@ -116,7 +117,8 @@ impl Sessions {
             allowances: Allowances::default(),
             credit: Credit::new(tuning),
             departures: Departures::default(),
-            has_stray_backlog: false,
+            draining: BTreeSet::new(),
+            gate_lag: tuning.gate_lag,
             moved_at: Moment::default(),
             reassured_at: Moment::default(),
             outbox: Outbox::default(),
@@ -218,7 +220,7 @@ impl Sessions {
     ) -> Result<(), Trouble> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         match (&session.phase, message) {
-            (_, ToServer::Heartbeat) => {}
+            (_, ToServer::Heartbeat | ToServer::Backlog(_)) => {}
             (Phase::Connected, ToServer::Hello(hello))
                 if hello.incarnation != current.topology.incarnation =>
             {
@@ -367,15 +369,11 @@ impl Sessions {
         merged: ParcelNumber,
         current: &Current,
     ) -> disk::Result<Option<Errand>> {
-        let has_bulk = self.credit.has_bulk_under_way();
         self.uploads.on_cut(merged, &mut self.credit, current, &mut self.outbox);
         self.uploads.forgers.on_cut(&applied, &mut self.outbox);
         self.allowances.on_cut(&applied);
         self.credit.budgets.surcharge(&applied.surcharges, current.now);
         let errand = self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
-        if has_bulk {
-            self.credit.note_merge(self.has_stray_backlog || self.cuts.are_gates_behind(current.now));
-        }
         self.open_waiting(current)?;
         Ok(errand)
     }
@@ -460,7 +458,6 @@ impl Sessions {
         }
         self.cuts.tick(current);
         self.allowances.tick(now);
-        self.credit.budgets.tick(now);
         self.reassure(current);
         self.open_waiting(current)
     }

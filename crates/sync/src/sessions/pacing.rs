@@ -1,6 +1,8 @@
 //! The way in for a device's messages: past their limits, and then by [credit](crate::credit).
 
-use seamline_cluster::{Current, SessionId};
+use std::time::Duration;
+
+use seamline_cluster::{Current, Pressure, SessionId};
 use seamline_core::Moment;
 use seamline_core::limits::HEARTBEAT_INTERVAL;
 use seamline_core::protocol::{ToDevice, ToServer};
@@ -45,6 +47,17 @@ impl Sessions {
         Ok(self.credit.end_turn(current.now))
     }
 
+    /// Notes how long a turn of the store has taken. Only whoever runs it can know.
+    pub fn note_turn(&mut self, took: Duration) {
+        self.credit.note_turn(took);
+    }
+
+    /// Moves the credit, once a tick. Returns the pressure on this server.
+    pub fn adjust_credit(&mut self, at_neighbours: Pressure, now: Moment) -> Pressure {
+        let lag = self.cuts.gate_lag(&std::mem::take(&mut self.draining), now);
+        self.credit.tick(Pressure::of(lag, self.gate_lag), at_neighbours, now)
+    }
+
     fn admit_bulk(&mut self, seams: &mut Seams, current: &Current) -> disk::Result<()> {
         while let Some(admitted) = self.credit.take_bulk(current.now) {
             self.moved_at = current.now;
@@ -59,6 +72,9 @@ impl Sessions {
         let Admitted { session: id, message, work, arrived_at } = admitted;
         let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, current) };
         let session = self.sessions.get_mut(&id).expect("only sessions' messages are admitted");
+        if work.is_bulk() {
+            self.draining.insert(session.identity.home);
+        }
         let uploader = (&session.identity, &mut session.entitlement);
         self.uploads
             .admit(id, uploader, upload, (work, arrived_at), current, &mut self.outbox)

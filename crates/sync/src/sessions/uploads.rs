@@ -19,7 +19,7 @@ use super::Trouble;
 use super::forgers::Forgers;
 use super::uses::Uses;
 use crate::access::{Clerk, Custody, Entitlement, check_creations};
-use crate::credit::{Credit, LIVE_GROUPS_MAX, Work};
+use crate::credit::{Credit, Work};
 use crate::outbox::Outbox;
 
 pub(super) struct Uploads {
@@ -217,8 +217,8 @@ impl Uploads {
                 credit.repay(owed.work);
                 let Some(uploader) = self.uploaders.get_mut(&owed.session) else { continue };
                 let window = credit.upload_window();
-                let could_use_more = uploader.unreceived_groups > LIVE_GROUPS_MAX;
-                if window < uploader.window || (window > uploader.window && could_use_more) {
+                if window < uploader.window || (window > uploader.window && credit.has_backlog(owed.session))
+                {
                     uploader.window = window;
                     outbox.tell_device(owed.session, ToDevice::Credit(window));
                 }

@@ -106,10 +106,14 @@ pub(super) const GUARDS: &[Guard] = &[
     // == Admission ==
     // Bulk goes in only by credit.
     Guard::scene("bulk-without-credit", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
-    // The credit is what keeps turns short on this machine.
+    // The credit is what keeps live waits short on this machine.
     Guard::scene("credit-ignores-turns", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
     // And what a site's gates can store.
     Guard::scene("credit-ignores-gates", bulk::a_backlog_goes_no_faster_than_its_gates, &[LiveFirst]),
+    // And what the other hosts can merge.
+    Guard::scene("credit-ignores-neighbours", bulk::a_backlog_goes_no_faster_than_its_slowest_host, &[LiveFirst]),
+    // The shortest backlog goes first.
+    Guard::scene("backlogs-share-evenly", bulk::most_tills_are_done_long_before_the_last, &[LiveFirst]),
     // Live work past its bound queues like bulk.
     Guard::scene("live-without-bound", bulk::an_overloaded_region_keeps_its_devices_and_recovers, &[LiveFirst]),
 

@@ -142,6 +142,12 @@ impl Site {
     }
 
     fn require_waits_within(&self, limit: Duration) -> Verdict {
+        eprintln!(
+            "DBG {:?} wait {:?} at {:?}",
+            std::thread::current().name(),
+            self.longest_wait,
+            self.steps * 5
+        );
         Rule::LiveFirst.require(self.longest_wait <= limit, || {
             format!(
                 "a live sale took {:?} to reach the gates, and {limit:?} was the limit",
@@ -201,6 +207,41 @@ pub(crate) fn a_backlog_goes_no_faster_than_its_gates() -> Verdict {
 #[cfg_attr(test, test)]
 pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
     overload(OVERLOADED, ms(500))
+}
+
+/// The backlog can reach only a fast follower. The slow lead has to merge it all the same.
+#[cfg_attr(test, test)]
+pub(crate) fn a_backlog_goes_no_faster_than_its_slowest_host() -> Verdict {
+    let mut site = Site::open(Cast { slowness: [6, 1, 1], ..RETURNING })?;
+    for device in site.crowd.clone() {
+        site.world.handhelds[device].confined_to = Some(ServerId(2));
+        site.world.take_offline(device, site.world.now);
+    }
+    site.drain_within(ms(5000))?;
+    for device in site.crowd.clone() {
+        (0..120).try_for_each(|_| site.sell(device, "order").map(drop))?;
+    }
+    site.drain_within(ms(10_000))?;
+    (0..400).try_for_each(|_| site.step())?;
+    site.require_waits_within(ms(250))
+}
+
+/// Their own next sales are then live, and the rights that they hand back are free.
+#[cfg_attr(test, test)]
+pub(crate) fn most_tills_are_done_long_before_the_last() -> Verdict {
+    let mut site = Site::open(Cast { slowness: [4; 3], ..RETURNING })?;
+    site.make_backlog(240, "order")?;
+    let left = |site: &Site| {
+        let statuses = site.crowd.clone().filter_map(|it| site.world.handhelds[it].status(site.world.now));
+        statuses.map(|status| status.unreceived_groups).filter(|&groups| groups > 0).collect::<Vec<_>>()
+    };
+    let groups: u64 = left(&site).iter().sum();
+    while left(&site).iter().sum::<u64>() > groups / 3 {
+        Rule::Progress.require(site.steps < 2000, || "the backlog does not drain".into())?;
+        site.step()?;
+    }
+    let tills = left(&site).len();
+    Rule::LiveFirst.require(tills <= site.crowd.len() / 2, || format!("{tills} tills share the last third"))
 }
 
 #[test]

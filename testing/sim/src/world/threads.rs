@@ -67,6 +67,9 @@ impl Threads {
             actions.extend(server.turn(part, clock_now)?);
             let work = hearing + work_time(&server.counters()) - work_before;
             self.hold_up(part, now + work * machine.slowness);
+            if part == Part::Store {
+                server.note_store_turn(work * machine.slowness);
+            }
             for (odds, longest) in STALLS.into_iter().filter(|_| may_stall) {
                 if dice.within(0..odds) == 0 {
                     self.hold_up(part, now + dice.up_to(longest));
