@@ -334,6 +334,13 @@ impl Request {
     }
 }
 
+impl Edit {
+    /// The keys that its verbs name: one, if it is valid.
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        [&self.set, &self.remove, &self.add, &self.insert, &self.discard].into_iter().flatten()
+    }
+}
+
 impl Units {
     pub fn need(self, home: Scope) -> Result<Need, Failure> {
         let want = match (self.count, self.seats, self.together) {

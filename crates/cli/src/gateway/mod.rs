@@ -18,6 +18,7 @@ mod once;
 mod problem;
 mod routes;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -59,6 +60,9 @@ pub struct Arguments {
     /// Another prefix of the home scope to have in the stream of changes. May be repeated
     #[arg(long, value_name = "PREFIX")]
     follow: Vec<String>,
+    /// A prefix of the home scope under which callers may write rows. It is followed too. May be repeated
+    #[arg(long, value_name = "PREFIX")]
+    write: Vec<String>,
 }
 
 /// What every request is served from.
@@ -67,10 +71,12 @@ struct Gateway {
     bearers: Bearers,
     once: Once,
     changes: Changes,
+    /// Where callers may write. The role is not enough, since that lets the gateway write the books and its own answers.
+    writable: Vec<Shape>,
 }
 
 #[tokio::main]
-pub async fn run(Arguments { opening, listen, bearer_tokens, days, follow }: Arguments) -> Result<()> {
+pub async fn run(Arguments { opening, listen, bearer_tokens, days, follow, write }: Arguments) -> Result<()> {
     allow_many_connections();
     let connections_max = within_file_limit(CONNECTIONS_MAX);
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
@@ -80,8 +86,9 @@ pub async fn run(Arguments { opening, listen, bearer_tokens, days, follow }: Arg
     let bearers_path = bearer_tokens.unwrap_or_else(|| directory.join("bearer-tokens"));
     let serving = async {
         let bearers = Bearers::open(&bearers_path)?;
-        let (gateway, recorder) =
-            start(&device, &directory, bearers, followed(&device, days, follow)).await?;
+        let writable = write.iter().map(|prefix| Shape::new(device.home(), prefix)).collect();
+        let followed = followed(&device, days, follow.into_iter().chain(write).collect());
+        let (gateway, recorder) = start(&device, &directory, bearers, followed, writable).await?;
         println!("Serving http://{} to the tokens in {}", listener.local_addr()?, bearers_path.display());
         tokio::select! {
             never = http::serve(listener, routes::router(Arc::new(gateway)), connections_max) => match never {},
@@ -103,6 +110,7 @@ async fn start(
     directory: &Path,
     bearers: Bearers,
     followed: Vec<Shape>,
+    writable: Vec<Shape>,
 ) -> Result<(Gateway, Recorder)> {
     let once = Once::new(device.clone());
     let wanted = [&followed[..], &[once.shape().clone()]].concat();
@@ -117,10 +125,10 @@ async fn start(
     }
     device.sync().await?;
     let (changes, recorder) = Changes::open(device, &directory.join("changes.db"), followed).await?;
-    Ok((Gateway { commands: Commands::new(device.clone()), bearers, once, changes }, recorder))
+    Ok((Gateway { commands: Commands::new(device.clone()), bearers, once, changes, writable }, recorder))
 }
 
-fn followed(device: &Device, days: Vec<Name>, prefixes: Vec<String>) -> Vec<Shape> {
+fn followed(device: &Device, days: Vec<Name>, prefixes: BTreeSet<String>) -> Vec<Shape> {
     let site = device.home();
     let days = if days.is_empty() { vec![None] } else { days.into_iter().map(Some).collect() };
     let books = days.into_iter().flat_map(|day| Books { site, day }.all());

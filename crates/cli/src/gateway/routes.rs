@@ -14,7 +14,7 @@ use axum::routing::{MethodRouter, get, on};
 use axum::{Json, Router};
 use seamline_api::commands::within;
 use seamline_api::failure::{Code, Failure};
-use seamline_api::request::{Items, KeyedUnits, Refund, Sell};
+use seamline_api::request::{Edit, Items, KeyedUnits, Refund, Sell};
 use seamline_api::show;
 use seamline_device::{Read, Refusal, Scope, StockChange};
 use seamline_server::shell::http;
@@ -39,6 +39,12 @@ const WAIT_MS_MAX: u32 = 20_000;
 type Route = (Method, &'static str, MethodRouter<Arc<Gateway>>);
 type SalePath = Result<Path<(Scope, Name, Name, Name)>, PathRejection>;
 type Answer = Result<Json<Value>, Problem>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Edits {
+    edits: Vec<Edit>,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,7 +74,7 @@ struct RowsQuery {
     after: Option<String>,
 }
 
-fn routes() -> [Route; 12] {
+fn routes() -> [Route; 13] {
     [
         route(Method::POST, "/v1/sales", sell),
         route(Method::POST, "/v1/refunds", refund),
@@ -78,6 +84,7 @@ fn routes() -> [Route; 12] {
         route(Method::GET, "/v1/stock", stock),
         route(Method::POST, "/v1/stock/additions", add_stock),
         route(Method::POST, "/v1/stock/withdrawals", withdraw_stock),
+        route(Method::POST, "/v1/commits", commit),
         route(Method::GET, "/v1/rows", rows),
         route(Method::GET, "/v1/changes", changes::stream),
         route(Method::GET, "/v1/shortages", shortages),
@@ -193,6 +200,32 @@ async fn withdraw_stock(State(gateway): State<Arc<Gateway>>, request: Request) -
     let (attempt, mut units): (_, KeyedUnits) = keyed(&gateway, "withdraw", request).await?;
     units.key = attempt.stock_key(units.key)?;
     Ok(Json(gateway.commands.take(units, StockChange::Withdraw, READ_TIME).await?))
+}
+
+async fn commit(State(gateway): State<Arc<Gateway>>, request: Request) -> Result<Response, Problem> {
+    let (attempt, Edits { edits }) = keyed(&gateway, "commit", request).await?;
+    for edit in &edits {
+        let scope = gateway.commands.scope(edit.scope);
+        let is_writable = |key: &str| {
+            gateway.writable.iter().any(|shape| shape.covers(scope, key))
+                && !gateway.once.shape().covers(scope, key)
+        };
+        if let Some(key) = edit.keys().find(|key| !is_writable(key)) {
+            let message =
+                format!("callers may not write {key:?} in {scope}: see the gateway's option --write");
+            return Err(Failure::new(Code::Rejected, message).into());
+        }
+    }
+    let committing = async {
+        let commit = gateway.commands.device.commit(|transaction| {
+            gateway.commands.apply(transaction, &edits)?;
+            let answer = json!({ "group": show::group(transaction.dot()) });
+            attempt.record(transaction, answer.clone())?;
+            Ok::<_, Failure>(answer)
+        });
+        Ok(commit?.value)
+    };
+    gateway.once.answer(&attempt, committing).await
 }
 
 /// One page at a time, so that no request can ask for more than fits in memory.

@@ -137,6 +137,35 @@ async fn stock_is_changed_once_for_each_key_and_only_if_the_role_allows() {
 }
 
 #[tokio::test]
+async fn rows_are_written_once_for_each_key_and_only_where_callers_may() {
+    let cluster = Cluster::start(3).await;
+    let _staff = Staff::open_shop(&cluster, "manager", north()).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    let roles = fs::read_to_string(cluster.path("roles.toml")).unwrap();
+    let roles =
+        roles.replace(r#"write = ["@home:gateway/""#, r#"write = ["@home:account/", "@home:gateway/""#);
+    fs::write(cluster.path("roles.toml"), roles).unwrap();
+    cluster.order("set-roles roles.toml").await;
+
+    let ada = json!({ "tier": "gold", "visits": [1, 2] });
+    let edits = json!({ "edits": [{ "set": "account/web/ada", "json": ada }, { "add": "account/web/total", "amount": 1 }] });
+    eventually("the new role to arrive", async || {
+        shop.post("/v1/commits", "ada", &edits).await.status == 200
+    })
+    .await;
+    assert!(shop.post("/v1/commits", "ada", &edits).await.is_replay);
+    // The role allows both of these.
+    for key in ["account/ben", "gateway/web/ada"] {
+        let outside = json!({ "edits": [{ "add": "account/web/total", "amount": 1 }, { "remove": key }] });
+        assert_eq!(shop.post("/v1/commits", key, &outside).await.error(), (422, "rejected"));
+    }
+    assert_has(
+        &shop.get("/v1/rows?prefix=account/").await.body,
+        json!({ "rows": [{ "json": ada }, { "count": 1 }] }),
+    );
+}
+
+#[tokio::test]
 async fn cut_off_it_says_what_is_not_yet_safe_and_keeps_no_answer_that_no_seam_gave() {
     let cluster = Cluster::start(3).await;
     let mut staff = Staff::open_shop(&cluster, "manager", north()).await;

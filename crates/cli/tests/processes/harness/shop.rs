@@ -72,7 +72,9 @@ impl Gateway {
     async fn start_at(cluster: &Cluster, address: SocketAddr) -> Self {
         let (token, proxy) = (cluster.token_as("web", north(), "gateway").await, cluster.proxy_for("web"));
         let device = format!("--data web --witness web.witness --token {token} --proxy {proxy}");
-        let arguments = format!("{device} --listen {address} --bearer-tokens bearers --follow account/");
+        let arguments = format!(
+            "{device} --listen {address} --bearer-tokens bearers --follow account/ --write account/web/"
+        );
         let mut process = cluster.command("gateway", &arguments).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
         in_time("the gateway to serve", lines.next_line()).await.unwrap().expect("the gateway stopped");
