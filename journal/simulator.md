@@ -70,3 +70,11 @@ Backups and restores were added last, by moving their I/O out of `backup/course.
 Only marks grow with the fleet: 342 kB a host for 18,000 writers in one scope. Dots are counted before compression. These sales replace
 nothing; a write that replaces another writer's version names it, for 11 bytes more. A batch's positions grow with the number of
 servers, which this does not vary.
+
+## The ticket layer's rules
+
+The simulator's app spent rights and wrote plain rows, so it judged no rule of the tickets. `Till` and `Gate` need a `Device`, with its threads, but all that they decide happens within a transaction.
+A `Scribe` now does just that part for a bare `Replica`. Two things had kept it from replaying: the books read the system's clock, and stamps came from a counter that all of a process's seeds would share.
+The clock is now the transaction's, and a scribe counts its own stamps.
+
+In its first 300 seeds the theme found no fault in the ticket layer. Seventeen failed because two plots make sales of their own, whose oracle knew nothing of the tickets that had sold the item out. The theme leaves those plots out.

@@ -6,7 +6,7 @@
 use seamline_core::Units;
 use seamline_device::{Device, Dot, Entry, Transaction, View};
 
-use crate::books::write::{clock_ms, write_scan};
+use crate::books::write::{stamp, write_scan};
 use crate::books::{Book, ScanRow, Trust, valid};
 use crate::code::{Verified, verify};
 use crate::open::only_sale;
@@ -16,9 +16,23 @@ use crate::{BadCode, Error, GateList, Name, Pass, SaleName, Ticket, Verdict};
 #[derive(Debug, Clone)]
 pub struct Gate {
     device: Device,
-    list: GateList,
+    entrance: Entrance,
+}
+
+/// All of a gate but its device: what it admits to, and how it judges.
+#[derive(Debug, Clone)]
+pub(crate) struct Entrance {
+    pub list: GateList,
     /// Empty if it admits to every item.
-    items: Vec<String>,
+    pub items: Vec<String>,
+}
+
+/// What a gate is asked to do, other than for whom.
+pub(crate) struct Attempt<'a> {
+    pub direction: Direction,
+    pub id: &'a Name,
+    /// A fresh one, of the gate's device.
+    pub stamp: Name,
 }
 
 /// Which way someone is going.
@@ -67,22 +81,22 @@ struct Listing {
 impl Gate {
     /// The gate on a device, for a day.
     pub fn new(device: Device, day: Name) -> Self {
-        Self { list: GateList { site: device.home(), day }, device, items: Vec::new() }
+        Self { entrance: Entrance { list: GateList { site: device.home(), day }, items: Vec::new() }, device }
     }
 
     /// One that admits only to these items, such as the entrance to a car park. With none, it admits to all.
     pub fn only(self, items: Vec<String>) -> Self {
-        Self { items, ..self }
+        Self { entrance: Entrance { items, ..self.entrance }, ..self }
     }
 
     /// The list that it admits by.
     pub fn list(&self) -> &GateList {
-        &self.list
+        &self.entrance.list
     }
 
     /// A sale's entry. None if it is for another site or day, is not confirmed, or has not reached this gate.
     pub fn ticket(&self, sale: &SaleName) -> Result<Option<Ticket>, Error> {
-        Ok(self.device.read(|view| self.find(view, sale))?.map(|listing| listing.ticket))
+        Ok(self.device.read(|view| self.entrance.find(view, sale))?.map(|listing| listing.ticket))
     }
 
     /// Judges one person's signed code, whether or not its sale has reached this gate, and saves the scan whatever the
@@ -95,15 +109,16 @@ impl Gate {
         direction: Direction,
         id: &Name,
     ) -> Result<Result<(Scanned, Pass), BadCode>, Error> {
-        let code = match verify(&self.device, &self.device.topology()?, &self.list, code) {
+        let code = match verify(&self.device, &self.device.topology()?, &self.entrance.list, code) {
             Ok(code) => code,
             Err(bad) => return Ok(Err(bad)),
         };
         let commit = self.device.transact(|transaction| {
             let sale = &code.pass.sale;
-            let listing = self.find(transaction, sale)?.unwrap_or_else(|| Listing::absent(sale));
-            match self.holder(&code, &listing.ticket) {
-                Ok(party) => self.record(transaction, &listing, party, direction, id).map(Ok),
+            let attempt = Attempt { direction, id, stamp: stamp(self.device.identity().device, transaction) };
+            let listing = self.entrance.find(transaction, sale)?.unwrap_or_else(|| Listing::absent(sale));
+            match self.entrance.holder(&code, &listing.ticket) {
+                Ok(party) => self.entrance.record(transaction, &listing, party, attempt).map(Ok),
                 Err(bad) => Ok(Err(bad)),
             }
         });
@@ -119,22 +134,35 @@ impl Gate {
         direction: Direction,
         id: &Name,
     ) -> Result<Option<Scanned>, Error> {
+        let commit = self.device.transact(|transaction| {
+            let attempt = Attempt { direction, id, stamp: stamp(self.device.identity().device, transaction) };
+            self.entrance.scan_sale(transaction, sale, count, attempt)
+        });
+        Ok(commit.await?.value)
+    }
+}
+
+impl Entrance {
+    pub fn scan_sale(
+        &self,
+        transaction: &mut Transaction<'_>,
+        sale: &SaleName,
+        count: Option<u64>,
+        attempt: Attempt<'_>,
+    ) -> Result<Option<Scanned>, Error> {
         if count == Some(0) {
             return Err(Error::NoPlaces);
         }
-        let commit = self.device.transact(|transaction| {
-            let listing = self.find(transaction, sale)?.filter(|listing| !listing.ticket.lines.is_empty());
-            let Some(listing) = listing else { return Ok(None) };
-            let party = Party {
-                valid: listing.ticket.valid(),
-                welcome: valid(listing.ticket.lines.iter().filter(|line| self.admits_to(&line.detail.item))),
-                count: count.unwrap_or(u64::MAX),
-                place: None,
-                trust: None,
-            };
-            self.record(transaction, &listing, party, direction, id).map(Some)
-        });
-        Ok(commit.await?.value)
+        let listing = self.find(transaction, sale)?.filter(|listing| !listing.ticket.lines.is_empty());
+        let Some(listing) = listing else { return Ok(None) };
+        let party = Party {
+            valid: listing.ticket.valid(),
+            welcome: valid(listing.ticket.lines.iter().filter(|line| self.admits_to(&line.detail.item))),
+            count: count.unwrap_or(u64::MAX),
+            place: None,
+            trust: None,
+        };
+        self.record(transaction, &listing, party, attempt).map(Some)
     }
 
     /// The holder of a code, by the list if that has the line, so that a refund wins.
@@ -161,12 +189,10 @@ impl Gate {
         transaction: &mut Transaction<'_>,
         Listing { ticket, entries }: &Listing,
         party: Party,
-        direction: Direction,
-        id: &Name,
+        Attempt { direction, id, stamp }: Attempt<'_>,
     ) -> Result<Scanned, Error> {
-        let (author, sale) = (self.device.identity().device, ticket.sale.clone());
-        let tag = author.tag();
-        let mut own = ticket.scans.iter().filter(|scan| scan.stamped_id.as_str().ends_with(&tag));
+        let (sale, tag) = (ticket.sale.clone(), stamp.device_tag());
+        let mut own = ticket.scans.iter().filter(|scan| scan.stamped_id.as_str().ends_with(tag));
         let is_theirs = |places: &Units| party.place.as_ref().is_none_or(|place| place == places);
         if let Some(earlier) = own.find(|scan| scan.id == id.unstamped() && is_theirs(&scan.places)) {
             let (verdict, places) = (earlier.verdict, earlier.places.clone());
@@ -174,9 +200,9 @@ impl Gate {
         }
         let (verdict, places) = party.judge(&ticket.inside(), direction);
         let on_trust = party.trust.is_some();
-        let clock_ms = ScanRow::latest_ms(entries).saturating_add(1).max(clock_ms());
+        let clock_ms = ScanRow::latest_ms(entries).saturating_add(1).max(transaction.clock_ms());
         let row = ScanRow { clock_ms, places: places.clone(), verdict, trust: party.trust };
-        write_scan(transaction, author, &self.list, &sale, id, &row)?;
+        write_scan(transaction, &self.list, &sale, id.stamped(&stamp), &row)?;
         Ok(Scanned { sale, verdict, places, on_trust, group: Some(transaction.dot()) })
     }
 

@@ -27,6 +27,7 @@ mod money;
 mod name;
 mod open;
 mod sale;
+mod scribe;
 mod takings;
 mod till;
 
@@ -44,5 +45,6 @@ pub use money::Money;
 pub use name::{InvalidName, Name, SaleName};
 pub use open::OpenOrder;
 pub use sale::{Answer, Offer, Receipt, Refund, Sale, Settled, Upgrade};
+pub use scribe::Scribe;
 pub use takings::{Drawer, Sum, Takings};
 pub use till::{ORDERS_INTERVAL, Till};

@@ -73,7 +73,11 @@ impl Name {
 
     /// A name that has never been made before. It ends with the device's tag, so that servers can tell whose it is.
     pub(crate) fn stamp(device: DeviceId, run: WriterId) -> Self {
-        let count = STAMPS_MADE.fetch_add(1, Ordering::Relaxed);
+        Self::nth_stamp(device, run, STAMPS_MADE.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// The same, for a caller that counts all of a run's stamps itself.
+    pub(crate) fn nth_stamp(device: DeviceId, run: WriterId, count: u64) -> Self {
         Self(format!("{}{count:x}{}", run.tag(), device.tag()))
     }
 

@@ -172,16 +172,13 @@ impl Till {
     pub async fn refund_with(
         &self,
         order: &OpenOrder,
-        Refund { lines, places, drawer, day }: &Refund,
+        refund: &Refund,
         also: impl FnOnce(&mut Transaction<'_>, &Receipt) -> Result<(), seamline_device::Error>,
     ) -> Result<Receipt, Error> {
-        drawer.check()?;
         let author = self.device.identity();
         let commit = self.device.transact(|transaction| {
-            let order = &order.read(transaction)?;
-            let ended = valid_places(order, lines, places.as_deref())?;
-            let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate, drawer };
-            let receipt = books.exchange(Exchange { order, ended, sold: None, day: day.as_ref() })?;
+            let (order, stamp) = (order.read(transaction)?, stamp(author.device, transaction));
+            let receipt = write_refund(transaction, author, &order, refund, stamp)?;
             also(transaction, &receipt)?;
             Ok::<_, Error>(receipt)
         });
@@ -208,13 +205,13 @@ impl Till {
             // The order may have changed while the till waited for the rights.
             let order = &read(transaction)?;
             let ended = valid_places(order, slice::from_ref(&old), None)?;
-            let stamp = stamp(author.device, transaction);
-            let id = new_line.as_ref().map(|id| id.stamped(&stamp)).unwrap_or(stamp);
+            let [line_stamp, stamp] = [(); 2].map(|()| stamp(author.device, transaction));
+            let id = new_line.as_ref().map(|id| id.stamped(&line_stamp)).unwrap_or(line_stamp);
             let purchase = to.terms().purchase(&mut spends.into_iter(), Some(old));
             let sold = Some(Line::new(id, ended[0].0.places_of_upgrade(purchase.count()), purchase));
             let mut books =
                 Writer { transaction, author, sale: &order.sale, gate: &order.gate, drawer: &drawer };
-            Ok::<_, Error>(books.exchange(Exchange { order, ended, sold, day: day.as_ref() })?)
+            Ok::<_, Error>(books.exchange(Exchange { order, ended, sold, day: day.as_ref(), stamp })?)
         });
         Ok(answer(outcome.await?))
     }
@@ -310,7 +307,7 @@ impl Sale {
         write_sale(transaction, till, &intent, spends)
     }
 
-    fn into_intent(self, stamp: &Name) -> Intent {
+    pub(crate) fn into_intent(self, stamp: &Name) -> Intent {
         let lines = self.lines.iter().map(|offer| Nested(offer.terms())).collect();
         Intent {
             sale: self.name.stamped(stamp),
@@ -322,7 +319,20 @@ impl Sale {
     }
 }
 
-fn write_sale(
+pub(crate) fn write_refund(
+    transaction: &mut Transaction<'_>,
+    author: &Identity,
+    order: &Order,
+    Refund { lines, places, drawer, day }: &Refund,
+    stamp: Name,
+) -> Result<Receipt, Error> {
+    drawer.check()?;
+    let ended = valid_places(order, lines, places.as_deref())?;
+    let mut books = Writer { transaction, author, sale: &order.sale, gate: &order.gate, drawer };
+    Ok(books.exchange(Exchange { order, ended, sold: None, day: day.as_ref(), stamp })?)
+}
+
+pub(crate) fn write_sale(
     transaction: &mut Transaction<'_>,
     author: &Identity,
     intent: &Intent,

@@ -19,6 +19,7 @@
 //! | `metadata` | a calm run that measures what causality costs |
 //! | `scenes` | troubles that are set up by hand, since no seed is sure to reach them |
 
+mod box_office;
 mod churn;
 mod coverage;
 mod dice;

@@ -33,7 +33,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{churn, forgery, ousting, revival, rot, stranding, swindle};
+use crate::{box_office, churn, forgery, ousting, revival, rot, stranding, swindle};
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
 const OFFER_TIME: Duration = Duration::from_secs(4);
@@ -79,6 +79,7 @@ fn tell(world: &mut World) -> Verdict {
     found(world)?;
     match world.plan.theme {
         Theme::Revival => return revival::revive(world),
+        Theme::Tickets => return box_office::trade(world),
         Theme::Ousting => ousting::oust(world)?,
         Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
         _ => {}

@@ -37,10 +37,12 @@ pub enum Theme {
     Outage,
     /// Stock scopes keep the root's items. They are added, moved, forced and restored like any scope.
     StockScopes,
+    /// Tills and gates of one site sell passes, refund places and admit people, with the ticket layer's own code.
+    Tickets,
 }
 
 impl Theme {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -51,6 +53,7 @@ impl Theme {
         Self::Revival,
         Self::Outage,
         Self::StockScopes,
+        Self::Tickets,
     ];
 
     /// The first of its seeds.
@@ -76,6 +79,7 @@ impl Theme {
             Self::Revival => plan = for_revival(plan, dice),
             Self::Outage => plan = with_outages(plan),
             Self::StockScopes => add_stock_scopes(&mut plan, dice),
+            Self::Tickets => plan = for_tickets(plan, dice),
         }
         plan
     }
@@ -115,6 +119,22 @@ fn add_stock_scopes(plan: &mut Plan, dice: &mut Dice) {
         plan.changes.push(Change::AddStockScope);
     }
     plan.has_disaster = dice.percent(35);
+}
+
+/// The apps' own traffic sells nothing, so that every unit that is sold has a ticket.
+fn for_tickets(mut plan: Plan, dice: &mut Dice) -> Plan {
+    let home = plan.homes[0];
+    // These make sales of their own.
+    plan.faults.retain(|fault| !matches!(fault, Fault::Amnesia | Fault::Succession));
+    plan.faults.extend(vec![Fault::Offline; plan.faults.len() / 2 + 1]);
+    Plan {
+        homes: vec![home; dice.within(3..=5)],
+        stock: vec![Stock::draw(0, &[home, plan.topology.root], dice)],
+        actions: vec![Action::Edit],
+        changes: Vec::new(),
+        turmoil_time: dice.millis(8000..=20_000),
+        ..plan
+    }
 }
 
 fn with_outages(plan: Plan) -> Plan {

@@ -30,6 +30,10 @@ pub enum Rule {
     OfferedAgain,
     #[error("every unit is free, held or sold")]
     NoLeak,
+    #[error("the ticket books say just what tills were told")]
+    Books,
+    #[error("a gate admits just valid tickets, and a second admission is flagged")]
+    Admission,
     #[error("work goes on wherever two servers meet")]
     Progress,
     #[error("live work waits for only a bounded amount of bulk")]

@@ -127,3 +127,9 @@ fn a_seed_replays_exactly() {
     assert_eq!(first, (0..12).into_par_iter().map(run).collect::<Vec<_>>());
     assert!(first.windows(2).all(|pair| pair[0].trace_hash != pair[1].trace_hash));
 }
+
+#[test]
+fn seeds_with_tills_and_gates_are_clean() {
+    let paths = ["tickets: refunded in part", "tickets: a place refunded twice", "tickets: admitted twice"];
+    assert_theme(Theme::Tickets, 40, &paths);
+}

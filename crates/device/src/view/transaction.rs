@@ -44,6 +44,11 @@ impl<'a> Transaction<'a> {
         self.dot
     }
 
+    /// The device's wall clock as the transaction began, in milliseconds since 1970.
+    pub fn clock_ms(&self) -> u64 {
+        self.unix_ms
+    }
+
     /// Writes a register. Of writes that did not see each other, the later by their devices' clocks wins.
     pub fn put(&mut self, scope: Scope, key: &str, value: impl Into<Bytes>) -> Result<(), Error> {
         let row = self.row_of_kind(scope, key, Kind::Register)?;

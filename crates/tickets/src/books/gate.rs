@@ -5,7 +5,7 @@
 //!
 //! A scan of a signed code needs nothing else of its sale, so an entry may have only scans until the sale arrives.
 
-use seamline_core::{DeviceId, Units};
+use seamline_core::{DeviceId, Units, fail_point};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -185,7 +185,10 @@ fn replay(page: &Page, lines: &[Line<Admission>]) -> Vec<Scan> {
             !lines.iter().any(|line| line.id == *id && line.backs(item, seat.as_ref(), &places))
         });
         let (repeats, is_void) = match verdict {
-            Verdict::Admitted => (!(&inside & &places).is_empty(), !unbacked && !places.is_subset(&valid)),
+            Verdict::Admitted => (
+                !(&inside & &places).is_empty() && !fail_point!("second-admission-unflagged"),
+                !unbacked && !places.is_subset(&valid),
+            ),
             Verdict::Duplicate => (true, false),
             Verdict::Void => (false, true),
             Verdict::Left | Verdict::WrongItem => (false, false),

@@ -2,9 +2,7 @@
 //!
 //! Each write is to a key that ends in a fresh stamp, so none needs to read first, and none replaces anything.
 
-use std::time::SystemTime;
-
-use seamline_core::{DeviceId, Units};
+use seamline_core::{DeviceId, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
@@ -32,6 +30,8 @@ pub struct Exchange<'a> {
     pub sold: Option<Line<Purchase>>,
     /// The trading day of the payment, if not the sale's.
     pub day: Option<&'a Name>,
+    /// A fresh one.
+    pub stamp: Name,
 }
 
 impl Writer<'_, '_> {
@@ -57,15 +57,22 @@ impl Writer<'_, '_> {
     }
 
     /// Ends some places, perhaps adds a line, and records the payment of the difference.
-    pub fn exchange(&mut self, Exchange { order, ended, sold, day }: Exchange<'_>) -> Result<Receipt, Error> {
-        let stamp = stamp(self.author.device, self.transaction);
+    pub fn exchange(
+        &mut self,
+        Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
+    ) -> Result<Receipt, Error> {
         let lists = self.gate.and_days_of(order.lines.iter().chain(&sold).map(|line| &line.detail));
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
         let mut payment = self.payment(receipt.total());
         for ((line, places), part) in ended.iter().zip(&receipt.ended) {
             let ending = Ending::of(line, places);
-            self.end(part, &ending, &stamp, &lists)?;
+            self.end(
+                if fail_point!("refund-frees-whole-line") { line } else { part },
+                &ending,
+                &stamp,
+                &lists,
+            )?;
             payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending));
         }
         for line in &receipt.sold {
@@ -122,6 +129,7 @@ impl Writer<'_, '_> {
     ) -> Result<(), Error> {
         let slot = Slot::Ended { line: part.id.clone(), stamp: stamp.clone() };
         part.detail.spends.iter().for_each(|spend| self.transaction.refund(spend));
+        let lists = if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists };
         let mut books = [Book::Orders, Book::Stock].into_iter().chain(lists.iter().map(Book::Gate));
         books.try_for_each(|book| self.put(book, &slot, ending))
     }
@@ -140,7 +148,7 @@ impl Writer<'_, '_> {
         PaymentRow {
             amount,
             till: self.author.name.clone(),
-            clock_ms: clock_ms(),
+            clock_ms: self.transaction.clock_ms(),
             drawer: self.drawer.clone(),
             site: Some(self.author.home).filter(|home| *home != self.sale.site),
             ..PaymentRow::default()
@@ -166,22 +174,17 @@ pub fn write_note(
 
 pub fn write_scan(
     transaction: &mut Transaction<'_>,
-    author: DeviceId,
     list: &GateList,
     sale: &SaleName,
-    id: &Name,
+    stamped_id: Name,
     scan: &ScanRow,
 ) -> Result<(), Error> {
-    let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(id.stamped(&stamp(author, transaction))));
+    let (scope, key) = Book::Gate(list).place(sale, &Slot::Scan(stamped_id));
     transaction.put_greatest(scope, &key, row::encode(scan))
 }
 
 pub fn stamp(author: DeviceId, transaction: &Transaction<'_>) -> Name {
     Name::stamp(author, transaction.dot().writer)
-}
-
-pub fn clock_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 fn taken(purchase: &Purchase) -> Option<Taken> {

@@ -228,4 +228,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
     // A device is given a late group's mark only once all before it in its outbox are merged.
     Guard::seeds("late-mark-passes-unmerged", Twins, &[Durability, Convergence]),
+
+    // == Tickets ==
+    // A refund reaches the gate list of every day of a pass.
+    Guard::seeds("refund-misses-other-days", Tickets, &[Books, Admission]),
+    // A refund of some places frees only their units.
+    Guard::seeds("refund-frees-whole-line", Tickets, &[NoOversell]),
+    // Of two gates' admissions of one person, the later is flagged.
+    Guard::seeds("second-admission-unflagged", Tickets, &[Admission]),
 ];

@@ -261,7 +261,7 @@ impl App<'_> {
     }
 
     /// Only a full disk, too many requests at once, the narrow role or a revocation is a reason for a call to fail.
-    fn tolerate<T>(&mut self, outcome: Result<T, Error>) -> Verdict<Option<T>> {
+    pub fn tolerate<T>(&mut self, outcome: Result<T, Error>) -> Verdict<Option<T>> {
         match outcome {
             Ok(value) => Ok(Some(value)),
             Err(Error::Storage(StorageError::Full)) if self.memory.disk.borrow().is_full => {
