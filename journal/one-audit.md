@@ -37,4 +37,4 @@ All 63 forgeries were caught: those of `tickets` in that run's record, and the o
 ## What it found at once
 
 Three short runs side by side starved the devices' disks, and two failed `cut_is_no_restore`. A device announced its first holder id before its first witness was durable, so a kill in that gap gave it another id, with `restored` false.
-No right was at stake, since a device does not connect before that sync. The rule stayed as it was: an open that takes a new holder id now writes its witness before it returns. The first fix missed a restored copy, which has a witness, but the wrong one.
+No right was at stake, since a device does not connect before that sync. The rule stayed as it was: an open that takes a new holder id now writes its witness before it returns. The first fix missed a restored copy, which has a witness, but the wrong one. That kept its id through a kill, and not through a power cut.

@@ -32,3 +32,10 @@ One device with many lives was expected to fill a desk and have every claim refu
   It was reproduced later: one refund of every other unit left 20,001 runs there. Now `given_back` and `dealt` take only long runs once they have 16,384. The short ones stay where they are, and a gathered site
   reports them as out, so the root says "none now" and not "sold out". Refusing the refunds instead would have lost honest customers' units for good. The price is that such units do not sell while the slice is gathered,
   which gives a `member` no more than selling them to nobody does.
+
+## After the redesigns
+
+`cargo bench --workspace --bench hostile` at `6f78fe9`, on 16 cores of a machine that was also compiling: the longest turn of any attack took 49 ms of CPU, and median sales 13 to 19 ms against 14 with none.
+One sale took 109 ms, during frames of empty groups whose longest turn was 22 ms. No other took over 66 ms. It was one run.
+
+Each fuzzer ran for 20 s. One found that an outbox whose stored sequence numbers were too low underflowed a subtraction. That is now reported as damage.

@@ -72,3 +72,4 @@ Once devices followed their seam's leader, a process test failed in half of its 
 and the same leader said "none now" at once, since the seat was on loan. That refusal ended the sale. Now a pending sale's refusal waits for the decisions that it rests on, and a claim that only its own till's earlier loans block is told to try again.
 
 Reading found one more way: a router that already knew the item to be short refused such a claim from its cache. Routers now leave a pending sale's "none now" to the leader, where such claims wait behind live ones.
+By reading, one case stays: the earlier loan is of a site's slice, and the item's own seam, which cannot see it, has nothing else. That sale is declined, which breaks no promise.

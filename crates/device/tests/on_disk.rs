@@ -114,31 +114,38 @@ async fn a_database_that_is_restored_after_a_kill_is_a_copy_too() {
 async fn a_kill_just_after_the_first_open_keeps_the_holder() {
     let directory = tempdir().unwrap();
     let device = enrolled(directory.path()).await;
-    assert_eq!(holder_after_a_kill(directory.path()).await, device.holder());
+    let killed = copy_of(directory.path());
+    let options = Options::new(killed.path()).witness(killed.path().join("witness"));
+    assert_eq!(Device::open(options).await.unwrap().holder(), device.holder());
 }
 
+/// A kill would keep the new holder anyway. A power cut does only after a sync, and a new witness is the sign of one.
 #[tokio::test]
-async fn a_kill_just_after_a_restored_copy_opens_keeps_its_new_holder() {
+async fn a_restored_copy_has_synced_its_new_holder_by_the_time_it_opens() {
     let directory = tempdir().unwrap();
+    let witness = || {
+        let copy = copy_of(directory.path());
+        seamline_device_store::Disk::open(copy.path(), &copy.path().join("witness")).unwrap().2
+    };
     enrolled(directory.path()).await.close().await;
     let backup = fs::read(directory.path().join("device.db")).unwrap();
     let original = Device::open(Options::new(directory.path())).await.unwrap();
     original.close().await;
+    let before = witness();
 
     fs::write(directory.path().join("device.db"), backup).unwrap();
     let copy = Device::open(Options::new(directory.path())).await.unwrap();
     assert_ne!(copy.holder(), original.holder());
-    assert_eq!(holder_after_a_kill(directory.path()).await, copy.holder());
+    assert_ne!(witness(), before);
 }
 
 /// The runtime has one thread, so a device that has just opened does nothing before its files are copied.
-async fn holder_after_a_kill(directory: &Path) -> seamline_core::HolderId {
-    let killed = tempdir().unwrap();
+fn copy_of(directory: &Path) -> tempfile::TempDir {
+    let copy = tempdir().unwrap();
     for file in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), killed.path().join(file.file_name())).unwrap();
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
     }
-    let options = Options::new(killed.path()).witness(killed.path().join("witness"));
-    Device::open(options).await.unwrap().holder()
+    copy
 }
 
 #[tokio::test]
