@@ -63,7 +63,7 @@ pub struct Tuning {
     /// How long after a recall a customer may be kept waiting for it: one round trip to a holder that answers promptly.
     #[serde(rename = "recall_wait_ms", deserialize_with = "milliseconds")]
     pub recall_wait: Duration,
-    /// The same for pending sales, holds and withdrawals, which have nobody at the till and can wait for slow holders.
+    /// How long a recall lasts. Holds and withdrawals wait that long for slow holders, and pending sales keep trying.
     #[serde(rename = "recall_timeout_ms", deserialize_with = "milliseconds")]
     pub recall_timeout: Duration,
     /// How long units that have come free are left to a few tills and servers, before more are invited to take them.

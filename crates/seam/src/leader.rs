@@ -313,18 +313,7 @@ impl Requests {
         let answer = match &asked.request {
             Request::Claim(claimant, claim) => match self.decide_claim(now, draft, *claimant, claim) {
                 Outcome::Granted => Answer::Granted,
-                Outcome::Waiting => {
-                    let (item, is_for_sites) = (claim.item.clone(), draft.sites_may_meet(claim));
-                    let until = if claim.is_live() {
-                        self.recalls.customer_waits_until(&item, asked.taken_up_at, is_for_sites)
-                    } else {
-                        self.recalls.work_waits_until(asked.taken_up_at)
-                    };
-                    if now < until && self.recalls.has_room() {
-                        return self.recalls.push(now, &item, asked, until);
-                    }
-                    return self.refuse(now, sender, claim, Refusal::NoneNow);
-                }
+                Outcome::Waiting => return self.wait_for_recall(now, draft, asked),
                 Outcome::Refused(refusal @ (Refusal::UnknownItem | Refusal::UnknownSeat)) => {
                     draft.prove_leadership();
                     Answer::Refused(refusal)
@@ -368,6 +357,26 @@ impl Requests {
             }
         };
         self.drafted.push((sender, answer));
+    }
+
+    /// Keeps a claim until recalled units come back, unless it has waited as long as it may.
+    fn wait_for_recall(&mut self, now: Moment, draft: &mut Draft<'_>, asked: Asked) {
+        let Request::Claim(_, claim) = &asked.request else { return };
+        let (sender, item) = (asked.sender, claim.item.clone());
+        let until = if claim.for_later {
+            self.recalls.work_waits_until(asked.taken_up_at)
+        } else {
+            self.recalls.customer_waits_until(&item, asked.taken_up_at, draft.sites_may_meet(claim))
+        };
+        if now < until && self.recalls.has_room() {
+            self.recalls.push(now, &item, asked, until);
+        } else if claim.is_pending {
+            // Its till lets go of the other lines, and tries again. The router then sends this one first.
+            self.publisher.subscribe(now, sender.0, &item, None);
+            self.send(sender, Answer::Refused(Refusal::Unavailable));
+        } else {
+            self.refuse(now, sender, claim, Refusal::NoneNow);
+        }
     }
 
     fn decide_claim(

@@ -1,8 +1,9 @@
 //! The requests that wait at a leader for recalled units to come back.
 //!
 //! A customer waits for one round trip to a holder that answers promptly, counted from the recall. So a slow or silent
-//! holder delays only those who asked in that moment, and by no more than a prompt one would. Pending sales, holds and
-//! withdrawals have nobody at the till, and wait for longer. The end of a wait frees nothing.
+//! holder delays only those who asked in that moment, and by no more than a prompt one would. A pending sale waits no
+//! longer, since its other lines are kept from customers meanwhile: it is told to try again while the recall lasts.
+//! Holds and withdrawals wait for the whole recall. The end of a wait frees nothing.
 //!
 //! Sites are servers, and each replies to a gathering without waiting for any device. So a customer who asks as it
 //! begins sees that round trip out, however far they are: a large order is not refused while the sites have plenty.
@@ -70,7 +71,7 @@ impl RecallWaits {
         if is_for_sites && taken_up_at <= until { self.work_waits_until(taken_up_at) } else { until }
     }
 
-    /// Until when a request with nobody at the till may wait.
+    /// Until when a hold or a withdrawal may wait.
     pub fn work_waits_until(&self, taken_up_at: Moment) -> Moment {
         taken_up_at + self.timeout
     }

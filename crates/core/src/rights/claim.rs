@@ -25,6 +25,8 @@ pub struct Claim {
     pub for_later: bool,
     /// Whether it is for a sale that was left pending. Its customer has gone, so it goes behind those who are waiting.
     pub is_pending: bool,
+    /// Whether its till's link is slow, so that a unit granted to it would be out of other customers' reach for long.
+    pub is_slow: bool,
     /// The same for all the claims of one sale, which are sent side by side and judged together.
     pub basket: ClaimId,
     /// For how much longer an answer is of use, as of when this copy was sent. Nobody starts work on it after that.
@@ -44,6 +46,7 @@ impl Claim {
             want,
             for_later: false,
             is_pending: false,
+            is_slow: false,
             basket: id,
             time_left: Self::TIME_MAX,
         }

@@ -254,7 +254,7 @@ impl<S: Storage> Replica<S> {
         if self.uplink.is_welcome() {
             self.uplink.announce_shapes(now, io, &self.view);
             self.uplink.upload(now, io, &self.outbox)?;
-            let claims = self.wallet.take_claims(now);
+            let claims = self.wallet.take_claims(now, &self.uplink);
             self.uplink.send_claims(now, io, &claims);
             let top_ups = self.wallet.take_top_ups(now, io, &self.uplink);
             self.uplink.send_top_ups(now, io, top_ups);

@@ -84,6 +84,10 @@ impl Uplink {
         !self.is_welcome() && self.dialer.offline_at() <= now
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.session.as_ref().is_some_and(Session::is_slow)
+    }
+
     pub fn bar(&self) -> Option<Bar> {
         self.bar
     }
@@ -218,7 +222,7 @@ impl Uplink {
 
     pub fn note_welcome(&mut self, now: Moment, io: &mut Io<impl Storage>) {
         let Some(session) = &mut self.session else { return };
-        session.welcomed_at = Some(now);
+        session.note_welcome(now);
         self.bar = None;
         io.outputs().push(Output::Event(Event::Server(Some(session.server))));
     }

@@ -15,6 +15,8 @@ use crate::{GroupNumber, Output};
 
 /// A timer that fires this late means that the device itself was held up.
 const LATE_TIME: Duration = Duration::from_millis(100);
+/// A link is slow if one round trip takes as long as a whole sale should, from the tap to the gate.
+const SLOW_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(super) struct Session {
@@ -38,8 +40,8 @@ pub(super) struct Session {
     pub last_named: Option<GroupNumber>,
     applied_reported: u64,
     spoke_at: Moment,
-    /// The groups that await a receipt, with their sizes.
-    window: VecDeque<(GroupNumber, Dot, usize)>,
+    /// The groups that await a receipt, with their sizes and when they were sent.
+    window: VecDeque<(GroupNumber, Dot, usize, Moment)>,
     window_bytes: usize,
     /// Whether the next group would take it past its bytes.
     is_window_full: bool,
@@ -48,6 +50,8 @@ pub(super) struct Session {
     /// When the device began to wait for a welcome or a receipt, or was last told that it is coming.
     progress_at: Moment,
     reprieved_until: Moment,
+    /// How long the last two receipts took. The welcome stands in for those that have yet to come.
+    receipt_times: [Duration; 2],
 }
 
 /// What a server has been too slow to send.
@@ -83,7 +87,18 @@ impl Session {
             credit: UPLOAD_GROUPS_UNASKED,
             progress_at: now,
             reprieved_until: Moment::default(),
+            receipt_times: Default::default(),
         }
+    }
+
+    pub fn note_welcome(&mut self, now: Moment) {
+        self.welcomed_at = Some(now);
+        self.receipt_times = [now - self.progress_at; 2];
+    }
+
+    /// Whether answers take long on this connection. One late answer is chance.
+    pub fn is_slow(&self) -> bool {
+        self.receipt_times.iter().all(|&time| time > SLOW_TIME)
     }
 
     pub fn is_welcome(&self) -> bool {
@@ -127,7 +142,7 @@ impl Session {
         if self.window.is_empty() {
             self.progress_at = now;
         }
-        self.window.push_back((number, dot, bytes));
+        self.window.push_back((number, dot, bytes, now));
         self.window_bytes += bytes;
         self.uploaded = number;
         true
@@ -135,9 +150,10 @@ impl Session {
 
     /// The group that a receipt names, if it was waiting for one.
     pub fn note_receipt(&mut self, now: Moment, dot: Dot) -> Option<GroupNumber> {
-        let index = self.window.iter().position(|(_, sent, _)| *sent == dot)?;
-        let number = self.window[index].0;
-        self.window_bytes -= self.window.drain(..=index).map(|(.., bytes)| bytes).sum::<usize>();
+        let index = self.window.iter().position(|(_, sent, ..)| *sent == dot)?;
+        let (number, .., sent_at) = self.window[index];
+        self.receipt_times = [self.receipt_times[1], now - sent_at];
+        self.window_bytes -= self.window.drain(..=index).map(|(.., bytes, _)| bytes).sum::<usize>();
         self.progress_at = now;
         self.is_window_full = false;
         Some(number)
@@ -169,5 +185,27 @@ impl Session {
             return None;
         }
         (deadline <= now).then_some(reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{DeviceId, RunId, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_link_is_slow_after_a_slow_welcome_or_two_slow_receipts_and_until_one_quick_one() {
+        let at = |ms| Moment(Duration::from_millis(ms));
+        let mut session = Session::new(at(0), ConnectionId(1), ServerId(1));
+        session.note_welcome(at(900));
+        let mut slow = vec![session.is_slow()];
+        for (sequence, took_ms) in [(1, 30), (2, 900), (3, 900)] {
+            let dot = Dot { writer: WriterId::of_run(DeviceId(1), RunId(1)), sequence };
+            session.admit(at(1000 * sequence), GroupNumber(sequence), dot, 100);
+            session.note_receipt(at(1000 * sequence + took_ms), dot);
+            slow.push(session.is_slow());
+        }
+        assert_eq!(slow, [true, false, false, true]);
     }
 }

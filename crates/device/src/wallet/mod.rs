@@ -131,8 +131,9 @@ impl Wallet {
     }
 
     /// The claims to send now, to a server that has welcomed the device.
-    pub fn take_claims(&mut self, now: Moment) -> Vec<Claim> {
-        self.till.take_claims(now)
+    pub fn take_claims(&mut self, now: Moment, uplink: &Uplink) -> Vec<Claim> {
+        let is_slow = uplink.is_slow();
+        self.till.take_claims(now).into_iter().map(|claim| Claim { is_slow, ..claim }).collect()
     }
 
     /// The same for top-ups. They wait until the device knows all the rights that it has.

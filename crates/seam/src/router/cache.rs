@@ -14,6 +14,10 @@ use seamline_escrow::{Availability, Seating, Verdict};
 
 use crate::message::{RequestNumber, Update};
 
+/// Units that come free when there were none are kept from slow tills for so many turns: five for the waitlist to wake
+/// every till, and as many for a customer to come. A slow till would keep such a unit from all of them for seconds.
+const SLOW_TURNS: u32 = 10;
+
 pub(super) struct AvailabilityCache {
     /// How long other routers have the first turn at free units. Customers who come closer together are a crowd.
     turn: Duration,
@@ -28,6 +32,8 @@ pub(super) struct Entry {
     is_current: bool,
     /// From when this router has credit for the units that are free.
     credit_at: Moment,
+    /// From when a till with a slow link may have them.
+    slow_tills_at: Moment,
     /// Until when there is a crowd, unless more customers are refused.
     crowded_until: Moment,
 }
@@ -46,6 +52,11 @@ impl AvailabilityCache {
         let was_free = earlier.as_ref().filter(|entry| entry.availability.free() > 0);
         let credit_at =
             if update.has_credit { now } else { was_free.map_or(now + self.turn, |entry| entry.credit_at) };
+        let slow_tills_at = match &earlier {
+            Some(_) if was_free.is_none() && update.availability.free() > 0 => now + self.turn * SLOW_TURNS,
+            Some(entry) => entry.slow_tills_at,
+            None => now,
+        };
         let crowded_until = earlier.as_ref().map(|entry| entry.crowded_until).unwrap_or_default();
         let seating = update.seat_map.map(Seating::new).or(earlier.and_then(|entry| entry.seating));
         let entry = Entry {
@@ -55,6 +66,7 @@ impl AvailabilityCache {
             decided_through: update.decided_through,
             is_current: true,
             credit_at,
+            slow_tills_at,
             crowded_until,
         };
         self.entries.insert(update.item, entry);
@@ -122,19 +134,23 @@ impl Entry {
         }
         let none_now = Some(Verdict::Refuse(Refusal::NoneNow));
         let is_spoken_for = ahead.saturating_add(claim.want.count()) > self.availability.within_reach();
+        let must_yield = is_spoken_for || (claim.is_slow && now < self.slow_tills_at);
         match self.availability.judge(&claim.want, self.seating.as_ref()) {
             // A seat that was added just now, perhaps.
             Verdict::Refuse(Refusal::UnknownSeat) => None,
             // "None now" declines a pending sale for good, and only the leader knows whose loans are in its way.
+            // The line is in doubt, so that it goes alone and the rest of its basket takes nothing meanwhile.
             Verdict::Refuse(refusal)
                 if claim.is_pending && (refusal == Refusal::NoneNow || !self.is_current) =>
             {
-                None
+                Some(Verdict::Recalled)
             }
             Verdict::Refuse(_) if !self.is_current => none_now,
             verdict @ Verdict::Refuse(_) => Some(verdict),
-            verdict if !claim.is_live() => Some(verdict),
-            _ if is_spoken_for => none_now,
+            verdict if claim.for_later => Some(verdict),
+            _ if must_yield && claim.is_pending => Some(Verdict::Refuse(Refusal::Unavailable)),
+            _ if must_yield => none_now,
+            verdict if claim.is_pending => Some(verdict),
             Verdict::Available if is_crowded && now < self.credit_at => none_now,
             Verdict::Recalled if !self.is_recall_recent => none_now,
             verdict => Some(verdict),

@@ -19,8 +19,15 @@ pub(super) struct InFlight {
     numbers: BTreeMap<HolderId, BTreeMap<ClaimId, RequestNumber>>,
     /// How many claims each device has, whatever holders it says that it is.
     counts: BTreeMap<DeviceId, usize>,
-    /// By item, for each device, and under none for all devices. Only customers' claims are here.
-    tallies: BTreeMap<String, BTreeMap<Option<DeviceId>, Tally>>,
+    /// By item. Holds are not here.
+    tallies: BTreeMap<String, BTreeMap<Whose, Tally>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Whose {
+    Customers,
+    PendingSales,
+    Device(DeviceId),
 }
 
 /// A running total of the units claimed, and what it was just before each claim that is still unanswered.
@@ -43,11 +50,12 @@ impl InFlight {
         self.counts.get(&device).copied().unwrap_or(0)
     }
 
-    /// How many units of an item are claimed ahead of a device's next claim, by claims after `decided`.
-    pub fn units_ahead(&self, item: &str, device: DeviceId, decided: Option<RequestNumber>) -> u64 {
-        let Some(tallies) = self.tallies.get(item) else { return 0 };
-        let units = |whose| tallies.get(&whose).map_or(0, |tally| tally.units_after(decided));
-        units(None).max(units(Some(device)))
+    /// How many units are claimed ahead of a device's new claim. The leader has looked at customers' up to `decided`.
+    pub fn units_ahead(&self, claim: &Claim, device: DeviceId, decided: Option<RequestNumber>) -> u64 {
+        let Some(tallies) = self.tallies.get(&claim.item) else { return 0 };
+        let units = |whose, after| tallies.get(&whose).map_or(0, |tally| tally.units_after(after));
+        let pending = if claim.is_pending { units(Whose::PendingSales, None) } else { 0 };
+        units(Whose::Customers, decided).saturating_add(pending).max(units(Whose::Device(device), decided))
     }
 
     pub fn add(&mut self, number: RequestNumber, claimant: Claimant, id: ClaimId) {
@@ -56,12 +64,13 @@ impl InFlight {
     }
 
     pub fn add_units(&mut self, number: RequestNumber, claimant: Claimant, claim: &Claim) {
-        if claim.is_live() {
+        if !claim.for_later {
             let tallies = self.tallies.entry(claim.item.clone()).or_default();
-            let own = tallies.entry(Some(claimant.device)).or_default();
+            let own = tallies.entry(Whose::Device(claimant.device)).or_default();
             own.add(number, claim.want.count());
             if own.units_after(None) <= PARTY_UNITS_MAX {
-                tallies.entry(None).or_default().add(number, claim.want.count());
+                let whose = if claim.is_pending { Whose::PendingSales } else { Whose::Customers };
+                tallies.entry(whose).or_default().add(number, claim.want.count());
             }
         }
     }
@@ -79,7 +88,7 @@ impl InFlight {
 
     pub fn remove_units(&mut self, number: RequestNumber, claimant: Claimant, claim: &Claim) {
         let Some(tallies) = self.tallies.get_mut(&claim.item) else { return };
-        for whose in [None, Some(claimant.device)] {
+        for whose in [Whose::Customers, Whose::PendingSales, Whose::Device(claimant.device)] {
             let Some(tally) = tallies.get_mut(&whose) else { continue };
             tally.total_before.remove(&number);
             if tally.total_before.is_empty() {

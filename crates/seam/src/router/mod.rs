@@ -80,7 +80,7 @@ impl<Client> Router<Client> {
     /// What the cache says of a claim that is not with the seam yet. None if only the leader can tell.
     pub fn judge(&self, now: Moment, device: DeviceId, claim: &Claim) -> Option<Verdict> {
         let entry = self.cache.get(&claim.item)?;
-        entry.judge(now, claim, self.in_flight.units_ahead(&claim.item, device, entry.decided_through()))
+        entry.judge(now, claim, self.in_flight.units_ahead(claim, device, entry.decided_through()))
     }
 
     /// Sends the seam a claim that has passed [`seamline_escrow::check_claim`].
@@ -227,10 +227,9 @@ impl<Client> Router<Client> {
 
     fn apply(&mut self, now: Moment, update: Update) {
         let (item, is_last) = (update.item.clone(), update.is_last);
-        let free_before = self.cache.get(&item).map_or(0, Entry::free);
         self.cache.apply(now, update);
         self.is_subscribed = true;
-        self.waitlist.note_update(now, &item, free_before, self.cache.get(&item).expect("just applied"));
+        self.waitlist.note_update(now, &item, self.cache.get(&item).expect("just applied"));
         if is_last {
             self.doubt(now, &item);
         }

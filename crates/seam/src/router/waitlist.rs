@@ -2,9 +2,9 @@
 //!
 //! One refund must not wake every till, yet must not lie unsold while tills turn customers away. Nobody knows how many
 //! tills it takes to find a buyer, so the waitlist finds out: it wakes a small share for each free unit, longest
-//! waiting first, and a larger one after each interval in which no unit was taken. The fifth share is everybody, so the
-//! time that a unit can lie unoffered does not grow with the fleet. Every till that is woken in vain costs a refused
-//! customer, which is why the first shares are so small.
+//! waiting first, and a larger one after each interval, until the units are gone. The fifth share is everybody, so no
+//! till turns customers away for longer than that while there are units, however large the fleet. Every till that is
+//! woken in vain costs a refused customer, which is why the first shares are so small.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -95,17 +95,11 @@ impl Waitlist {
         }
     }
 
-    /// Notes that an item's entry has changed, from one that had `free_before` units free.
-    pub fn note_update(&mut self, now: Moment, item: &str, free_before: u64, entry: &Entry) {
-        if !self.has(item) || fail_point!("refund-wakes-nobody") {
-            return;
-        }
-        let first = Round::first(if entry.free() > 0 { entry.credit_at() } else { now });
-        match self.rounds.get_mut(item) {
-            // Someone is buying, so enough tills are awake.
-            Some(round) if entry.free() < free_before => round.one_in = FIRST_ONE_IN,
-            Some(_) if free_before > 0 => {}
-            _ => drop(self.rounds.insert(item.to_owned(), first)),
+    /// Notes that an item's entry has changed. Rounds that are under way go on, until one finds nothing to offer.
+    pub fn note_update(&mut self, now: Moment, item: &str, entry: &Entry) {
+        if self.has(item) && !fail_point!("refund-wakes-nobody") {
+            let at = if entry.free() > 0 { entry.credit_at() } else { now };
+            self.rounds.entry(item.to_owned()).or_insert(Round::first(at));
         }
     }
 

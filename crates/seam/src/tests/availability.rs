@@ -130,6 +130,34 @@ fn a_refund_that_finds_no_buyer_wakes_every_till_once_within_a_second() {
 }
 
 #[test]
+fn every_till_is_woken_while_units_last_although_some_are_being_bought() {
+    let mut fleet = Fleet::with(Supply::Count(40));
+    fleet.ask(Want::Count(40));
+    fleet.rush(3000);
+    fleet.run(500);
+    fleet.close(0, true);
+    fleet.run(100);
+    for _ in 0..30 {
+        fleet.claim(Want::Count(1));
+        fleet.run(20);
+    }
+    assert!(fleet.woken.len() >= 3000, "{} woken", fleet.woken.len());
+}
+
+#[test]
+fn a_slow_till_gets_a_refunded_unit_only_when_the_others_have_had_their_turn() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    fleet.close(0, true);
+    for (wait_ms, answer) in [(500, refused(Refusal::NoneNow)), (500, Some(Answer::Granted))] {
+        fleet.run(wait_ms);
+        let number = fleet.customers.len();
+        fleet.submit(Claim { is_slow: true, ..claim_of(number, Want::Count(1)) });
+        fleet.run(300);
+        assert_eq!(fleet.told(number), answer);
+    }
+}
+
+#[test]
 fn a_refunded_seat_wakes_those_who_asked_for_it_or_for_any_and_no_others() {
     let mut fleet = Fleet::with_seats(2);
     for want in [seat(0), seat(1), seat(0), seat(1), Want::Count(1)] {

@@ -42,13 +42,39 @@ fn a_seat_that_a_slow_holder_hands_back_is_offered_to_the_till_that_was_refused(
 }
 
 #[test]
-fn a_pending_sale_waits_for_a_slow_holder() {
+fn a_pending_sale_is_neither_kept_waiting_nor_declined_for_a_slow_holder() {
     let mut fleet = with_held_seat();
-    fleet.settle_pending(seat(0));
-    fleet.run(1000);
+    for number in 1..=2 {
+        fleet.settle_pending(seat(0));
+        fleet.run(500);
+        assert_eq!(fleet.told(number), refused(Refusal::Unavailable));
+    }
     fleet.close(0, true);
+    fleet.settle_pending(seat(0));
     fleet.run(500);
     assert_eq!(fleet.granted(), 2);
+}
+
+#[test]
+fn a_pending_sale_is_declined_once_a_silent_holders_recall_is_over() {
+    let mut fleet = with_held_seat();
+    fleet.settle_pending(seat(0));
+    fleet.run(Tuning::default().recall_timeout.as_millis() as u64 + 500);
+    fleet.settle_pending(seat(0));
+    fleet.run(500);
+    assert_eq!(fleet.told(2), refused(Refusal::NoneNow));
+}
+
+#[test]
+fn a_router_forwards_no_more_pending_sales_than_there_are_units_and_they_hold_up_no_customer() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    fleet.close(0, true);
+    fleet.run(500);
+    let earlier = fleet.forwarded;
+    (0..10 * ROUTERS).for_each(|_| fleet.settle_pending(Want::Count(1)));
+    assert_eq!(fleet.told(fleet.customers.len() - 1), refused(Refusal::Unavailable));
+    assert_eq!(fleet.ask(Want::Count(1)).1, Some(Answer::Granted));
+    assert_eq!(fleet.forwarded - earlier, ROUTERS + 1);
 }
 
 #[test]
