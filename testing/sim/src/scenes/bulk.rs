@@ -142,12 +142,6 @@ impl Site {
     }
 
     fn require_waits_within(&self, limit: Duration) -> Verdict {
-        eprintln!(
-            "DBG {:?} wait {:?} at {:?}",
-            std::thread::current().name(),
-            self.longest_wait,
-            self.steps * 5
-        );
         Rule::LiveFirst.require(self.longest_wait <= limit, || {
             format!(
                 "a live sale took {:?} to reach the gates, and {limit:?} was the limit",
@@ -186,8 +180,8 @@ fn overload(cast: Cast, wait_max: Duration) -> Verdict {
             site.step()?;
         }
     }
-    site.drain_within(ms(5000))?;
-    site.require_waits_within(wait_max)?;
+    let recovery = site.drain_within(ms(5000));
+    site.require_waits_within(wait_max).and(recovery)?;
     Rule::LiveFirst
         .require(servers(&site) == servers_before, || "devices left a server for being busy".into())
 }
