@@ -70,11 +70,12 @@ impl Sessions {
 
     fn act_on(&mut self, admitted: Admitted, seams: &mut Seams, current: &Current) -> Result<(), Trouble> {
         let Admitted { session: id, message, work, arrived_at } = admitted;
-        let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, current) };
         let session = self.sessions.get_mut(&id).expect("only sessions' messages are admitted");
-        if work.is_bulk() {
+        // A pending sale that is granted goes to the gates too.
+        if work.is_bulk() && matches!(message, ToServer::Upload(_) | ToServer::Claims(_)) {
             self.draining.insert(session.identity.home);
         }
+        let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, current) };
         let uploader = (&session.identity, &mut session.entitlement);
         self.uploads
             .admit(id, uploader, upload, (work, arrived_at), current, &mut self.outbox)
