@@ -67,6 +67,8 @@ pub struct DeviceTimings {
     /// When each sale and scan showed, at a timed gate or a device that a fault may strike. One may be here again, with
     /// a later time.
     pub sightings: Vec<(ActionId, f32)>,
+    /// When each server welcomed it, and that server's id.
+    pub welcomes: Vec<(f64, u64)>,
     pub spells: Vec<Spell>,
     pub exits: Vec<Exit>,
     /// CPU time used while traffic ran.
@@ -197,6 +199,7 @@ impl DeviceTimings {
             turned_away: Vec::new(),
             idle_turns: 0,
             sightings,
+            welcomes: Vec::new(),
             spells,
             exits,
             cpu_s: 0.0,

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::{Arrivals, Run, catch_up, cost, legs, refusals, sold_out, strain, tills};
+use super::{Arrivals, Run, catch_up, cost, legs, refusals, sold_out, strain, tills, timeline};
 use crate::workload::Bound;
 
 /// A run in which fewer actions than this were issued on time says more about the lab than about the store.
@@ -92,6 +92,7 @@ impl Report {
         catch_up::add_figures(run, &mut report);
         cost::add_figures(run, &mut report);
         strain::add_figures(run, &mut report);
+        timeline::add_figures(run, arrivals, &mut report);
         report
     }
 

@@ -18,6 +18,7 @@ mod sold_out;
 mod stock;
 mod strain;
 mod tills;
+mod timeline;
 
 use std::fs;
 use std::path::Path;

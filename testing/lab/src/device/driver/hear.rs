@@ -42,6 +42,7 @@ impl Driver {
                 self.venue
                     .progress
                     .add(Count::Connected, i64::from(run.is_connected) - i64::from(was_connected));
+                self.timings.welcomes.extend(output.server.map(|server| (now_s, server)));
                 self.restock(now_s);
             }
             "received" => {
