@@ -103,6 +103,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Checking dependencies](dependencies.md)
 - [Signed tickets, places and takings](signed-tickets.md)
 - [One lead host for a site, and one rule for health](lead-host.md)
+- [A late leader, and a host of last resort](late-leaders.md)
 - [One beat, and no waiting for far batches](one-beat.md)
 - [Servers that waited for a core while they had one](real-time.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)

@@ -31,7 +31,7 @@ Eight sites, six servers of one core, 1,200 devices, 1,500 actions a second, dis
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | worst 5 s, p99, ms | 469 | 1,155 | 1,364 | **2,972** | 581 | 527 | 1,524 |
 
-The slow link misses the 2 s. We have not profiled it. Noticing takes 0.8 s, and the transfer, the word to the devices and their last cuts all cross the slow link.
+The slow link misses the 2 s. We have not profiled it. Noticing takes 0.8 s, and the transfer, the word to the devices and their last cuts all cross the slow link. [That was mended later](late-leaders.md), as was the offline device below.
 
 ## A split
 

@@ -32,6 +32,10 @@ pub struct Tuning {
     /// How long a batch waits for one neighbour's acknowledgement before the other is asked too. A few syncs' time.
     #[serde(rename = "ack_timeout_ms", deserialize_with = "milliseconds")]
     pub ack_timeout: Duration,
+    /// How long a server waits for any other. One that is silent for this long is absent, and a near one that takes half
+    /// as long to answer is late. A device would leave its server about now in any case.
+    #[serde(rename = "peer_timeout_ms", deserialize_with = "milliseconds")]
+    pub peer_timeout: Duration,
     /// A server whose batches mostly wait this long for their second disk is degraded, and hands its seams to one whose
     /// batches wait under half as long. It is far above a sync, and well below what a sale may take.
     #[serde(rename = "degraded_wait_ms", deserialize_with = "milliseconds")]
@@ -108,6 +112,7 @@ impl Tuning {
         let bounds = [
             ("seal_interval_ms", self.seal_interval.as_millis() as u64, 250),
             ("ack_timeout_ms", self.ack_timeout.as_millis() as u64, 250),
+            ("peer_timeout_ms", self.peer_timeout.as_millis() as u64, 60_000),
             ("degraded_wait_ms", self.degraded_wait.as_millis() as u64, 60_000),
             ("probation_ms", self.probation.as_millis() as u64, 600_000),
             ("cut_interval_ms", self.cut_interval.as_millis() as u64, 1000),
@@ -140,6 +145,7 @@ impl Default for Tuning {
         Self {
             seal_interval: Duration::from_millis(10),
             ack_timeout: Duration::from_millis(8),
+            peer_timeout: Duration::from_secs(1),
             degraded_wait: Duration::from_millis(100),
             probation: Duration::from_secs(2),
             batch_bytes: 256 << 10,

@@ -53,8 +53,9 @@ impl ToServer {
             Self::Stock(_)
             | Self::Unwatch(_)
             | Self::Applied(_)
-            | Self::Backlog(_)
             | Self::Heartbeat
+            | Self::Insist
+            | Self::Backlog(_)
             | Self::Cancel(..) => Ok(()),
         }
     }

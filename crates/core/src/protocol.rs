@@ -30,7 +30,7 @@ use crate::{
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToServer {
-    /// The first message.
+    /// The first message, but for `Insist`.
     Hello(Hello),
     /// Groups from the outbox. Each connection starts from the oldest group that no cut has covered,
     /// received or not, and goes on in order, as far as its [credit](ToDevice::Credit) goes.
@@ -56,6 +56,8 @@ pub enum ToServer {
     TopUps(Vec<TopUp>),
     /// After the uploads that follow, so many groups will still be waiting for credit. The shortest backlog goes first.
     Backlog(u32),
+    /// Only before `Hello`. This server has said [`Goodbye::Isolated`], and the device has since tried the other hosts.
+    Insist,
 }
 
 /// A message from a server.
@@ -259,7 +261,7 @@ pub enum ReadError {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
 pub enum Goodbye {
-    #[error("the server can reach no other server, so it cannot give receipts")]
+    #[error("the server can reach no other server that hosts this device's home")]
     Isolated,
     #[error("the server has just started and is catching up")]
     CatchingUp,

@@ -14,13 +14,17 @@ use super::{StoreSummary, TimeoutScale};
 pub struct Gossip {
     /// The nonce of the sender's lane, which changes when it restarts.
     pub(super) start: u64,
+    /// The sender's tick, and the last of the receiver's that it has heard of. See [`super::health`].
+    pub(super) tick: u32,
+    pub(super) echo: Option<u32>,
     /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
     pub(super) held: Frontier,
     /// How slow the sender has been lately.
     pub(super) timeout_scale: TimeoutScale,
     pub(super) is_serving: bool,
-    /// Whether it may be handed the lead of a seam. See [`super::health`].
+    /// Whether it may be handed the lead of a seam, and whether it wants to give that up. See [`super::health`].
     pub(super) is_healthy: bool,
+    pub(super) is_degraded: bool,
     /// How late live work is at the sender. It merges what its neighbours let in, so they go by this too.
     pub(super) pressure: Pressure,
     /// Sent only now and then, being larger and less urgent.

@@ -1,18 +1,26 @@
-//! The one rule for a server's health: how long do its own batches wait to become safe?
+//! The one rule for health: does a server answer in time? Seams and sessions go by this, and judge no server themselves.
 //!
-//! That wait covers the server's disk, its links and its neighbours' answer, which is all that a sale needs of it.
+//! A server judges itself by how long its own batches wait to become safe. That wait covers its disk, its links and its
+//! neighbours' answer, which is all that a sale needs of it.
 //!
 //! | the oldest batch waits | the server is | and so |
 //! | --- | --- | --- |
 //! | briefly, and has for a while | *healthy* | it may be handed the lead of a seam |
-//! | long, at most ticks | *degraded* | it hands its seams to a healthy voter, and their devices follow |
+//! | long, at most ticks | *degraded* | it hands its seams and its devices to healthy hosts |
 //! | for the whole timeout | *isolated* | it leads nothing, and sends all its devices away |
 //!
 //! A server that is neither healthy nor degraded keeps what it has. Load alone moves no lead, since the log does not
-//! wait for the store's merging. A server that has been in
-//! trouble counts as healthy only after a probation, which doubles with each relapse. None of this bears on safety.
+//! wait for the store's merging. A server that has been in trouble counts as healthy only after a probation, which
+//! doubles with each relapse.
+//!
+//! Its verdict on itself cannot get out if it is dead, paused, split off or behind a slow link. So all gossip echoes the
+//! receiver's last tick, and a near peer whose echo is half a timeout old is *late*. Both ends of a bad link see that at
+//! the same moment, with no message between them: the others replace their leader, and the late server, to which *all*
+//! are late, is degraded at once. The age is counted in ticks, so a server that was itself held up blames nobody.
+//!
+//! None of this bears on safety.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_cluster::Tuning;
@@ -20,8 +28,6 @@ use seamline_core::{Moment, Scope, ServerId, fail_point};
 
 use crate::TimeoutScale;
 
-/// The timeout, before it is scaled. It is also a device's, which would leave a server about now in any case.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 /// Health is judged over this many ticks, so that one slow sync changes nothing.
 const TICKS: usize = 10;
 const LATE_TICKS_MIN: usize = 7;
@@ -34,19 +40,57 @@ const PROBATION_DOUBLINGS_MAX: u32 = 5;
 pub struct Health {
     /// Whether this server is degraded.
     pub is_degraded: bool,
-    /// Each scope's other hosts that have just said that they are healthy.
-    pub healthy_hosts: BTreeSet<(Scope, ServerId)>,
+    /// The peers that are present and serving.
+    pub(super) peers: BTreeMap<ServerId, PeerHealth>,
     /// How far to stretch any timeout that gives up on a server.
     pub timeout_scale: TimeoutScale,
 }
 
+#[derive(Debug, Clone)]
+pub(super) struct PeerHealth {
+    pub is_late: bool,
+    pub is_degraded: bool,
+    /// The scopes that it hosts, if it last said that it is healthy.
+    pub healthy_for: BTreeSet<Scope>,
+}
+
 impl Health {
-    /// Who should lead a scope in place of `me`: the first healthy host in its order of succession, unless `me` comes
-    /// before that one and is not degraded.
-    pub fn better_host(&self, me: ServerId, scope: Scope, succession: &[ServerId]) -> Option<ServerId> {
-        let yields = self.is_degraded && !fail_point!("degraded-server-keeps-the-lead");
-        let mut candidates = succession.iter().copied().take_while(|&host| host != me || yields);
-        candidates.find(|&host| self.healthy_hosts.contains(&(scope, host)))
+    /// Whether a server is another than this one, is serving, and answers in time.
+    pub fn is_in_service(&self, peer: ServerId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| !peer.is_late)
+    }
+
+    /// Whether a leader should be sent its site's devices. One that is only busy should: they are its load wherever they are.
+    pub fn takes_devices(&self, leader: ServerId) -> bool {
+        self.peers.get(&leader).is_some_and(|peer| !peer.is_late && !peer.is_degraded)
+    }
+
+    fn is_healthy(&self, peer: ServerId, scope: Scope) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| !peer.is_late && peer.healthy_for.contains(&scope))
+    }
+
+    /// Those of some hosts that would serve a scope better than this server, if it is degraded. When they are all late,
+    /// that is probably its own doing.
+    pub fn refuges(&self, scope: Scope, hosts: &[ServerId]) -> Vec<ServerId> {
+        if !self.is_degraded || fail_point!("degraded-server-keeps-the-lead") {
+            return Vec::new();
+        }
+        let was_healthy = |host| self.peers.get(&host).is_some_and(|peer| peer.healthy_for.contains(&scope));
+        let (prompt, late): (Vec<_>, Vec<_>) =
+            hosts.iter().filter(|&&host| was_healthy(host)).partition(|&&host| self.is_in_service(host));
+        if prompt.is_empty() { late } else { prompt }
+    }
+
+    /// Who should lead a scope in place of `me`: a refuge, or else a healthy host that comes first in the succession.
+    pub fn better_leader(&self, me: ServerId, scope: Scope, succession: &[ServerId]) -> Option<ServerId> {
+        let mut earlier = succession.iter().copied().take_while(|&host| host != me);
+        let refuge = self.refuges(scope, succession).first().copied();
+        refuge.or_else(|| earlier.find(|&host| self.is_healthy(host, scope)))
+    }
+
+    /// Whether a scope has other hosts, and none of them is in service as seen from here.
+    pub fn is_cut_off(&self, hosts: &[ServerId]) -> bool {
+        hosts.len() > 1 && !hosts.iter().any(|&host| self.is_in_service(host))
     }
 }
 
@@ -61,6 +105,8 @@ pub(super) struct Sample {
     pub delay: Duration,
     /// Whether it was serving, and no part of it was standing still. One that did may have lost its seams for that.
     pub is_fit: bool,
+    /// Whether its neighbours, all of which last said that they are healthy, were all late.
+    pub is_left_behind: bool,
 }
 
 /// Judges this server by its latest samples.
@@ -103,6 +149,7 @@ impl Monitor {
     pub fn is_degraded(&self) -> bool {
         let is_late = |sample: &&Sample| sample.wait >= self.degraded_wait + TURNS_PER_BATCH * sample.delay;
         self.samples.iter().filter(is_late).count() >= LATE_TICKS_MIN
+            || self.samples.iter().any(|sample| sample.is_left_behind)
     }
 
     /// The gap between this and being degraded keeps two servers that are much alike from trading a lead.
@@ -135,6 +182,7 @@ mod tests {
                     last_wait: ms(3),
                     delay: ms(delay_ms),
                     is_fit: true,
+                    is_left_behind: false,
                 },
                 now,
             );

@@ -55,7 +55,7 @@ use self::acknowledger::Acknowledger;
 use self::batch::Packer;
 use self::early::Early;
 use self::gossip::{Gossip, Report};
-use self::health::{Monitor, Sample, TIMEOUT};
+use self::health::{Monitor, Sample};
 use self::log::{Entry, LaneLog};
 use self::mail::Safe;
 use self::own::{Cause, OwnLane};
@@ -69,8 +69,6 @@ use self::timeout_scale::Lag;
 
 /// When near peers take longer than this to acknowledge, far ones are asked to as well.
 const NEAR_ACK_PATIENCE: Duration = Duration::from_millis(40);
-/// How long a starting server waits to hear from every peer before it makes do with those it has heard.
-const ROLL_CALL: Duration = Duration::from_millis(1000);
 /// How often gossip includes a report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -84,6 +82,8 @@ struct Lanes {
     tail: Tail,
     lag: Lag,
     monitor: Monitor,
+    /// As of the last tick.
+    health: Health,
     spread: Spread,
     acknowledger: Option<Acknowledger>,
     /// The last own batch that a second neighbour has been asked to acknowledge.
@@ -133,12 +133,13 @@ impl Lanes {
             log,
             own,
             early: Early::default(),
-            peers: Peers::default(),
+            peers: Peers::new(&tuning, id.nonce),
             repair: Repair::default(),
             refill: (Frontier::default(), now),
             tail: Tail::new(tail),
             lag: Lag::new(now),
             monitor: Monitor::new(&tuning, now),
+            health: Health::default(),
             spread: Spread::default(),
             acknowledger: None,
             asked_twice: 0,
@@ -286,19 +287,17 @@ impl Lanes {
         let held = self.log.durable().beyond(&floor.frontier).collect();
         let timeout_scale = self.lag.tick(context.now);
         self.peers.scale_timeouts(timeout_scale, context);
-        let is_serving = self.condition == Condition::Serving;
-        let is_fit = is_serving && !self.lag.is_standing_still();
-        self.monitor.tick(
-            Sample { wait: self.own.oldest_wait(context.now), last_wait: self.own.last_wait, delay, is_fit },
-            context.now,
-        );
-        let is_healthy = self.monitor.is_healthy(context.now);
+        self.peers.tick = self.peers.tick.wrapping_add(1);
+        self.judge_health(delay, context);
         let mut gossip = Gossip {
             start: self.own.id.nonce,
+            tick: self.peers.tick,
+            echo: None,
             held,
             timeout_scale,
-            is_serving,
-            is_healthy,
+            is_serving: self.condition == Condition::Serving,
+            is_healthy: self.monitor.is_healthy(context.now),
+            is_degraded: self.health.is_degraded,
             pressure: context.state.pressure,
             report: None,
         };
@@ -309,7 +308,8 @@ impl Lanes {
         for peer in context.peers() {
             // Before its first sync it would claim to hold nothing, and a starting peer would think itself caught up.
             if self.log.has_synced() {
-                context.tell_peer(peer, LaneMessage::Gossip(gossip.clone()));
+                let echo = self.peers.tick_of(peer);
+                context.tell_peer(peer, LaneMessage::Gossip(Gossip { echo, ..gossip.clone() }));
             }
             if !self.has_caught_up_with(peer) {
                 context.tell_peer(peer, LaneMessage::Ask(self.own.id));
@@ -339,7 +339,7 @@ impl Lanes {
         let (now, peers) = (context.now, context.peers());
         let present: Vec<_> =
             peers.iter().copied().filter(|&peer| self.peers.is_present(peer, now)).collect();
-        let is_stalled = self.own.stalled_for(now) > TIMEOUT * self.timeout_scale().factor();
+        let is_stalled = self.own.stalled_for(now) > self.peers.timeout();
         if (present.is_empty() && !peers.is_empty()) || is_stalled {
             return Condition::Isolated;
         }
@@ -351,20 +351,29 @@ impl Lanes {
             return Condition::Serving;
         }
         context.output.awaited.extend(self.log.held().beyond(context.state.frontier()));
-        let heard_enough = present.len() == peers.len() || now - self.away_until > ROLL_CALL;
+        let heard_enough = present.len() == peers.len() || now - self.away_until > self.tuning.peer_timeout;
         let caught_up =
             present.iter().all(|&peer| self.peers.has_caught_up_with(peer, context.state.frontier()));
         let replayed = context.state.position().is_some() && self.own.is_current();
         if heard_enough && caught_up && replayed { Condition::Serving } else { Condition::CatchingUp }
     }
 
-    /// How this server and its peers were at the last tick.
-    pub fn health(&self, now: Moment) -> Health {
-        Health {
-            is_degraded: self.monitor.is_degraded(),
-            healthy_hosts: self.peers.healthy_hosts(now),
-            timeout_scale: self.timeout_scale(),
-        }
+    fn judge_health(&mut self, delay: Duration, context: &Context) {
+        let peers = self.peers.health(context);
+        let neighbours: Vec<_> =
+            context.peers().into_iter().filter(|&it| self.spread.is_neighbour(it)).collect();
+        let is_ahead = |id| peers.get(id).is_some_and(|peer| peer.is_late && !peer.healthy_for.is_empty());
+        let sample = Sample {
+            wait: self.own.oldest_wait(context.now),
+            last_wait: self.own.last_wait,
+            delay,
+            is_fit: self.condition == Condition::Serving && !self.lag.is_standing_still(),
+            // Of two servers, neither can tell whose fault it is, and neither can go on without the other.
+            is_left_behind: neighbours.len() > 1 && neighbours.iter().all(is_ahead),
+        };
+        self.monitor.tick(sample, context.now);
+        self.health =
+            Health { is_degraded: self.monitor.is_degraded(), peers, timeout_scale: self.timeout_scale() };
     }
 
     /// How far to stretch any timeout that gives up on a server.

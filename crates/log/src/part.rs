@@ -261,7 +261,7 @@ impl LogPart {
             peers: lanes.peers.clone(),
             held: lanes.log.held().clone(),
             caught_up_with: context.peers().into_iter().filter(|&it| lanes.has_caught_up_with(it)).collect(),
-            health: lanes.health(now),
+            health: lanes.health.clone(),
             log_bytes: lanes.log.bytes(),
             counts: context.output.counters,
         };

@@ -3,24 +3,26 @@
 //! Pushes are never sent again. Whatever is lost is found by gossip and pulled, from any peer and for any lane,
 //! so a batch outlives the server that sealed it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_cluster::Pressure;
+use seamline_cluster::{Pressure, TICK_INTERVAL, Tuning};
 use seamline_core::{Moment, Position, Scope, ServerId, fail_point};
 use seamline_store::Frontier;
 use serde::{Deserialize, Serialize};
 
 use super::gossip::{Gossip, Report};
-use super::health::TIMEOUT;
+use super::health::PeerHealth;
 use super::{LaneMessage, TimeoutScale};
 use crate::Context;
 use crate::status::PeerStatus;
 
-const PULL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The least time between starting two pulls from near peers, and two from far ones. One late batch holds up every
 /// lane, and each peer would answer with all the same batches.
 const PULL_SPACING: Duration = Duration::from_millis(40);
+
+/// An echo can be two ticks old on a perfect link.
+const LATE_TICKS_MIN: u32 = 4;
 
 /// Names one pull from one peer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,10 @@ pub struct PullId {
 #[derive(Clone, Default)]
 pub(super) struct Peers {
     known: BTreeMap<ServerId, Peer>,
+    /// Before it is scaled.
+    timeout: Duration,
+    /// The number of this server's last tick. Each start counts on from a random one.
+    pub tick: u32,
     /// How slow the neighbours were at the last tick. See [`super::timeout_scale`].
     pub timeout_scale: TimeoutScale,
     /// When a far peer may next be asked, and when a near one.
@@ -43,10 +49,14 @@ pub(super) struct Peers {
 struct Peer {
     heard_at: Option<Moment>,
     start: u64,
+    /// Its last tick, and the latest of this server's that it has echoed.
+    tick: Option<u32>,
+    echo: Option<u32>,
     timeout_scale: TimeoutScale,
     is_serving: bool,
     is_healthy: bool,
     pressure: Pressure,
+    is_degraded: bool,
     /// What it last said that it holds.
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
@@ -58,6 +68,20 @@ struct Peer {
 }
 
 impl Peers {
+    pub fn new(tuning: &Tuning, seed: u64) -> Self {
+        Self { timeout: tuning.peer_timeout, tick: seed as u32, ..Self::default() }
+    }
+
+    /// How long to wait for another server now.
+    pub fn timeout(&self) -> Duration {
+        self.timeout * self.timeout_scale.factor()
+    }
+
+    /// What to echo to a peer.
+    pub fn tick_of(&self, peer: ServerId) -> Option<u32> {
+        self.known.get(&peer)?.tick
+    }
+
     /// Notes a peer's gossip, and pulls from it if it has had something for a while that is missing here.
     pub fn on_gossip(&mut self, from: ServerId, gossip: Gossip, held: &Frontier, context: &mut Context) {
         let peer = self.known.entry(from).or_default();
@@ -72,10 +96,13 @@ impl Peers {
         let lacking = (!held.covers(overdue) && !held.covers(&gossip.held)).then(|| overdue.clone());
         peer.goal.get_or_insert_with(|| gossip.held.clone());
         peer.heard_at = Some(context.now);
+        peer.tick = Some(gossip.tick);
+        peer.echo = peer.echo.into_iter().chain(gossip.echo).min_by_key(|&echo| self.tick.wrapping_sub(echo));
         (peer.held, peer.timeout_scale) = (gossip.held, gossip.timeout_scale);
         peer.is_serving = gossip.is_serving;
         peer.is_healthy = gossip.is_healthy;
         peer.pressure = gossip.pressure;
+        peer.is_degraded = gossip.is_degraded;
         if let Some(report) = gossip.report {
             compare_digests(from, &report, context);
             peer.report = report;
@@ -109,7 +136,7 @@ impl Peers {
             return false;
         }
         let peer = self.known.entry(from).or_default();
-        peer.pull_ends_at = Some(context.now + PULL_TIMEOUT);
+        peer.pull_ends_at = Some(context.now + self.timeout);
         peer.pull = PullId { number: peer.pull.number + 1, is_sequel };
         context.output.counters.pulls += 1;
         let lacking = lacking.beyond(held).collect();
@@ -138,24 +165,25 @@ impl Peers {
     }
 
     pub fn is_present(&self, peer: ServerId, now: Moment) -> bool {
-        self.known.get(&peer).is_some_and(|peer| peer.is_present(self.timeout_scale, now))
+        self.known.get(&peer).is_some_and(|peer| peer.is_heard_within(self.timeout(), now))
     }
 
     /// Whether a peer is present, and its gossip does not include a batch that is beyond the floor.
     pub fn is_seen_to_lack(&self, peer: ServerId, batch: Position, now: Moment) -> bool {
         self.known
             .get(&peer)
-            .is_some_and(|peer| peer.is_present(self.timeout_scale, now) && !peer.held.includes(batch))
+            .is_some_and(|peer| peer.is_heard_within(self.timeout(), now) && !peer.held.includes(batch))
     }
 
     /// Whether any peer has been heard from within the usual time, however slow they all were before.
     pub fn is_any_prompt(&self, now: Moment) -> bool {
-        self.known.values().any(|peer| peer.is_present(TimeoutScale::default(), now))
+        self.known.values().any(|peer| peer.is_heard_within(self.timeout, now))
     }
 
     /// Goes by the quickest peer that devices might turn to: one of this region, if that has a scope's worth.
     pub fn scale_timeouts(&mut self, own: TimeoutScale, context: &Context) {
-        let heard = || self.known.iter().filter(|(_, peer)| peer.is_present(TimeoutScale::MAX, context.now));
+        let longest = self.timeout * TimeoutScale::MAX.factor();
+        let heard = || self.known.iter().filter(|(_, peer)| peer.is_heard_within(longest, context.now));
         let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
         let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
         let rivals = || heard().filter(|(id, _)| !has_neighbours || is_near(id)).map(|(_, peer)| peer);
@@ -192,16 +220,22 @@ impl Peers {
         self.known.get(&peer).map(|peer| &peer.report)
     }
 
-    /// Each scope's hosts that have just said that they are healthy.
-    ///
-    /// Their word lapses sooner than this server can become degraded, so one that is cut off hands nothing over.
-    pub fn healthy_hosts(&self, now: Moment) -> BTreeSet<(Scope, ServerId)> {
-        let is_healthy =
-            |peer: &Peer| peer.is_healthy && peer.heard_at.is_some_and(|at| now - at < TIMEOUT / 2);
-        let healthy = self.known.iter().filter(|(_, peer)| is_healthy(peer));
-        healthy
-            .flat_map(|(&id, peer)| peer.report.digests.iter().map(move |(scope, _)| (*scope, id)))
-            .collect()
+    /// The peers that are present and serving. A far one is never late, since nothing says how soon it should answer.
+    pub fn health(&self, context: &Context) -> BTreeMap<ServerId, PeerHealth> {
+        let late_ticks =
+            LATE_TICKS_MIN.max((self.timeout() / 2).div_duration_f32(TICK_INTERVAL).round() as u32);
+        let judge = |id, peer: &Peer| {
+            let is_overdue = peer.echo.is_none_or(|echo| self.tick.wrapping_sub(echo) >= late_ticks);
+            let hosted = peer.report.digests.iter().map(|&(scope, _)| scope);
+            PeerHealth {
+                is_late: is_overdue && context.topology.are_near(context.me, id),
+                is_degraded: peer.is_degraded,
+                healthy_for: hosted.filter(|_| peer.is_healthy).collect(),
+            }
+        };
+        let serving =
+            self.known.iter().filter(|(id, peer)| peer.is_serving && self.is_present(**id, context.now));
+        serving.map(|(&id, peer)| (id, judge(id, peer))).collect()
     }
 
     /// The pressure on each peer that is present and serving.
@@ -228,8 +262,8 @@ impl Peers {
 }
 
 impl Peer {
-    fn is_present(&self, timeout_scale: TimeoutScale, now: Moment) -> bool {
-        self.heard_at.is_some_and(|at| now - at < TIMEOUT * timeout_scale.factor())
+    fn is_heard_within(&self, time: Duration, now: Moment) -> bool {
+        self.heard_at.is_some_and(|at| now - at < time)
     }
 }
 

@@ -334,9 +334,9 @@ impl Seams {
         self.voters.get(&scope).is_some_and(|voter| voter.leader.is_some())
     }
 
-    /// The leader of each seam in which this server votes, if it has just been heard from.
+    /// The leader of each seam in which this server votes, as far as it knows.
     pub fn leaders(&self) -> BTreeMap<Scope, ServerId> {
-        self.voters.iter().filter_map(|(&scope, voter)| Some((scope, voter.heard_leader()?))).collect()
+        self.voters.iter().filter_map(|(&scope, voter)| Some((scope, voter.known_leader()?))).collect()
     }
 
     /// Whether its disk has again all that this server may have promised as a voter.

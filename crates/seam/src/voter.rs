@@ -167,10 +167,11 @@ impl Voter {
             }
             Phase::Running(node) => {
                 node.set_may_lead(may_lead);
+                node.judge_leader(|voter| health.is_in_service(voter));
                 node.tick(health.timeout_scale.factor());
                 if self.leader.is_some() {
                     let succession = current.topology.succession(self.scope, &self.charter.voters);
-                    if let Some(host) = health.better_host(current.me, self.scope, &succession)
+                    if let Some(host) = health.better_leader(current.me, self.scope, &succession)
                         && node.transfer_lead(host)
                     {
                         tracing::info!(scope = %self.scope, to = %host, health.is_degraded, "handing over the lead");
@@ -207,10 +208,10 @@ impl Voter {
         matches!(&self.phase, Phase::Running(node) if node.has_leader())
     }
 
-    pub fn heard_leader(&self) -> Option<ServerId> {
+    pub fn known_leader(&self) -> Option<ServerId> {
         match &self.phase {
             Phase::Starting { .. } => None,
-            Phase::Running(node) => node.heard_leader(),
+            Phase::Running(node) => node.leader(),
         }
     }
 

@@ -229,6 +229,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     tuning.recall_wait = dice.millis(0..=600);
     tuning.recall_timeout = dice.millis(1500..=2500);
     tuning.offer_interval = dice.millis(10..=200);
+    tuning.peer_timeout = dice.millis(700..=1500);
     tuning.scrub_bytes_per_s = tuning.copy_bytes_per_s;
     tuning
 }

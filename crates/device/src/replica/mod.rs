@@ -297,7 +297,7 @@ impl<S: Storage> Replica<S> {
                 self.uplink.note_stock_outcome(now, io, id, result);
             }
             ToDevice::Goodbye(goodbye) => {
-                self.uplink.note_goodbye(&goodbye);
+                self.uplink.note_goodbye(now, &goodbye);
                 // No server will send it another topology, and it must still know after a restart.
                 if goodbye == Goodbye::Discarded && self.topology.revoked.insert(self.identity.device) {
                     let mut batch = WriteBatch::default();

@@ -7,6 +7,9 @@
 //! All of a site's devices first try the host that usually leads its seam, so they gather there. A host
 //! that does not lead says which one does. The device then dials that one, and keeps its session until it gets through.
 //!
+//! A host that is cut off from the other hosts may show cuts that they lack, and the device could then go on nowhere
+//! else. So such a host turns it away, and the device *insists* only after it has tried all the others again.
+//!
 //! A device's home may have moved while it was away. So when none of its hosts will have it, it now and then calls
 //! one of the other servers that it knows of. Any of them answers with the latest topology.
 
@@ -20,14 +23,15 @@ use seamline_core::{Identity, Moment, ServerId, Topology};
 
 use crate::Output;
 
+/// A few times as long as a handshake takes, so that a device seldom costs two servers one.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const ATTEMPTS_MAX: usize = 3;
 /// Short, so that a network which has just come back is noticed without waiting for TCP to retry.
 const ATTEMPT_TIME: Duration = Duration::from_secs(3);
 /// Every third attempt on a host gets this long instead, so that even a very slow link connects.
 const LONG_ATTEMPT_TIME: Duration = Duration::from_secs(12);
+/// The pause after a host has failed once. It doubles with each failure, up to the time of an attempt.
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
-const BACKOFF_MAX: Duration = Duration::from_secs(3);
 /// How long a device without a server may still be failing over. After that it counts as offline.
 const FAILOVER_TIME: Duration = Duration::from_secs(2);
 /// A session that lasted this long wipes out all earlier failures.
@@ -36,13 +40,7 @@ const HEALTHY_TIME: Duration = Duration::from_secs(5);
 const FAILURES_BEFORE_ASKING: u32 = 2;
 /// How long after one has answered it asks again. Asking ends the attempts on hosts, so this outlasts the longest.
 const ASK_INTERVAL: Duration = Duration::from_secs(20);
-
-/// The pause after a move to the lead host, doubled for each that has come soon after the last. The way from this device
-/// to the lead may be bad, and each move interrupts its service for a moment.
-const MOVE_PAUSE_MIN: Duration = Duration::from_secs(1);
-const MOVE_DOUBLINGS_MAX: u32 = 6;
-/// A move that comes this long after its pause has ended counts as a first one.
-const MOVES_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+const RETURN_DOUBLINGS_MAX: u32 = 8;
 
 /// Names one connection, or one attempt at it. Whatever comes from any but the current one is ignored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,10 +56,10 @@ pub(super) struct Dialer {
     attempts: Vec<Attempt>,
     connections_made: u64,
     hedge_at: Moment,
+    /// The server with which the device has a session.
+    current: Option<ServerId>,
     /// The host that the current server has told the device to move to.
     lead: Option<ServerId>,
-    move_at: Moment,
-    moves: u32,
     offline_at: Moment,
     random: ChaCha8Rng,
 }
@@ -76,6 +74,31 @@ struct Host {
     retry_at: Moment,
     /// Whether an attempt on it has failed since the device was last served.
     is_unreachable: bool,
+    /// When a device that is served elsewhere may move back here. Others may not yet know why it left. And the way here
+    /// may be bad, so the pause doubles with each move here that has not been followed by a healthy session.
+    return_at: Moment,
+    moves: u32,
+    /// If it has said that it is cut off: when the other hosts will all have had their chance.
+    insist_at: Option<Moment>,
+    /// Whether it has failed in any way since the device was last served.
+    has_had_chance: bool,
+}
+
+impl Host {
+    fn new(server: ServerId, address: String) -> Self {
+        Self {
+            server,
+            address,
+            failures: 0,
+            timeouts: 0,
+            retry_at: Moment::default(),
+            is_unreachable: false,
+            return_at: Moment::default(),
+            moves: 0,
+            insist_at: None,
+            has_had_chance: false,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -94,9 +117,8 @@ impl Dialer {
             attempts: Vec::new(),
             connections_made: 0,
             hedge_at: now,
+            current: None,
             lead: None,
-            move_at: now,
-            moves: 0,
             offline_at: now + FAILOVER_TIME,
             random: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -107,11 +129,7 @@ impl Dialer {
     /// After the usual leader, each device has a lasting order of its own. So when that one fails, the other hosts share
     /// the handshakes, which are most of a failover. Devices whose home is the root have no usual leader.
     pub fn set_hosts(&mut self, identity: &Identity, topology: &Topology) {
-        let host = |server| {
-            let address = topology.servers.get(&server)?.address.clone();
-            let (failures, timeouts, retry_at, is_unreachable) = Default::default();
-            Some(Host { server, address, failures, timeouts, retry_at, is_unreachable })
-        };
+        let host = |server| Some(Host::new(server, topology.servers.get(&server)?.address.clone()));
         let mut order = topology.succession(identity.home, &topology.hosts(identity.home));
         let leaders = order.len().min(usize::from(identity.home != topology.root));
         order[leaders..].shuffle(&mut ChaCha8Rng::seed_from_u64(identity.device.0));
@@ -128,85 +146,60 @@ impl Dialer {
             outputs.push(Output::Close(overdue.connection));
             silent = self.attempt_failed(now, overdue.connection);
         }
-        let ready = self.idle_hosts().filter(|host| host.retry_at <= now && self.hedge_at <= now);
+        let ready = self.candidates().filter(|&(_, ready_at)| ready_at <= now).map(|(host, _)| host);
         if let Some(host) = ready.min_by_key(|host| (host.timeouts, host.failures)) {
-            let (connection, server) = (ConnectionId(self.connections_made), host.server);
-            outputs.push(Output::Connect { connection, server, address: host.address.clone() });
-            let deadline = now + if host.failures % 3 == 2 { LONG_ATTEMPT_TIME } else { ATTEMPT_TIME };
-            self.attempts.push(Attempt { connection, server, deadline });
-            self.connections_made += 1;
+            let time = if host.failures % 3 == 2 { LONG_ATTEMPT_TIME } else { ATTEMPT_TIME };
+            self.attempt((host.server, host.address.clone()), now + time, outputs);
             self.hedge_at = now + HEDGE_DELAY;
         }
         if self.next_ask_at().is_some_and(|at| at <= now) {
-            self.ask_the_way(now, outputs);
+            self.attempt(self.guides[0].clone(), now + ATTEMPT_TIME, outputs);
+            self.guides.rotate_left(1);
+            self.ask_at = now + ATTEMPT_TIME;
         }
         silent
     }
 
-    /// Notes where the current server says that the device should be, if that is somewhere else.
-    pub fn set_lead(&mut self, lead: Option<ServerId>, outputs: &mut Vec<Output>) {
-        self.lead = lead;
-        outputs.extend(self.attempts.drain(..).map(|attempt| Output::Close(attempt.connection)));
+    /// Notes where the current server says that the device should be.
+    pub fn set_lead(&mut self, lead: ServerId, outputs: &mut Vec<Output>) {
+        self.lead = Some(lead).filter(|&lead| Some(lead) != self.current);
+        let elsewhere = self.attempts.extract_if(.., |attempt| attempt.server != lead);
+        outputs.extend(elsewhere.map(|attempt| Output::Close(attempt.connection)));
     }
 
-    /// Dials the lead host if it is time. For a device that has a session, in place of [`Self::dial`].
-    pub fn dial_lead(&mut self, now: Moment, outputs: &mut Vec<Output>) {
-        if self.dial_lead_at().is_none_or(|at| now < at) {
-            return;
-        }
-        if let Some(overdue) = self.attempts.pop() {
-            return outputs.push(Output::Close(overdue.connection));
-        }
-        let Some(host) = self.lead_host() else { return };
-        let (connection, server) = (ConnectionId(self.connections_made), host.server);
-        outputs.push(Output::Connect { connection, server, address: host.address.clone() });
-        self.attempts.push(Attempt { connection, server, deadline: now + ATTEMPT_TIME });
+    /// The hosts that may be dialled next, each with its time. A device that has a session dials only the lead.
+    fn candidates(&self) -> impl Iterator<Item = (&Host, Moment)> {
+        let has_choice = self.hosts.iter().any(|host| !host.has_had_chance && host.insist_at.is_none());
+        self.idle_hosts().filter_map(move |host| {
+            let not_before = match self.current {
+                Some(_) if self.lead != Some(host.server) => return None,
+                Some(_) => host.return_at,
+                None => host.insist_at.filter(|_| has_choice).unwrap_or_default().max(self.hedge_at),
+            };
+            Some((host, host.retry_at.max(not_before)))
+        })
+    }
+
+    fn attempt(
+        &mut self,
+        (server, address): (ServerId, String),
+        deadline: Moment,
+        outputs: &mut Vec<Output>,
+    ) {
+        let connection = ConnectionId(self.connections_made);
         self.connections_made += 1;
-        if now - self.move_at >= MOVES_FORGOTTEN_AFTER {
-            self.moves = 0;
-        }
-        self.move_at = now + MOVE_PAUSE_MIN * (1 << self.moves);
-        self.moves = MOVE_DOUBLINGS_MAX.min(self.moves + 1);
-    }
-
-    /// When [`Self::dial_lead`] next has something to do.
-    pub fn dial_lead_at(&self) -> Option<Moment> {
-        self.attempts.first().map(|attempt| attempt.deadline).or(self.lead_host().map(|_| self.move_at))
-    }
-
-    /// Forgets the attempt, if it was one at moving. Its failure says nothing of whether the device is offline.
-    pub fn move_failed(&mut self, connection: ConnectionId) {
-        self.take_attempt(connection);
-    }
-
-    /// A session has ended only because the device has got through to the lead host.
-    pub fn moved(&mut self, now: Moment) {
-        self.lead = None;
-        self.offline_at = now + FAILOVER_TIME;
-        self.hosts.iter_mut().for_each(|host| host.is_unreachable = false);
-    }
-
-    fn lead_host(&self) -> Option<&Host> {
-        self.hosts.iter().find(|host| Some(host.server) == self.lead)
+        outputs.push(Output::Connect { connection, server, address });
+        self.attempts.push(Attempt { connection, server, deadline });
     }
 
     fn next_ask_at(&self) -> Option<Moment> {
         let is_lost = self.hosts.iter().all(|host| host.failures >= FAILURES_BEFORE_ASKING);
-        (is_lost && !self.guides.is_empty()).then_some(self.ask_at)
-    }
-
-    fn ask_the_way(&mut self, now: Moment, outputs: &mut Vec<Output>) {
-        let (connection, (server, address)) = (ConnectionId(self.connections_made), self.guides[0].clone());
-        outputs.push(Output::Connect { connection, server, address });
-        self.attempts.push(Attempt { connection, server, deadline: now + ATTEMPT_TIME });
-        self.connections_made += 1;
-        self.guides.rotate_left(1);
-        self.ask_at = now + ATTEMPT_TIME;
+        (is_lost && self.current.is_none() && !self.guides.is_empty()).then_some(self.ask_at)
     }
 
     /// When [`Self::dial`] next has something to do.
     pub fn dial_at(&self) -> Option<Moment> {
-        let starts = self.idle_hosts().map(|host| host.retry_at.max(self.hedge_at));
+        let starts = self.candidates().map(|(_, ready_at)| ready_at);
         starts.chain(self.attempts.iter().map(|attempt| attempt.deadline)).chain(self.next_ask_at()).min()
     }
 
@@ -214,16 +207,31 @@ impl Dialer {
     pub fn connected(&mut self, connection: ConnectionId, outputs: &mut Vec<Output>) -> Option<ServerId> {
         let server = self.take_attempt(connection)?;
         outputs.extend(self.attempts.drain(..).map(|loser| Output::Close(loser.connection)));
+        if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server && self.current.is_some())
+        {
+            host.moves = RETURN_DOUBLINGS_MAX.min(host.moves + 1);
+        }
         Some(server)
     }
 
+    /// A session has begun. Returns whether the device should insist on being served there.
+    pub fn arrived(&mut self, server: ServerId) -> bool {
+        self.current = Some(server);
+        self.host(server).is_some_and(|host| host.insist_at.is_some())
+    }
+
+    /// Returns the server, unless the device has a session. A failure to move says nothing of whether it is offline.
     pub fn attempt_failed(&mut self, now: Moment, connection: ConnectionId) -> Option<ServerId> {
         let server = self.take_attempt(connection)?;
         self.back_off(now, server);
+        if self.current.is_some() {
+            return None;
+        }
         // Only if no host can even be reached is there no point in waiting out a failover. One that was late, or
         // has said "not now", is often back within a moment.
-        for host in self.hosts.iter_mut().filter(|host| host.server == server) {
+        if let Some(host) = self.host(server) {
             host.is_unreachable = true;
+            host.insist_at = None;
         }
         if self.hosts.iter().all(|host| host.is_unreachable) {
             self.offline_at = self.offline_at.min(now);
@@ -231,29 +239,53 @@ impl Dialer {
         Some(server)
     }
 
-    /// A session has ended. `served` is how long it had been welcome, if it was.
+    /// A session has ended, for whatever reason. `served` is how long it had been welcome, if it was.
     pub fn left(&mut self, now: Moment, server: ServerId, served: Option<Duration>) {
+        self.current = None;
         self.lead = None;
-        if let Some(served) = served {
+        let was_healthy = served >= Some(HEALTHY_TIME);
+        if served.is_some() {
             self.offline_at = now + FAILOVER_TIME;
             for host in &mut self.hosts {
                 host.is_unreachable = false;
-                if served >= HEALTHY_TIME {
-                    (host.failures, host.timeouts) = (0, 0);
+                host.has_had_chance = false;
+                if was_healthy {
+                    host.failures = 0;
+                    host.timeouts = 0;
                 }
             }
         }
-        if self.is_guide(server) {
-            self.ask_at = now + ASK_INTERVAL;
+        match self.host(server) {
+            Some(host) => {
+                host.moves = if was_healthy { 0 } else { host.moves };
+                host.return_at = now + HEDGE_DELAY * (1 << host.moves.saturating_sub(1));
+            }
+            None => self.ask_at = now + ASK_INTERVAL,
         }
-        self.back_off(now, server);
     }
 
     /// The server that was just left had taken the connection, and then kept the device waiting too long.
     pub fn timed_out(&mut self, server: ServerId) {
-        if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server) {
+        if let Some(host) = self.host(server) {
             host.timeouts = host.timeouts.saturating_add(1);
         }
+    }
+
+    /// The current server says that it is cut off. A host that could not be reached gets another chance, since the
+    /// device may have been offline then.
+    pub fn note_cut_off(&mut self, now: Moment) {
+        let Some(host) = self.current.and_then(|server| self.host(server)) else { return };
+        if host.insist_at.is_none() {
+            host.insist_at = Some(now + ATTEMPT_TIME);
+            for host in &mut self.hosts {
+                host.has_had_chance &= !host.is_unreachable;
+                host.retry_at = now;
+            }
+        }
+    }
+
+    pub fn note_welcome(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.insist_at = None);
     }
 
     /// From when a device that has no welcome counts as offline, and stops keeping customers waiting.
@@ -261,13 +293,19 @@ impl Dialer {
         self.offline_at
     }
 
-    fn back_off(&mut self, now: Moment, server: ServerId) {
+    /// A server has failed the device, so the next is tried at once.
+    pub fn back_off(&mut self, now: Moment, server: ServerId) {
         if let Some(host) = self.hosts.iter_mut().find(|host| host.server == server) {
-            let ceiling = BACKOFF_MAX.min(BACKOFF_MIN * (1 << host.failures.min(10)));
+            let ceiling = ATTEMPT_TIME.min(BACKOFF_MIN * (1 << host.failures.min(10)));
             host.retry_at = now + self.random.random_range(ceiling / 2..=ceiling);
             host.failures = host.failures.saturating_add(1);
+            host.has_had_chance = true;
         }
         self.hedge_at = now;
+    }
+
+    fn host(&mut self, server: ServerId) -> Option<&mut Host> {
+        self.hosts.iter_mut().find(|host| host.server == server)
     }
 
     fn take_attempt(&mut self, connection: ConnectionId) -> Option<ServerId> {

@@ -107,12 +107,9 @@ impl Uplink {
                 self.dialer.timed_out(server);
             } else if session.last_named.is_some_and(|last| last <= outbox.covered()) {
                 has_left = self.leave(now, io, "the outbox has more runs than one connection can upload");
-            } else {
-                self.dialer.dial_lead(now, io.outputs());
             }
         }
-        if self.session.is_none()
-            && outbox.has_begun()
+        if outbox.has_begun()
             && let Some(server) = self.dialer.dial(now, io.outputs())
         {
             io.note_error(format!("could not connect to server {server}: no answer"));
@@ -133,12 +130,15 @@ impl Uplink {
 
     pub fn wake_at(&self, outbox: &Outbox) -> Option<Moment> {
         let offline_at = (!self.is_welcome() && !self.was_offline).then(|| self.dialer.offline_at());
-        let next = match &self.session {
-            Some(session) => Some(session.deadline(self.timeout.get()).0.min(session.heartbeat_at())),
-            None => self.dialer.dial_at().filter(|_| outbox.has_begun()),
-        };
-        let move_at = self.session.as_ref().and_then(|_| self.dialer.dial_lead_at());
-        [next, move_at, offline_at, self.requests.wake_at(self.is_welcome())].into_iter().flatten().min()
+        let session_at = self
+            .session
+            .as_ref()
+            .map(|session| session.deadline(self.timeout.get()).0.min(session.heartbeat_at()));
+        let dial_at = self.dialer.dial_at().filter(|_| outbox.has_begun());
+        [session_at, dial_at, offline_at, self.requests.wake_at(self.is_welcome())]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Begins a session, and returns true, unless the connection is no longer wanted. [`Self::greet`] must follow.
@@ -149,10 +149,11 @@ impl Uplink {
             io.outputs().push(Output::Close(connection));
             return false;
         };
-        if self.end_session(now, io).is_some() {
-            self.dialer.moved(now);
-        }
+        self.end_session(now, io);
         self.session = Some(Session::new(now, connection, server));
+        if self.dialer.arrived(server) {
+            self.send(now, io, ToServer::Insist);
+        }
         true
     }
 
@@ -181,9 +182,7 @@ impl Uplink {
         if self.session.as_ref().is_some_and(|session| session.connection == connection) {
             return self.leave(now, io, reason);
         }
-        if self.session.is_some() {
-            self.dialer.move_failed(connection);
-        } else if let Some(server) = self.dialer.attempt_failed(now, connection) {
+        if let Some(server) = self.dialer.attempt_failed(now, connection) {
             io.note_error(format!("could not connect to server {server}: {reason}"));
         }
         false
@@ -193,8 +192,7 @@ impl Uplink {
     pub fn leave(&mut self, now: Moment, io: &mut Io<impl Storage>, reason: impl Display) -> bool {
         let Some(session) = self.end_session(now, io) else { return false };
         io.note_error(format!("left server {}: {reason}", session.server));
-        let served = session.welcomed_at.filter(|_| session.is_served()).map(|at| now - at);
-        self.dialer.left(now, session.server, served);
+        self.dialer.back_off(now, session.server);
         true
     }
 
@@ -205,6 +203,8 @@ impl Uplink {
             io.outputs().push(Output::Event(Event::Server(None)));
         }
         self.requests.connection_lost(now);
+        let served = session.welcomed_at.filter(|_| session.is_served()).map(|at| now - at);
+        self.dialer.left(now, session.server, served);
         Some(session)
     }
 
@@ -224,12 +224,13 @@ impl Uplink {
         let Some(session) = &mut self.session else { return };
         session.note_welcome(now);
         self.bar = None;
+        self.dialer.note_welcome();
         io.outputs().push(Output::Event(Event::Server(Some(session.server))));
     }
 
     pub fn note_lead(&mut self, io: &mut Io<impl Storage>, lead: ServerId) {
-        if let Some(server) = self.server() {
-            self.dialer.set_lead(Some(lead).filter(|&lead| lead != server), io.outputs());
+        if self.is_welcome() {
+            self.dialer.set_lead(lead, io.outputs());
         }
     }
 
@@ -241,9 +242,11 @@ impl Uplink {
         io.note_error(bar);
     }
 
-    pub fn note_goodbye(&mut self, goodbye: &Goodbye) {
-        if *goodbye == Goodbye::Discarded {
-            self.bar = Some(Bar::Revoked);
+    pub fn note_goodbye(&mut self, now: Moment, goodbye: &Goodbye) {
+        match goodbye {
+            Goodbye::Discarded => self.bar = Some(Bar::Revoked),
+            Goodbye::Isolated => self.dialer.note_cut_off(now),
+            _ => {}
         }
     }
 

@@ -2,6 +2,10 @@
 //!
 //! The caller writes each [`Change`] to disk in order, and says when it is synced. Messages that promise
 //! something are held back until then. A leader's entries go out at once, while it writes its own copy.
+//!
+//! The server's health says when a leader has failed, and the voter then [deserts](Node::judge_leader) it. To Raft that
+//! is only a fast clock and some lost messages, so it cannot be unsafe. Raft's own timeout is left for what health does
+//! not see, such as a voter that has restarted or a store that is stuck.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,11 +23,12 @@ use super::wire::{self, RaftMessage};
 pub const TICK: Duration = Duration::from_millis(50);
 const HEARTBEAT_TICKS: usize = 2;
 /// A leader that hears from no majority for this long steps down, and until then nobody votes for another.
-const LEASE_TICKS: usize = 10;
+/// It is as long as a device waits for a busy store.
+const LEASE_TICKS: usize = 20;
 /// Elections that keep failing are given up to this many times as long.
 const ELECTION_STRETCH_MAX: u64 = 16;
-/// A leader decides nothing for a lease after it has offered the lead. If that fails, it works this long before it offers again.
-const TRANSFER_PAUSE_TICKS: u64 = 10 * LEASE_TICKS as u64;
+/// Offering the lead or deserting a leader may stop a seam for a lease. If that fails, it is tried again only after this long.
+const RETRY_TICKS: u64 = 5 * LEASE_TICKS as u64;
 const APPEND_BYTES_MAX: u64 = 1 << 20;
 const APPENDS_IN_FLIGHT_MAX: usize = 128;
 
@@ -41,6 +46,8 @@ pub struct Node {
     ticks: u64,
     /// The term in which it last offered the lead to another voter, and the tick.
     offered: Option<(u64, u64)>,
+    /// The last leader that it knew of, if that was another voter, and for how many ticks that one has been out of service.
+    followed: Option<(ServerId, u64)>,
 }
 
 /// What waits for the disk.
@@ -87,7 +94,17 @@ impl Node {
             raw.raft.election_elapsed = LEASE_TICKS;
         }
         let unsynced = [Unsynced { write, ready: 0, messages: Vec::new() }].into();
-        Self { raw, start, unsynced, covered_sequence, may_lead: false, led_term, ticks: 0, offered: None }
+        Self {
+            raw,
+            start,
+            unsynced,
+            covered_sequence,
+            may_lead: false,
+            led_term,
+            ticks: 0,
+            offered: None,
+            followed: None,
+        }
     }
 
     /// All that this voter has promised, or could have been promised for.
@@ -110,11 +127,33 @@ impl Node {
         self.raw.raft.leader_id != raft::INVALID_ID
     }
 
-    /// The leader, if that is this voter, or if it has missed no more than one heartbeat.
-    pub fn heard_leader(&self) -> Option<ServerId> {
-        let raft = &self.raw.raft;
-        let is_heard = raft.state == StateRole::Leader || raft.election_elapsed <= 2 * HEARTBEAT_TICKS;
-        (self.has_leader() && is_heard).then(|| server_id(raft.leader_id))
+    /// The leader, as far as this voter knows.
+    pub fn leader(&self) -> Option<ServerId> {
+        self.has_leader().then(|| server_id(self.raw.raft.leader_id))
+    }
+
+    /// Ends the lease of a leader that has gone out of service, if another voter is still in service. Call it before each tick.
+    ///
+    /// A leader behind a slow link still sends heartbeats and entries, and each would end a candidacy. So the voter also
+    /// stops listening to it. The others vote only if they have deserted it too.
+    pub fn judge_leader(&mut self, is_in_service: impl Fn(ServerId) -> bool) {
+        // A new leader can be heard here before the news that it is serving.
+        if let Some(leader) = self.leader().filter(|&it| Some(it) != self.followed.map(|(known, _)| known)) {
+            self.followed = is_in_service(leader).then_some((leader, 0));
+        }
+        let has_quorum = self.raw.store().voters.voters.iter().any(|&voter| is_in_service(server_id(voter)));
+        if let Some((leader, ticks)) = &mut self.followed {
+            let should_go = !is_in_service(*leader) && has_quorum && !fail_point!("late-leader-is-followed");
+            *ticks = if should_go { *ticks + 1 } else { 0 };
+        }
+        if self.deserted().is_some() {
+            self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(LEASE_TICKS);
+        }
+    }
+
+    fn deserted(&self) -> Option<ServerId> {
+        let (leader, ticks) = self.followed?;
+        (1..=LEASE_TICKS as u64).contains(&(ticks % RETRY_TICKS)).then_some(leader)
     }
 
     /// Has another voter stand for election at once, if it is keeping up with this leader. Returns whether it was asked.
@@ -130,9 +169,8 @@ impl Node {
         let keeps_up = progress.recent_active
             && progress.state == ProgressState::Replicate
             && progress.next_idx > last_index;
-        let has_just_offered = self
-            .offered
-            .is_some_and(|(term, tick)| term == raft.term && self.ticks < tick + TRANSFER_PAUSE_TICKS);
+        let has_just_offered =
+            self.offered.is_some_and(|(term, tick)| term == raft.term && self.ticks < tick + RETRY_TICKS);
         if !keeps_up || has_just_offered {
             return false;
         }
@@ -211,6 +249,7 @@ impl Node {
         let is_void = match message.msg_type {
             MessageType::MsgRequestVoteResponse => candidacy != Some(self.start),
             MessageType::MsgTimeoutNow => !self.may_lead,
+            MessageType::MsgAppend | MessageType::MsgHeartbeat if self.deserted() == Some(from) => true,
             // The library would panic. It takes more lost disks than the restart rule tolerates.
             MessageType::MsgHeartbeat => {
                 message.term >= raft.term && message.commit > raft.raft_log.last_index()

@@ -79,9 +79,11 @@ impl Cost {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
-            ToServer::Applied(_) | ToServer::Backlog(_) | ToServer::Heartbeat | ToServer::Cancel(..) => {
-                Self::default()
-            }
+            ToServer::Applied(_)
+            | ToServer::Heartbeat
+            | ToServer::Cancel(..)
+            | ToServer::Backlog(_)
+            | ToServer::Insist => Self::default(),
         };
         content + Self::MESSAGE
     }

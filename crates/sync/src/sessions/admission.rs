@@ -30,7 +30,7 @@ impl Sessions {
                 entitlement,
                 phase: Phase::Connected,
                 lead: current.me,
-                connected_at: now,
+                insists: false,
                 heard_at: now,
                 told_at: now,
             },

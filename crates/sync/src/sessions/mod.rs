@@ -24,12 +24,13 @@ use seamline_core::{
     DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
 };
 use seamline_escrow::Claimant;
-use seamline_log::ParcelNumber;
+use seamline_log::{Health, ParcelNumber};
 use seamline_seam::Seams;
 use seamline_store::Applied;
 use seamline_store::disk::{self, DiskError};
 
 use self::contacts::Departures;
+use self::lead::is_last_resort;
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
 use crate::credit::{Cost, Credit};
@@ -50,6 +51,8 @@ pub struct Sessions {
     /// The homes of the devices whose bulk has gone in since the last tick. Only their gates have a say in the credit.
     draining: BTreeSet<Scope>,
     gate_lag: Duration,
+    /// As of the last tick.
+    health: Health,
     /// When bulk last went in, and when those that wait for credit were last told so.
     moved_at: Moment,
     reassured_at: Moment,
@@ -62,7 +65,8 @@ struct Session {
     phase: Phase,
     /// The host that the device was last told to use. At first, this one.
     lead: ServerId,
-    connected_at: Moment,
+    /// Whether the device has been turned away from here, and has found no other host.
+    insists: bool,
     heard_at: Moment,
     told_at: Moment,
 }
@@ -119,6 +123,7 @@ impl Sessions {
             departures: Departures::default(),
             draining: BTreeSet::new(),
             gate_lag: tuning.gate_lag,
+            health: Health::default(),
             moved_at: Moment::default(),
             reassured_at: Moment::default(),
             outbox: Outbox::default(),
@@ -227,6 +232,12 @@ impl Sessions {
                 self.outbox.tell_device(id, ToDevice::Topology(current.topology.clone()));
                 self.dismiss(id, Goodbye::OtherIncarnation);
             }
+            (Phase::Connected, ToServer::Insist) => session.insists = true,
+            (Phase::Connected, ToServer::Hello(_))
+                if !session.insists && is_last_resort(session.identity.home, &self.health, current) =>
+            {
+                self.dismiss(id, Goodbye::Isolated);
+            }
             (Phase::Connected, ToServer::Hello(hello)) => {
                 session.phase = Phase::Waiting(Box::new(hello));
                 self.waiting.insert(id);
@@ -235,7 +246,9 @@ impl Sessions {
             (Phase::Connected | Phase::Waiting(_), _) => {
                 return Err("a device must wait for its welcome".into());
             }
-            (Phase::Open(_), ToServer::Hello(_)) => return Err("a device says hello only once".into()),
+            (Phase::Open(_), ToServer::Hello(_) | ToServer::Insist) => {
+                return Err("a device says hello only once".into());
+            }
             (_, ToServer::Upload(_)) => unreachable!("uploads go their own way"),
             (Phase::Barred, _) => return Err("a revoked or expired device may only upload".into()),
             (Phase::Open(_), ToServer::Watch(shape_id, shape, interval)) => {

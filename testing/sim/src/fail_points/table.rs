@@ -45,6 +45,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("sale-waits-for-far-batch", leads::a_local_sale_does_not_wait_for_a_far_batch, &[Progress]),
     // A degraded server hands its seams to a healthy voter.
     Guard::scene("degraded-server-keeps-the-lead", leads::a_leader_that_is_only_degraded_hands_its_site_over, &[Progress]),
+    // Voters replace a leader that is late, although its heartbeats still come.
+    Guard::scene("late-leader-is-followed", leads::a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link, &[Progress]),
+    // A host that is cut off from a site's other hosts takes a device only as a last resort.
+    Guard::scene("minority-takes-newcomers", leads::devices_that_were_offline_when_the_servers_split_join_the_side_with_the_quorum, &[Progress]),
     // A host tells its devices which host leads.
     Guard::scene("devices-ignore-the-lead", leads::a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well, &[Progress]),
     // A server whose neighbours are silent sends its devices away before it shows a cut that only far servers have.

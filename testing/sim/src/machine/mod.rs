@@ -20,11 +20,22 @@ const SCHEDULING_DELAY_MIN: Duration = Duration::from_micros(10);
 /// The longest that a starved process runs before it is held up again.
 const SLICE_MAX: Duration = Duration::from_millis(200);
 
+/// TCP waits this much longer than a round trip before it sends a packet again.
+const RETRANSMISSION_WAIT: Duration = Duration::from_millis(200);
+
 /// A machine that has far too much to do: the longest that it holds a process up, and that a sync takes.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Starvation {
     pub pause_max: Duration,
     pub sync_max: Duration,
+}
+
+/// What is wrong with all of a machine's connections, until a time.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct SlowLink {
+    pub until: Duration,
+    pub round_trip: Duration,
+    pub lost_percent: u32,
 }
 
 pub(crate) struct Machine {
@@ -34,6 +45,7 @@ pub(crate) struct Machine {
     pub paused_until: Duration,
     pub slow_until: Duration,
     pub full_until: Duration,
+    pub slow_link: SlowLink,
     /// Added to each sync of a server's seam log, so that a scene can lose that log's last writes alone.
     pub seam_sync_delay: Duration,
     pub starvation: Option<Starvation>,
@@ -54,6 +66,7 @@ impl Machine {
             paused_until,
             slow_until,
             full_until,
+            slow_link: SlowLink::default(),
             seam_sync_delay: Duration::ZERO,
             starvation,
             slowness: 1,
@@ -98,6 +111,15 @@ impl Machine {
         if now < self.slow_until { dice.millis(20..=3000) } else { usual / 2 + dice.up_to(usual) }
     }
 
+    /// How much longer than usual a message takes to or from here. One that is lost comes late, and holds up those behind it.
+    pub fn link_delay(&self, now: Duration, dice: &mut Dice) -> Duration {
+        let SlowLink { until, round_trip, lost_percent } = self.slow_link;
+        if until <= now {
+            return Duration::ZERO;
+        }
+        round_trip / 2 + (round_trip + RETRANSMISSION_WAIT) * u32::from(dice.percent(lost_percent))
+    }
+
     pub fn end_process(&mut self) {
         (self.incarnation, self.paused_until) = (self.incarnation + 1, Duration::ZERO);
     }
@@ -106,6 +128,7 @@ impl Machine {
     pub fn recover(&mut self, now: Duration) {
         (self.paused_until, self.slow_until, self.full_until, self.starvation) = Default::default();
         self.seam_sync_delay = Duration::ZERO;
+        self.slow_link = SlowLink::default();
         self.clock.keep_true_pace(now);
     }
 }

@@ -3,7 +3,7 @@
 use seamline_core::ServerId;
 
 use super::{catch_moment, ids, machine, ms, one_site, server_of, show, stage, trade};
-use crate::machine::Starvation;
+use crate::machine::{SlowLink, Starvation};
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
 use crate::violation::{Rule, Verdict};
@@ -62,6 +62,45 @@ pub(crate) fn a_leader_that_is_only_degraded_hands_its_site_over() -> Verdict {
     require_elsewhere(&mut world)
 }
 
+/// Whatever the leader has to say of it comes late, and its heartbeats keep coming.
+#[cfg_attr(test, test)]
+pub(crate) fn a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link() -> Verdict {
+    for (seed, round_trip_ms) in (0..).zip([120, 250, 400, 500, 500, 500, 900]) {
+        let mut world = gathered(6, seed)?;
+        let struck_at = world.now;
+        machine(&mut world, FIRST).slow_link =
+            SlowLink { until: FOR_GOOD, round_trip: ms(round_trip_ms), lost_percent: 1 };
+        let longest = trade(&mut world, 10, |world| {
+            let has_leader = ids(&[2, 3])
+                .into_iter()
+                .any(|id| show(world, id).present[&id].leading.contains(&scope("north")));
+            let is_in_time = has_leader || round_trip_ms < 400 || world.now < struck_at + ms(1000);
+            Rule::Progress.require(is_in_time, || format!("no new leader, at {round_trip_ms} ms"))
+        })?;
+        require_elsewhere(&mut world)?;
+        Rule::Progress
+            .require(longest < ms(1500), || format!("a receipt took {longest:?}, at {round_trip_ms} ms"))?;
+    }
+    Ok(())
+}
+
+/// Every server is held up at once, as by its hypervisor. None has heard from the others for all that time.
+#[test]
+fn a_pause_of_all_servers_moves_nobody() -> Verdict {
+    let mut world = gathered(3, 0)?;
+    for server in world.servers() {
+        machine(&mut world, server).paused_until = world.now + ms(550);
+    }
+    trade(&mut world, 3, |world| {
+        assert_eq!(
+            (show(world, FIRST).leader(scope("north")), host_of_all(world)),
+            (Some(FIRST), Some(FIRST))
+        );
+        Ok(())
+    })
+    .map(drop)
+}
+
 /// The far servers could acknowledge the old leader's batches. A device that was shown one would be stuck with it.
 #[cfg_attr(test, test)]
 pub(crate) fn a_site_ends_up_with_its_quorum_when_its_leader_is_split_off_with_far_servers() -> Verdict {
@@ -74,6 +113,39 @@ pub(crate) fn a_site_ends_up_with_its_quorum_when_its_leader_is_split_off_with_f
         require_elsewhere(&mut world)?;
         trade(&mut world, 10, require_elsewhere)?;
     }
+    Ok(())
+}
+
+/// The old leader serves again by then, with the far servers for its second disk, and devices dial it first.
+#[cfg_attr(test, test)]
+pub(crate) fn devices_that_were_offline_when_the_servers_split_join_the_side_with_the_quorum() -> Verdict {
+    for seed in 0..4 {
+        let mut world = gathered(6, seed)?;
+        let back_at = world.now + ms(6000);
+        (0..6).for_each(|device| world.take_offline(device, back_at));
+        world.links.divide(&ids(&[2, 3]), &ids(&[1, 4, 5, 6]), false, FOR_GOOD);
+        trade(&mut world, 6, |_| Ok(()))?;
+        for _ in 0..4 {
+            world.add_device(scope("north"));
+        }
+        world.run_for(ms(1000))?;
+        trade(&mut world, 8, |world| {
+            let is_astray = (0..world.handhelds.len()).any(|device| server_of(world, device) == Some(FIRST));
+            Rule::Progress.require(!is_astray, || "a device has joined the side with no quorum".into())
+        })?;
+        require_elsewhere(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_device_that_can_reach_only_the_side_with_no_quorum_is_served_there() -> Verdict {
+    let mut world = gathered(6, 0)?;
+    world.handhelds[0].confined_to = Some(FIRST);
+    world.links.divide(&ids(&[2, 3]), &ids(&[1, 4, 5, 6]), false, FOR_GOOD);
+    trade(&mut world, 6, |_| Ok(()))?;
+    assert!(trade(&mut world, 5, |_| Ok(()))? < ms(500));
+    assert_eq!(server_of(&world, 0), Some(FIRST));
     Ok(())
 }
 

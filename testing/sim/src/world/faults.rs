@@ -12,6 +12,7 @@ use seamline_device::WaitingFor;
 use super::links::Weather;
 use super::servers::Volumes;
 use super::{Happening, Node, World};
+use crate::machine::SlowLink;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -25,9 +26,10 @@ pub(crate) enum Fault {
     FrayedWire,
     /// A device's connection is reset, and then again and again in the middle of catching up. Only in its theme.
     Chase,
-    /// These four strike a server or a device.
+    /// These five strike a server or a device.
     Pause,
     Clock,
+    SlowLink,
     SlowDisk,
     FullDisk,
     ServerKilled,
@@ -53,7 +55,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 25] = {
+    pub const ALL: [Self; 26] = {
         use Fault::*;
         [
             Weather,
@@ -65,6 +67,7 @@ impl Fault {
             FrayedWire,
             Pause,
             Clock,
+            SlowLink,
             SlowDisk,
             FullDisk,
             ServerKilled,
@@ -232,6 +235,11 @@ impl World {
                 machine.clock.disturb(now, &mut dice);
                 self.wake(node, now);
                 "fault: clock leapt or drifted"
+            }
+            Fault::SlowLink => {
+                let (round_trip, lost_percent) = (dice.millis(50..=900), dice.one_of([0, 2, 10]));
+                machine.slow_link = SlowLink { until: now + time, round_trip, lost_percent };
+                "fault: slow, lossy link"
             }
             Fault::SlowDisk => {
                 machine.slow_until = now + time;

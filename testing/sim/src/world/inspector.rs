@@ -42,6 +42,7 @@ impl World {
         };
         let events = [
             Event::Connected(SESSION, identity, Default::default()),
+            Event::Device(SESSION, ToServer::Insist),
             Event::Device(SESSION, ToServer::Hello(hello)),
             Event::Device(SESSION, ToServer::Read(RequestId(0), read)),
         ];

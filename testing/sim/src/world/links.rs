@@ -97,7 +97,9 @@ impl World {
 
         let delay =
             if self.plan.topology.are_near(from, to) { self.plan.near_delay } else { self.plan.far_delay };
-        link.last_arrival = link.last_arrival.max(now + delay + dice.up_to(delay / 2));
+        let ends = [from, to].into_iter().filter_map(|end| self.hosts.get(&end));
+        let slowness: Duration = ends.map(|host| host.machine.link_delay(now, dice)).sum();
+        link.last_arrival = link.last_arrival.max(now + delay + dice.up_to(delay / 2) + slowness);
         let mut arrival = link.last_arrival;
         if dice.percent(weather.repeated_percent) {
             let again = Happening::PeerMessage { from, to, message: message.clone() };

@@ -87,8 +87,11 @@ impl World {
         if let Packet::Frame(frame) = &packet {
             frame.hash(&mut self.trace);
         }
-        let (flow, delay) = (&mut self.wires[wire.0].flows[to as usize], self.plan.device_delay);
-        flow.last_arrival = flow.last_arrival.max(self.now + delay / 2 + self.dice.up_to(delay));
+        let Wire { device, server, flows, .. } = &mut self.wires[wire.0];
+        let ends = [&self.handhelds[*device].machine, &self.hosts[server].machine];
+        let slowness: Duration = ends.iter().map(|end| end.link_delay(self.now, &mut self.dice)).sum();
+        let (flow, delay) = (&mut flows[to as usize], self.plan.device_delay);
+        flow.last_arrival = flow.last_arrival.max(self.now + delay / 2 + self.dice.up_to(delay) + slowness);
         self.agenda.schedule(flow.last_arrival, Happening::Packet { wire, to, packet });
     }
 

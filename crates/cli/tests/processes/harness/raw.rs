@@ -100,6 +100,7 @@ impl RawDevice {
         in_time("a welcome", async {
             loop {
                 let mut session = self.connect(cluster, server).await;
+                session.sender.send(&ToServer::Insist).await.unwrap();
                 session.sender.send(&ToServer::Hello(hello.clone())).await.unwrap();
                 let is_answer = |message: &ToDevice| {
                     matches!(message, ToDevice::Welcome | ToDevice::Barred(_))
