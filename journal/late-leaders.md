@@ -33,6 +33,10 @@ It dials the usual leader first. If that is on the side with no quorum, and has 
 
 The price is up to 3 s more for each connection to the last host of a site, if the other two are silent and do not refuse.
 
+## A server that is behind
+
+At full size, a server that had been split off for 30 s was handed its leads back while it was still 30 s behind. It had been serving all along, and its own batches were quick. Healthy now also means having all that the neighbours held a second ago.
+
 ## What we got wrong
 
 - *Lateness as a time.* A server that had itself been paused would have found all its neighbours late, and sent its devices away. It is a count of the server's own ticks.

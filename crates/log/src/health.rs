@@ -11,7 +11,7 @@
 //!
 //! A server that is neither healthy nor degraded keeps what it has. Load alone moves no lead, since the log does not
 //! wait for the store's merging. A server that has been in trouble counts as healthy only after a probation, which
-//! doubles with each relapse.
+//! doubles with each relapse, and only once it is level with its neighbours.
 //!
 //! Its verdict on itself cannot get out if it is dead, paused, split off or behind a slow link. So all gossip echoes the
 //! receiver's last tick, and a near peer whose echo is half a timeout old is *late*. Both ends of a bad link see that at
@@ -105,6 +105,8 @@ pub(super) struct Sample {
     pub delay: Duration,
     /// Whether it was serving, and no part of it was standing still. One that did may have lost its seams for that.
     pub is_fit: bool,
+    /// Whether it had all that its neighbours held a timeout before, and was not still merging it.
+    pub is_level: bool,
     /// Whether its neighbours, all of which last said that they are healthy, were all late.
     pub is_left_behind: bool,
 }
@@ -156,7 +158,9 @@ impl Monitor {
     pub fn is_healthy(&self, now: Moment) -> bool {
         let is_slow =
             |sample: &&Sample| sample.wait.max(sample.last_wait).max(sample.delay) > self.degraded_wait / 2;
-        self.samples.iter().filter(is_slow).count() <= 1 && now - self.troubled_at >= self.probation()
+        self.samples.iter().filter(is_slow).count() <= 1
+            && self.samples[0].is_level
+            && now - self.troubled_at >= self.probation()
     }
 
     fn probation(&self) -> Duration {
@@ -182,6 +186,7 @@ mod tests {
                     last_wait: ms(3),
                     delay: ms(delay_ms),
                     is_fit: true,
+                    is_level: true,
                     is_left_behind: false,
                 },
                 now,

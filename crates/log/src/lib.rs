@@ -363,7 +363,14 @@ impl Lanes {
         let neighbours: Vec<_> =
             context.peers().into_iter().filter(|&it| self.spread.is_neighbour(it)).collect();
         let is_ahead = |id| peers.get(id).is_some_and(|peer| peer.is_late && !peer.healthy_for.is_empty());
+        let is_current = self.own.is_current();
+        let mut is_level = true;
+        for &id in neighbours.iter().filter(|id| peers.get(id).is_some_and(|peer| !peer.is_late)) {
+            is_level &=
+                self.peers.is_level_with(id, |it| is_current && self.log.held().covers(it), context.now);
+        }
         let sample = Sample {
+            is_level: is_level || fail_point!("laggard-takes-the-lead"),
             wait: self.own.oldest_wait(context.now),
             last_wait: self.own.last_wait,
             delay,

@@ -61,6 +61,9 @@ struct Peer {
     held: Frontier,
     /// What it held when it was first heard, since this server started or was last isolated.
     goal: Option<Frontier>,
+    /// This server has all that it held at `level_at`. The milestone is what it held at some later moment.
+    level_at: Moment,
+    milestone: (Frontier, Moment),
     /// The latest pull, and while it is under way, when to give up on it.
     pull: PullId,
     pull_ends_at: Option<Moment>,
@@ -243,6 +246,18 @@ impl Peers {
         let serving =
             self.known.iter().filter(move |(id, peer)| peer.is_serving && self.is_present(**id, now));
         serving.map(|(&id, peer)| (id, peer.pressure))
+    }
+
+    /// Whether this server has all that a peer held a timeout ago. `has` says whether it has a frontier by now.
+    pub fn is_level_with(&mut self, peer: ServerId, has: impl Fn(&Frontier) -> bool, now: Moment) -> bool {
+        let timeout = self.timeout();
+        let peer = self.known.entry(peer).or_default();
+        // A peer that has lost its disk may no longer have the milestone either.
+        if has(&peer.milestone.0.meet(&peer.held)) {
+            peer.level_at = if has(&peer.held) { now } else { peer.milestone.1 };
+            peer.milestone = (peer.held.clone(), now);
+        }
+        now - peer.level_at < timeout
     }
 
     pub fn forget_goals(&mut self) {

@@ -49,6 +49,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("late-leader-is-followed", leads::a_site_is_quick_to_leave_a_leader_with_a_slow_lossy_link, &[Progress]),
     // A host that is cut off from a site's other hosts takes a device only as a last resort.
     Guard::scene("minority-takes-newcomers", leads::devices_that_were_offline_when_the_servers_split_join_the_side_with_the_quorum, &[Progress]),
+    // A server is healthy only once it is level with its neighbours.
+    Guard::scene("laggard-takes-the-lead", leads::a_server_that_is_back_from_a_split_catches_up_before_it_takes_the_lead, &[Progress]),
     // A host tells its devices which host leads.
     Guard::scene("devices-ignore-the-lead", leads::a_site_leaves_a_slow_leader_together_and_comes_back_when_it_is_well, &[Progress]),
     // A server whose neighbours are silent sends its devices away before it shows a cut that only far servers have.

@@ -138,6 +138,21 @@ pub(crate) fn devices_that_were_offline_when_the_servers_split_join_the_side_wit
     Ok(())
 }
 
+/// It has been serving all along, and its own batches are quick again as soon as the split heals.
+#[cfg_attr(test, test)]
+pub(crate) fn a_server_that_is_back_from_a_split_catches_up_before_it_takes_the_lead() -> Verdict {
+    let mut plan = one_site(6, 12);
+    plan.tuning.causes_bytes = 512;
+    let mut world = stage(plan, 0)?;
+    gather(&mut world)?;
+    world.links.divide(&ids(&[2, 3]), &ids(&[1, 4, 5, 6]), false, FOR_GOOD);
+    trade(&mut world, 40, |_| Ok(()))?;
+    world.links.rejoin();
+    let longest = trade(&mut world, 30, |_| Ok(()))?;
+    Rule::Progress.require(longest < ms(300), || format!("coming back kept a receipt for {longest:?}"))?;
+    Rule::Progress.require(host_of_all(&world) == Some(FIRST), || "the site has not come back".into())
+}
+
 #[test]
 fn a_device_that_can_reach_only_the_side_with_no_quorum_is_served_there() -> Verdict {
     let mut world = gathered(6, 0)?;
