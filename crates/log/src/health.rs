@@ -40,7 +40,7 @@ const PROBATION_DOUBLINGS_MAX: u32 = 5;
 pub struct Health {
     /// Whether this server is degraded.
     pub is_degraded: bool,
-    /// The peers that are present and serving.
+    /// The peers that are present.
     pub(super) peers: BTreeMap<ServerId, PeerHealth>,
     /// How far to stretch any timeout that gives up on a server.
     pub timeout_scale: TimeoutScale,
@@ -49,6 +49,7 @@ pub struct Health {
 #[derive(Debug, Clone)]
 pub(super) struct PeerHealth {
     pub is_late: bool,
+    pub is_serving: bool,
     pub is_degraded: bool,
     /// The scopes that it hosts, if it last said that it is healthy.
     pub healthy_for: BTreeSet<Scope>,
@@ -57,16 +58,16 @@ pub(super) struct PeerHealth {
 impl Health {
     /// Whether a server is another than this one, is serving, and answers in time.
     pub fn is_in_service(&self, peer: ServerId) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| !peer.is_late)
+        self.prompt(peer).is_some_and(|peer| peer.is_serving)
     }
 
     /// Whether a leader should be sent its site's devices. One that is only busy should: they are its load wherever they are.
     pub fn takes_devices(&self, leader: ServerId) -> bool {
-        self.peers.get(&leader).is_some_and(|peer| !peer.is_late && !peer.is_degraded)
+        self.prompt(leader).is_some_and(|peer| peer.is_serving && !peer.is_degraded)
     }
 
     fn is_healthy(&self, peer: ServerId, scope: Scope) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| !peer.is_late && peer.healthy_for.contains(&scope))
+        self.prompt(peer).is_some_and(|peer| peer.healthy_for.contains(&scope))
     }
 
     /// Those of some hosts that would serve a scope better than this server, if it is degraded. When they are all late,
@@ -88,9 +89,13 @@ impl Health {
         refuge.or_else(|| earlier.find(|&host| self.is_healthy(host, scope)))
     }
 
-    /// Whether a scope has other hosts, and none of them is in service as seen from here.
+    /// Whether a scope has other hosts, and none of them answers in time.
     pub fn is_cut_off(&self, hosts: &[ServerId]) -> bool {
-        hosts.len() > 1 && !hosts.iter().any(|&host| self.is_in_service(host))
+        hosts.len() > 1 && hosts.iter().all(|&host| self.prompt(host).is_none())
+    }
+
+    fn prompt(&self, peer: ServerId) -> Option<&PeerHealth> {
+        self.peers.get(&peer).filter(|peer| !peer.is_late)
     }
 }
 

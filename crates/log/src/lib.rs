@@ -365,7 +365,9 @@ impl Lanes {
         let is_ahead = |id| peers.get(id).is_some_and(|peer| peer.is_late && !peer.healthy_for.is_empty());
         let is_current = self.own.is_current();
         let mut is_level = true;
-        for &id in neighbours.iter().filter(|id| peers.get(id).is_some_and(|peer| !peer.is_late)) {
+        for &id in
+            neighbours.iter().filter(|id| peers.get(id).is_some_and(|peer| peer.is_serving && !peer.is_late))
+        {
             is_level &=
                 self.peers.is_level_with(id, |it| is_current && self.log.held().covers(it), context.now);
         }

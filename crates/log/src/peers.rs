@@ -223,7 +223,7 @@ impl Peers {
         self.known.get(&peer).map(|peer| &peer.report)
     }
 
-    /// The peers that are present and serving. A far one is never late, since nothing says how soon it should answer.
+    /// The peers that are present. A far one is never late, since nothing says how soon it should answer.
     pub fn health(&self, context: &Context) -> BTreeMap<ServerId, PeerHealth> {
         let late_ticks =
             LATE_TICKS_MIN.max((self.timeout() / 2).div_duration_f32(TICK_INTERVAL).round() as u32);
@@ -232,13 +232,13 @@ impl Peers {
             let hosted = peer.report.digests.iter().map(|&(scope, _)| scope);
             PeerHealth {
                 is_late: is_overdue && context.topology.are_near(context.me, id),
+                is_serving: peer.is_serving,
                 is_degraded: peer.is_degraded,
                 healthy_for: hosted.filter(|_| peer.is_healthy).collect(),
             }
         };
-        let serving =
-            self.known.iter().filter(|(id, peer)| peer.is_serving && self.is_present(**id, context.now));
-        serving.map(|(&id, peer)| (id, judge(id, peer))).collect()
+        let present = self.known.iter().filter(|(id, _)| self.is_present(**id, context.now));
+        present.map(|(&id, peer)| (id, judge(id, peer))).collect()
     }
 
     /// The pressure on each peer that is present and serving.

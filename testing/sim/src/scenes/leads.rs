@@ -2,7 +2,7 @@
 
 use seamline_core::ServerId;
 
-use super::{catch_moment, ids, machine, ms, one_site, server_of, show, stage, trade};
+use super::{catch_moment, ids, machine, ms, one_site, put, server_of, show, stage, trade};
 use crate::machine::{SlowLink, Starvation};
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
@@ -146,9 +146,10 @@ pub(crate) fn a_server_that_is_back_from_a_split_catches_up_before_it_takes_the_
     let mut world = stage(plan, 0)?;
     gather(&mut world)?;
     world.links.divide(&ids(&[2, 3]), &ids(&[1, 4, 5, 6]), false, FOR_GOOD);
-    trade(&mut world, 40, |_| Ok(()))?;
+    trade(&mut world, 5, |_| Ok(()))?;
+    trade(&mut world, 20, |world| put(world, 0, "row", 500))?;
     world.links.rejoin();
-    let longest = trade(&mut world, 30, |_| Ok(()))?;
+    let longest = trade(&mut world, 50, |_| Ok(()))?;
     Rule::Progress.require(longest < ms(300), || format!("coming back kept a receipt for {longest:?}"))?;
     Rule::Progress.require(host_of_all(&world) == Some(FIRST), || "the site has not come back".into())
 }
