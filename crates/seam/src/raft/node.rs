@@ -227,6 +227,10 @@ impl Node {
             }
             self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.saturating_sub(1);
         }
+        if !self.may_lead && !self.has_leader() {
+            // Its patience starts only when it can stand, so voters that start together stand in their usual order.
+            self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.min(LEASE_TICKS - 1);
+        }
         if self.raw.store().voters.voters.len() > 1 {
             self.raw.tick();
         } else if self.may_lead && self.unsynced.is_empty() && !self.has_leader() {
