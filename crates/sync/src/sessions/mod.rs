@@ -226,23 +226,8 @@ impl Sessions {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         match (&session.phase, message) {
             (_, ToServer::Heartbeat | ToServer::Backlog(_)) => {}
-            (Phase::Connected, ToServer::Hello(hello))
-                if hello.incarnation != current.topology.incarnation =>
-            {
-                self.outbox.tell_device(id, ToDevice::Topology(current.topology.clone()));
-                self.dismiss(id, Goodbye::OtherIncarnation);
-            }
             (Phase::Connected, ToServer::Insist) => session.insists = true,
-            (Phase::Connected, ToServer::Hello(_))
-                if !session.insists && is_last_resort(session.identity.home, &self.health, current) =>
-            {
-                self.dismiss(id, Goodbye::Isolated);
-            }
-            (Phase::Connected, ToServer::Hello(hello)) => {
-                session.phase = Phase::Waiting(Box::new(hello));
-                self.waiting.insert(id);
-                self.try_to_open(id, current)?;
-            }
+            (Phase::Connected, ToServer::Hello(hello)) => self.on_hello(id, hello, current)?,
             (Phase::Connected | Phase::Waiting(_), _) => {
                 return Err("a device must wait for its welcome".into());
             }
@@ -300,6 +285,21 @@ impl Sessions {
 
     fn answer(&mut self, id: SessionId, answers: impl IntoIterator<Item = ToDevice>) {
         answers.into_iter().for_each(|answer| self.outbox.tell_device(id, answer));
+    }
+
+    fn on_hello(&mut self, id: SessionId, hello: Hello, current: &Current) -> Result<(), Trouble> {
+        let session = self.sessions.get_mut(&id).expect("the session has just spoken");
+        if hello.incarnation != current.topology.incarnation {
+            self.outbox.tell_device(id, ToDevice::Topology(current.topology.clone()));
+            self.dismiss(id, Goodbye::OtherIncarnation);
+        } else if !session.insists && is_last_resort(session.identity.home, &self.health, current) {
+            self.dismiss(id, Goodbye::Isolated);
+        } else {
+            session.phase = Phase::Waiting(Box::new(hello));
+            self.waiting.insert(id);
+            self.try_to_open(id, current)?;
+        }
+        Ok(())
     }
 
     fn start_read(
