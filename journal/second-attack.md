@@ -39,3 +39,6 @@ One device with many lives was expected to fill a desk and have every claim refu
 One sale took 109 ms, during frames of empty groups whose longest turn was 22 ms. No other took over 66 ms. It was one run.
 
 Each fuzzer ran for 20 s. One found that an outbox whose stored sequence numbers were too low underflowed a subtraction. That is now reported as damage.
+
+The frames of empty seat labels took a server to 525 and 574 MiB. Each connection decoded its frame, to 24 times the size, and only then waited for room in the inbox.
+It now waits first, and four runs peaked at 303 to 323 MiB.

@@ -144,14 +144,20 @@ pub struct Receiver<T> {
 impl<T: DeserializeOwned> Receiver<T> {
     /// Waits for the next message. Cancelling this loses nothing. After an error, the connection is over.
     pub async fn receive(&mut self) -> Result<T, LinkError> {
-        Ok(self.receive_sized().await?.0)
+        loop {
+            if let Some(message) = self.take_frame()? {
+                return Ok(message);
+            }
+            self.read_more().await?;
+        }
     }
 
-    /// Like [`Self::receive`], and also returns the message's size on the wire.
-    pub async fn receive_sized(&mut self) -> Result<(T, usize), LinkError> {
+    /// Waits until the next message has come whole, and returns its size on the wire. It is not yet decoded, which may
+    /// take many times as much memory: [`Self::receive`] does that, at once.
+    pub async fn next_size(&mut self) -> Result<usize, LinkError> {
         loop {
-            if let Some(received) = self.take_frame()? {
-                return Ok(received);
+            if let Some(body) = self.whole_frame()? {
+                return Ok(HEADER_BYTES + body.len());
             }
             self.read_more().await?;
         }
@@ -159,11 +165,11 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     /// Like [`Self::receive`], but also returns when only a part of a message has come: the other end is alive.
     pub async fn receive_or_progress(&mut self) -> Result<Option<T>, LinkError> {
-        if let Some((message, _)) = self.take_frame()? {
+        if let Some(message) = self.take_frame()? {
             return Ok(Some(message));
         }
         self.read_more().await?;
-        Ok(self.take_frame()?.map(|(message, _)| message))
+        self.take_frame()
     }
 
     /// Throws away whatever arrives until the other end closes. Closing a socket with unread input resets
@@ -177,18 +183,22 @@ impl<T: DeserializeOwned> Receiver<T> {
         if self.stream.read_buf(&mut self.buffer).await? == 0 { Err(LinkError::Closed) } else { Ok(()) }
     }
 
-    fn take_frame(&mut self) -> Result<Option<(T, usize)>, LinkError> {
+    fn whole_frame(&self) -> Result<Option<&[u8]>, LinkError> {
         let Some((header, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
         let bytes = u32::from_be_bytes(*header) as usize;
         if bytes > self.frame_bytes_max {
             return Err(LinkError::FrameTooLarge { bytes, bytes_max: self.frame_bytes_max });
         }
-        let Some(body) = rest.get(..bytes) else { return Ok(None) };
-        let message = codec::decode(body)?;
+        Ok(rest.get(..bytes))
+    }
+
+    fn take_frame(&mut self) -> Result<Option<T>, LinkError> {
+        let Some(body) = self.whole_frame()? else { return Ok(None) };
+        let (message, bytes) = (codec::decode(body)?, body.len());
         self.buffer.advance(HEADER_BYTES + bytes);
         if bytes > IDLE_BUFFER_BYTES_MAX {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        Ok(Some((message, HEADER_BYTES + bytes)))
+        Ok(Some(message))
     }
 }

@@ -81,8 +81,10 @@ async fn read(
     inbox: &Inbox,
 ) -> Result<Infallible, LinkError> {
     loop {
-        let (message, bytes) = receiver.receive_sized().await?;
-        inbox.post_from_caller(Input::Event(Event::Device(session, message)), bytes).await;
+        let bytes = receiver.next_size().await?;
+        let input =
+            async { receiver.receive().await.map(|message| Input::Event(Event::Device(session, message))) };
+        inbox.post_when_made(bytes, input).await?;
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each kind of caller has a budget of bytes. When it is spent their connections stop reading, and TCP passes the wait
 //! back to them.
 
+use std::convert::Infallible;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -114,13 +115,24 @@ impl Inbox {
 
     /// Callers wait their turn in order, so one that floods gets no more turns than any other.
     pub async fn post_from_caller(&self, input: Input, bytes: usize) {
+        let Ok(()) = self.post_when_made(bytes, async { Ok::<_, Infallible>(input) }).await;
+    }
+
+    /// The same for an input that is made only once it has its turn, so that no caller waits with a decoded message.
+    pub async fn post_when_made<E>(
+        &self,
+        bytes: usize,
+        input: impl Future<Output = Result<Input, E>>,
+    ) -> Result<(), E> {
         let waiting = Clock::start();
         let share = self.device_budget.take(bytes).await;
+        let input = input.await?;
         self.queue.push((input, Some(share), waiting));
         let count = self.gathered.as_ref().map(|gathered| gathered.fetch_add(1, SeqCst) + 1);
         if count.is_none_or(|count| count.is_multiple_of(GATHERED_MAX)) {
             self.reader.unpark();
         }
+        Ok(())
     }
 
     pub(super) fn post_synced(&self, volume: Volume) {
@@ -211,5 +223,13 @@ mod tests {
         inbox.post_synced(Volume::Seams);
         assert!(matches!(inputs.take(Duration::ZERO)[..], [Input::Ended(_), Input::Event(Event::Synced(_))]));
         flood().await;
+    }
+
+    #[tokio::test]
+    async fn a_message_that_waits_for_its_turn_is_not_decoded() {
+        let (inbox, _inputs) = open(&Meters::default());
+        inbox.post_from_caller(Input::Ended(SessionId(1)), DEVICE_BUDGET_BYTES).await;
+        let waiting = inbox.post_when_made(1, async { Err("it was decoded") });
+        assert!(tokio::time::timeout(Duration::from_millis(10), waiting).await.is_err());
     }
 }
