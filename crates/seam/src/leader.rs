@@ -26,8 +26,6 @@ use super::recall_waits::RecallWaits;
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
-/// The same, when there are only returns and background claims.
-const LEISURELY_INTERVAL: Duration = Duration::from_millis(40);
 /// Bounds the time that one decision takes, even if it only refuses.
 const REQUESTS_PER_DECISION_MAX: usize = 4096;
 /// The same for background claims. It is smaller, since a customer's grant is no sooner than its whole decision.
@@ -37,6 +35,9 @@ const BACKGROUND_PER_DECISION_MAX: usize = 512;
 pub(super) struct Leader {
     book: Book,
     requests: Requests,
+    /// The least time between decisions while nobody is waiting. A decision costs every server a message and its voters a
+    /// sync, which is more than a dozen requests do. So top-ups, returns and notices mostly ride with customers' claims.
+    leisurely_interval: Duration,
     decided_at: Option<Moment>,
     /// While some decision is not in the cut: since when none has got there.
     stalled_since: Option<Moment>,
@@ -87,12 +88,21 @@ impl Leader {
             items.iter().filter_map(|(key, row)| contested_item(key, row)).map(Into::into).collect();
         let requests = Requests { reign, settled: sequence, returns, contested, ..Requests::default() };
         let book = Book::new(scope, sequence).kept_by(charter.writer);
-        Self { book, requests, decided_at: None, stalled_since: None, has_handed_over: false }
+        let leisurely_interval = PROMPT_INTERVAL;
+        Self {
+            book,
+            requests,
+            leisurely_interval,
+            decided_at: None,
+            stalled_since: None,
+            has_handed_over: false,
+        }
     }
 
     /// The same leader, with its waits, the servers that are in its region, and how often its voter has led before.
     pub fn tuned(mut self, tuning: &Tuning, near: BTreeSet<ServerId>, spell: u32) -> Self {
         self.book = self.book.sharing_every(tuning.share_interval);
+        self.leisurely_interval = tuning.share_interval / 2;
         self.requests.recalls = RecallWaits::new(tuning);
         self.requests.publisher = Publisher::new(near, spell);
         self
@@ -119,13 +129,14 @@ impl Leader {
             Request::Claim(_, claim) => !claim.is_live(),
             other => matches!(other, Request::TopUp(..)),
         };
+        let is_anyone_waiting = !matches!(request, Request::TopUp(..));
         let queue = match request {
             Request::Stock(..) => &mut requests.stock,
             _ if is_background => &mut requests.background,
             _ => &mut requests.live,
         };
         if queue.has_room() && requests.unanswered.insert(sender) {
-            requests.is_anyone_waiting |= !is_background;
+            requests.is_anyone_waiting |= is_anyone_waiting;
             queue.push(now, sender, request);
         }
     }
@@ -173,7 +184,7 @@ impl Leader {
         }
         let requests = &self.requests;
         let is_prompt = requests.is_anyone_waiting || requests.recalls.is_anyone_waiting();
-        let interval = if is_prompt { PROMPT_INTERVAL } else { LEISURELY_INTERVAL };
+        let interval = if is_prompt { PROMPT_INTERVAL } else { self.leisurely_interval };
         let next_turn = self.decided_at.map_or(Moment::default(), |at| at + interval);
         if requests.has_work() || self.book.has_work() {
             return Some(next_turn);
