@@ -65,6 +65,8 @@ pub struct Draft<'a> {
     confirmations: BTreeMap<(Scope, String), Units>,
     pub(super) balances: Balances,
     pub(super) bytes: usize,
+    /// The part of that which is the loans and rights that the return in hand has read.
+    pub(super) grant_bytes: usize,
     /// The item for whose sake the return in hand is to be postponed.
     pub(super) scattered_item: Option<String>,
     grants: u16,
@@ -146,6 +148,7 @@ impl Book {
             confirmations,
             balances: Balances::default(),
             bytes: 0,
+            grant_bytes: 0,
             scattered_item: None,
             grants: 0,
             is_needed: false,

@@ -17,8 +17,7 @@ use super::scatter::is_too_scattered;
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
         let row = self.cut.row(&refund.grant.right_key());
-        // A small refund can name a large right, and reading that is work too.
-        self.bytes += codec::encoded_len(&row);
+        self.note_grant_read(codec::encoded_len(&row));
         if let Some((_, left)) = Right::from_row(&row).filter(|(right, _)| right.grant == refund.grant) {
             let key = Return::early_refund_key(&refund.grant.right_key());
             let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();

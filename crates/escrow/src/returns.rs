@@ -25,15 +25,25 @@ const VERSIONS_MAX: usize = 64;
 
 impl Draft<'_> {
     /// Acts on versions of a return's or a notice's row that are in the cut, and removes just those. If any are left,
-    /// that change to the row brings the leader back to it.
-    pub fn take_returns(&mut self, key: &str) {
+    /// that change to the row brings the leader back to it. Returns how many bytes of loans and rights it had to read.
+    pub fn take_returns(&mut self, key: &str) -> usize {
+        self.grant_bytes = 0;
         if key.starts_with(EARLY_REFUND_PREFIX) {
-            return self.review_early_refund(key);
+            self.review_early_refund(key);
+        } else {
+            self.take_versions(key);
         }
+        self.grant_bytes
+    }
+
+    /// A small return can name a large loan or right, and reading that is work too.
+    pub(super) fn note_grant_read(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.grant_bytes += bytes;
+    }
+
+    fn take_versions(&mut self, key: &str) {
         let row = self.cut.row(key);
-        if row.versions.is_empty() {
-            return;
-        }
         let mut replaces = Vec::new();
         for version in row.versions.iter().take(VERSIONS_MAX) {
             if self.is_full() && !replaces.is_empty() {
@@ -67,12 +77,12 @@ impl Draft<'_> {
         }
     }
 
-    /// A grant's loan, and whether it is open. A small return can name a large loan, so reading it takes room.
+    /// A grant's loan, and whether it is open.
     pub(super) fn loan(&mut self, grant: &Grant) -> Option<(Loan, bool)> {
         let find = |key: String| self.read::<Loan>(&key).filter(|loan| loan.grant == *grant);
         let open = find(Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim));
         let found = open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)));
-        self.bytes += found.as_ref().map_or(0, codec::encoded_len);
+        self.note_grant_read(found.as_ref().map_or(0, codec::encoded_len));
         found
     }
 

@@ -1,7 +1,8 @@
 //! Bounds on how finely returns may split a set of units.
 //!
-//! A set takes room for each run of consecutive units, and a decision rewrites whole every row that it touches. A device
-//! that sold millions of units and refunded every other one would make each decision on that item take megabytes.
+//! A set takes room for each run of consecutive units. A decision writes only the pages of it that change, but its leader
+//! copies and compares it whole, and one grant may take all its runs. A device that sold millions of units and refunded
+//! every other one would make that megabytes.
 //!
 //! So while an item's free units are in very many runs, its returns are *postponed*. Their rows stay, and are taken up
 //! once grants have used up half of those runs. Nobody goes short meanwhile, since each run is a free unit.

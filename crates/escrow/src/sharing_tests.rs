@@ -42,7 +42,7 @@ impl Site {
 
     fn decide<T>(&mut self, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
         let mut draft = self.book.draft(&self.rows);
-        self.rows.scan(RETURN_PREFIX).iter().for_each(|(key, _)| draft.take_returns(key));
+        self.rows.scan(RETURN_PREFIX).iter().for_each(|(key, _)| _ = draft.take_returns(key));
         let answer = requests(&mut draft);
         self.trims.extend(draft.share(self.now).trims.iter().map(|(till, trim)| (till.device.0, trim.keep)));
         if let Some(Group { dot, edits, .. }) = draft.finish() {

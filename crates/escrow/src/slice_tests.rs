@@ -50,7 +50,7 @@ impl Seams {
     fn draft<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> (T, Option<Group>) {
         let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
         let mut draft = self.books.get_mut(&scope).unwrap().draft(&cut);
-        cut.scan(NOTICE_PREFIX).iter().for_each(|(key, _)| draft.take_returns(key));
+        cut.scan(NOTICE_PREFIX).iter().for_each(|(key, _)| _ = draft.take_returns(key));
         let answer = requests(&mut draft);
         draft.share(self.now);
         (answer, draft.finish())

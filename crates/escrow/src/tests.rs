@@ -424,7 +424,7 @@ fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
             draft.resume_returns()
         });
         assert!(!resumed.is_empty());
-        resumed.iter().for_each(|key| seam.decide(|draft| draft.take_returns(key)));
+        resumed.iter().for_each(|key| _ = seam.decide(|draft| draft.take_returns(key)));
         assert_eq!(seam.item().free.len(), free);
     }
     assert_eq!(seam.values::<Return>(RETURN_PREFIX), []);
@@ -546,7 +546,7 @@ fn small_returns_that_name_a_scattered_right_fill_a_decision() {
             keys.push(key);
         }
         seam.decide(|draft| {
-            keys.iter().for_each(|key| draft.take_returns(key));
+            keys.iter().for_each(|key| _ = draft.take_returns(key));
             assert!(draft.is_full());
         });
     }

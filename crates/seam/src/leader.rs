@@ -23,6 +23,7 @@ use super::message::{Answer, Answers, Request, RequestNumber};
 use super::publisher::{News, Publisher};
 use super::queue::{Asked, Queue, Sender};
 use super::recall_waits::RecallWaits;
+use super::return_queue::ReturnQueue;
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
 const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
@@ -57,9 +58,7 @@ struct Requests {
     background: Queue,
     /// Customers' claims, and the small requests that are neither of the above.
     live: Queue,
-    /// The keys of returns and notices that are in the cut and have not been acted on. They must be taken in
-    /// order, which puts the return that closes a loan after those that hand back part of it.
-    returns: BTreeSet<String>,
+    returns: ReturnQueue,
     /// The keys of the refunds that wait for their rights to change.
     early_refunds: BTreeSet<String>,
     /// The items that an overruled decision has changed behind this epoch's back.
@@ -81,8 +80,10 @@ impl Leader {
     /// Takes over. `cut` must include every decision that was ever committed, the last being `sequence`.
     pub fn new(scope: Scope, charter: &Charter, term: u64, sequence: u64, cut: &dyn Rows) -> Self {
         let reign = (charter.epoch, term);
-        let returns = [RETURN_PREFIX, NOTICE_PREFIX].iter().flat_map(|prefix| cut.scan(prefix));
-        let returns = returns.map(|(key, _)| key).collect();
+        let mut returns = ReturnQueue::default();
+        for prefix in [RETURN_PREFIX, NOTICE_PREFIX] {
+            returns.extend(cut.scan(prefix).into_iter().map(|(key, _)| key));
+        }
         let items = if charter.overruled.is_empty() { Vec::new() } else { cut.scan(ITEM_PREFIX) };
         let contested =
             items.iter().filter_map(|(key, row)| contested_item(key, row)).map(Into::into).collect();
@@ -146,7 +147,7 @@ impl Leader {
         let Requests { early_refunds, returns, contested, publisher, is_anyone_waiting, .. } =
             &mut self.requests;
         if let Some(inflow) = inflow {
-            returns.insert(key.to_owned());
+            returns.extend([key.to_owned()]);
             *is_anyone_waiting |= match inflow {
                 Inflow::Units(item) => publisher.is_watched(item) || self.book.is_short_of(item),
                 Inflow::Gathering => true,
@@ -189,7 +190,8 @@ impl Leader {
         if requests.has_work() || self.book.has_work() {
             return Some(next_turn);
         }
-        requests.recalls.due_at().into_iter().chain(self.book.share_at()).min().map(|at| at.max(next_turn))
+        let wishes = [requests.recalls.due_at(), requests.returns.due_at(), self.book.share_at()];
+        wishes.into_iter().flatten().min().map(|at| at.max(next_turn))
     }
 
     /// Deals with the requests that have gathered, and returns the decision if they call for one.
@@ -204,8 +206,9 @@ impl Leader {
             if draft.is_half_full() {
                 break;
             }
-            let Some(key) = requests.returns.pop_first() else { break };
-            draft.take_returns(&key);
+            let Some(key) = requests.returns.pop(now) else { break };
+            let read_bytes = draft.take_returns(&key);
+            requests.returns.charge(now, &key, read_bytes);
             if draft.has_early_refund(&key) {
                 requests.early_refunds.insert(key);
             }
@@ -259,7 +262,7 @@ fn contested_item<'a>(key: &'a str, row: &Row) -> Option<&'a str> {
 impl Requests {
     fn has_work(&self) -> bool {
         let has_requests = [&self.live, &self.background, &self.stock].iter().any(|queue| !queue.is_empty());
-        has_requests || !self.returns.is_empty() || !self.contested.is_empty()
+        has_requests || self.returns.has_work() || !self.contested.is_empty()
     }
 
     /// Customers come before background work, and within each, those who have waited before newcomers.

@@ -25,6 +25,7 @@ mod publisher;
 mod queue;
 mod raft;
 mod recall_waits;
+mod return_queue;
 mod router;
 mod routers;
 mod status;

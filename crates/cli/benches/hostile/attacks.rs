@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use seamline_core::limits::*;
 use seamline_core::protocol::*;
-use seamline_core::rights::{Claim, ClaimId, Right, SeatMap, StockChange, StockRequest, Supply, Want};
+use seamline_core::rights::{
+    Claim, ClaimId, Return, Right, SeatMap, StockChange, StockRequest, Supply, Want,
+};
 use seamline_core::{Dot, Edit, Op, RunId, Shape, Units, WriterId};
 use seamline_device::Device;
 
@@ -81,6 +83,14 @@ pub const ATTACKS: &[Attack] = &[
             Some(ToServer::Upload(Upload { run: RUN, first: number * groups.len() as u64 + 1, groups }))
         })
     },
+    Attack {
+        thief: Thief::Ready(|rows| &rows.refunder),
+        ..attack("upload: single refunds, from a loan in most runs", 4, |rows, number| {
+            let Right { grant, units, .. } = &rows.refunded;
+            let unit = units.iter().nth(number as usize)?;
+            upload(number, [Return::new(grant.clone(), (unit..unit + 1).into(), false).refund_edit()])
+        })
+    },
     attack("upload: a frame of edits, over the limit", 1, |_, _| {
         upload(0, vec![add(north(), "x"); UPLOAD_FRAME_BYTES_MAX / 11])
     }),
@@ -145,6 +155,9 @@ pub struct Rows {
     splinterer: RawDevice,
     /// As many of its rights as one group may use. Each was granted in thousands of runs.
     splintered: Vec<Right>,
+    refunder: RawDevice,
+    /// Another such right, which it has sold in full.
+    refunded: Right,
 }
 
 impl Rows {
@@ -177,6 +190,10 @@ impl Rows {
         for number in 0..=(GROUP_GRANTED_RUNS_MAX / SCATTER_MAX) as u64 {
             splintered.push(splinterer.splintered_right(cluster, operator, number).await);
         }
+        let refunder = join().await;
+        let refunded = refunder.splintered_right(cluster, operator, splintered.len() as u64).await;
+        let sale = |_| vec![spend(&refunded.grant.right_key(), refunded.units.clone())];
+        refunder.upload_from_runs(cluster, 0..1, sale).await;
         let dot = |run| Dot { writer: WriterId::of_run(crowd.id, RunId(run)), sequence: 1 };
         Self {
             first_cut: cut.bookmark,
@@ -185,6 +202,8 @@ impl Rows {
             rights,
             splinterer,
             splintered,
+            refunder,
+            refunded,
         }
     }
 }

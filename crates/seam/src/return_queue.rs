@@ -1,0 +1,120 @@
+//! The returns and notices that are in a leader's cut, and that it has yet to act on.
+//!
+//! They are taken in the order of their keys, which puts the return that closes a loan after those that hand back part
+//! of it, and a seam's notices in the order in which it wrote them.
+//!
+//! A return takes a few bytes, but acting on it reads and rewrites its grant's whole loan, which refunds can split into
+//! tens of thousands of runs. So a grant whose rows have proved that large is *heavy*. The returns of heavy grants take
+//! turns, within a budget of bytes a second, and each grant's keep their order. They delay no other return.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seamline_core::Moment;
+
+/// A till's loan and right take a tenth of this between them.
+const HEAVY_BYTES: usize = 2 << 10;
+/// Reading and rewriting so much takes about a fiftieth of a core. It is 50 refunds from a loan in 10,000 runs.
+const HEAVY_BYTES_PER_S: f64 = (2 << 20) as f64;
+/// The budget is saved up for this long, so that one which is used only between decisions is not lost.
+const SAVING_TIME: Duration = Duration::from_millis(250);
+/// With so many, all are forgotten, and found out again.
+const HEAVY_GRANTS_MAX: usize = 1 << 12;
+
+#[derive(Default)]
+pub(super) struct ReturnQueue {
+    keys: BTreeSet<String>,
+    /// The heavy grants, by what their returns' keys start with.
+    heavy_grants: BTreeSet<String>,
+    heavy_keys: BTreeSet<String>,
+    /// The heavy grant that had the last turn.
+    last_grant: String,
+    /// When the budget will have paid for the turns so far.
+    paid_at: Moment,
+}
+
+impl ReturnQueue {
+    /// Takes the next key, unless all that are left must wait for the budget.
+    pub fn pop(&mut self, now: Moment) -> Option<String> {
+        self.pop_heavy(now).or_else(|| {
+            while let Some(key) = self.keys.pop_first() {
+                if !self.heavy_grants.contains(grant_of(&key)) {
+                    return Some(key);
+                }
+                self.heavy_keys.insert(key);
+            }
+            self.pop_heavy(now)
+        })
+    }
+
+    /// Notes how many bytes of loans and rights were read for a key.
+    pub fn charge(&mut self, now: Moment, key: &str, bytes: usize) {
+        if bytes < HEAVY_BYTES {
+            return;
+        }
+        let saved = (now - self.paid_at).saturating_sub(SAVING_TIME);
+        self.paid_at = self.paid_at + saved + Duration::from_secs_f64(bytes as f64 / HEAVY_BYTES_PER_S);
+        if self.heavy_grants.len() >= HEAVY_GRANTS_MAX {
+            self.heavy_grants.clear();
+            self.keys.append(&mut self.heavy_keys);
+        }
+        self.heavy_grants.insert(grant_of(key).to_owned());
+    }
+
+    /// Whether there is a key that may not have to wait.
+    pub fn has_work(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
+    /// When the next heavy grant may have its turn.
+    pub fn due_at(&self) -> Option<Moment> {
+        (!self.heavy_keys.is_empty()).then_some(self.paid_at)
+    }
+
+    fn pop_heavy(&mut self, now: Moment) -> Option<String> {
+        self.due_at().filter(|&at| at <= now)?;
+        let mut later = self.heavy_keys.range(format!("{}{}", self.last_grant, char::MAX)..);
+        let key = later.next().or(self.heavy_keys.first())?.clone();
+        self.last_grant = grant_of(&key).to_owned();
+        self.heavy_keys.take(&key)
+    }
+}
+
+impl Extend<String> for ReturnQueue {
+    fn extend<I: IntoIterator<Item = String>>(&mut self, keys: I) {
+        self.keys.extend(keys);
+    }
+}
+
+/// What the keys of one grant's returns of one kind have in common.
+fn grant_of(key: &str) -> &str {
+    key.rfind('/').map_or(key, |slash| &key[..=slash])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_grants_take_turns_within_the_budget_and_hold_up_no_other() {
+        let (mut queue, start) = (ReturnQueue::default(), Moment::default());
+        let keys = |grant| (0..100).map(move |number| format!("$return/{grant}/{number:02}"));
+        queue.extend(["1", "2", "3"].into_iter().flat_map(keys).chain(["$return/1/~".into()]));
+        let mut take_all = |now| {
+            let mut taken = Vec::new();
+            while let Some(key) = queue.pop(now) {
+                queue.charge(now, &key, if key.starts_with("$return/3/") { 200 } else { 256 << 10 });
+                taken.push(key);
+            }
+            taken
+        };
+        let mut taken = take_all(start);
+        assert_eq!(taken.len(), 100 + 2, "all of the light grant's, and the first of each heavy one's");
+        for tick in 1..=260 {
+            taken.extend(take_all(start + Duration::from_millis(100 * tick)));
+            assert!(taken.len() <= 100 + 2 + tick as usize, "at most eight a second");
+        }
+        taken.retain(|key| key.starts_with("$return/1/"));
+        assert!(taken.len() == 101 && taken.is_sorted(), "{taken:?}");
+    }
+}
