@@ -11,7 +11,7 @@ mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use seamline_core::limits::READ_TARGETS_MAX;
 use seamline_core::protocol::Read;
 use seamline_core::rights::{
@@ -23,8 +23,9 @@ use serde::de::DeserializeOwned;
 
 pub use source::RowSource;
 
-/// Sites are far apart, so several are asked together.
-const READS_AT_ONCE: usize = 8;
+/// Each page takes a round trip to a far site, so this many reads go on together. That is enough to use all of a device's
+/// budget of bytes, and leaves it room for reads of its own.
+const READS_AT_ONCE: usize = 24;
 const REREAD_ITEMS: usize = 32;
 /// An item with more open loans than fit a page, and selling hard, may never hold still. Its report is then
 /// off by the loans that came or went between two pages.
@@ -201,13 +202,11 @@ impl<S: RowSource> Stocktaking<'_, S> {
         ledger.items.retain(|name, _| Slice::parse_name(name).is_none());
         let keepers: BTreeSet<_> = ledger.items.values().filter_map(|item| item.keeper).collect();
         let books = keepers.iter().map(|&it| self.read_whole(read(it, &Slice::name(scope, "")), &|_| true));
-        try_join_all(books).await?.into_iter().for_each(|kept| ledger.adopt(kept));
+        take_each(books.collect(), |kept| ledger.adopt(kept)).await?;
         ledger.pool_slices();
         let sites: BTreeSet<_> = ledger.items.values().flat_map(|item| item.deal.sites()).collect();
-        for sites in Vec::from_iter(sites).chunks(READS_AT_ONCE) {
-            let slices = sites.iter().map(|&site| self.read_whole(read(site, &Slice::name(scope, "")), keep));
-            try_join_all(slices).await?.into_iter().for_each(|slices| ledger.join(slices));
-        }
+        let slices = sites.iter().map(|&site| self.read_whole(read(site, &Slice::name(scope, "")), keep));
+        take_each(slices.collect(), |slices| ledger.join(slices)).await?;
         ledger.items.retain(|_, item| keep(item));
         self.report(scope, ledger).await
     }
@@ -350,16 +349,26 @@ impl<S: RowSource> Stocktaking<'_, S> {
         let by_scope = places.chunk_by(|one, other| one.0 == other.0);
         let chunks: Vec<_> = by_scope.flat_map(|same_scope| same_scope.chunks(READ_TARGETS_MAX)).collect();
         let mut rows = BTreeMap::new();
-        for chunks in chunks.chunks(READS_AT_ONCE) {
-            let reads = chunks.iter().map(|chunk| {
-                let keys = chunk.iter().map(|(_, key)| key.clone()).collect();
-                self.0.read_all(Read { scope: chunk[0].0, keys, prefixes: Vec::new(), after: None })
-            });
-            let entries = try_join_all(reads).await?.into_iter().flatten();
-            rows.extend(entries.map(|Entry { scope, key, row }| ((scope, key), row)));
-        }
+        let reads = chunks.iter().map(|chunk| {
+            let keys = chunk.iter().map(|(_, key)| key.clone()).collect();
+            self.0.read_all(Read { scope: chunk[0].0, keys, prefixes: Vec::new(), after: None })
+        });
+        let place = |Entry { scope, key, row }| ((scope, key), row);
+        take_each(reads.collect(), |entries| rows.extend(entries.into_iter().map(place))).await?;
         Ok(rows)
     }
+}
+
+/// Makes some reads, beginning one as soon as another ends, and takes what each finds.
+async fn take_each<T, E>(
+    reads: Vec<impl Future<Output = Result<T, E>>>,
+    mut take: impl FnMut(T),
+) -> Result<(), E> {
+    let mut found = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
+    while let Some(next) = found.try_next().await? {
+        take(next);
+    }
+    Ok(())
 }
 
 fn add(tally: &mut Tally, loan: &Loan, units: Units) {
