@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub(super) const DECISION_BYTES_MAX: usize = 1 << 20;
 /// More than a fleet has devices.
 const RETIREES_MAX: usize = 1 << 16;
 
+/// Edits of one scope's rows, by key.
+type Edits = BTreeMap<String, Op>;
 /// Some rows by key, each with its value unless it is removed.
 type Values = BTreeMap<String, Option<Bytes>>;
 
@@ -39,10 +42,8 @@ pub struct Book {
     was_forced: bool,
     /// The sequence number of the last decision.
     sequence: u64,
-    /// For each key that they wrote, the last decision to do so, and what it did.
-    overlay: BTreeMap<String, (u64, Op)>,
-    /// The keys that each wrote, oldest first.
-    written: VecDeque<(u64, Vec<String>)>,
+    /// What each did to this scope's rows, with its sequence number, oldest first. A leader has only a few under way.
+    unsettled: VecDeque<(u64, Edits)>,
     pub(super) items: Items,
     seatings: Seatings,
     /// Once it has been read. Every return asks for it.
@@ -60,7 +61,9 @@ pub struct Book {
 pub struct Draft<'a> {
     pub(super) book: &'a mut Book,
     pub(super) cut: &'a dyn Rows,
-    edits: BTreeMap<(Scope, String), Op>,
+    edits: Edits,
+    /// Rights, notices and refunds that it writes into other scopes.
+    foreign_edits: BTreeMap<(Scope, String), Op>,
     /// By each right's scope and key. They go before the other edits, which may retire the right.
     confirmations: BTreeMap<(Scope, String), Units>,
     pub(super) balances: Balances,
@@ -79,15 +82,14 @@ pub struct Draft<'a> {
 impl Book {
     /// Begins after the decision with this sequence number, which the cut must include.
     pub fn new(scope: Scope, sequence: u64) -> Self {
-        let (overlay, written, seatings, loan_counts, unfinished_recalls) = Default::default();
+        let (unsettled, seatings, loan_counts, unfinished_recalls) = Default::default();
         let writer = WriterId::of_seam(scope);
         Self {
             scope,
             writer,
             was_forced: false,
             sequence,
-            overlay,
-            written,
+            unsettled,
             items: Items::default(),
             seatings,
             restoration: Cell::default(),
@@ -126,25 +128,19 @@ impl Book {
 
     /// Forgets the decisions that the cut has come to include.
     pub fn settle(&mut self, mark: u64) {
-        while let Some((sequence, keys)) = self.written.front().filter(|(sequence, _)| *sequence <= mark) {
-            for key in keys {
-                if self.overlay.get(key).is_some_and(|(last, _)| last == sequence) {
-                    self.overlay.remove(key);
-                }
-            }
-            self.written.pop_front();
-        }
+        self.unsettled.retain(|(sequence, _)| *sequence > mark);
     }
 
     /// Opens the next decision.
     pub fn draft<'a>(&'a mut self, cut: &'a dyn Rows) -> Draft<'a> {
         self.items.begin_draft();
-        let (edits, confirmations) = Default::default();
+        let (edits, foreign_edits, confirmations) = Default::default();
         let recalls = std::mem::take(&mut self.unfinished_recalls);
         Draft {
             book: self,
             cut,
             edits,
+            foreign_edits,
             confirmations,
             balances: Balances::default(),
             bytes: 0,
@@ -191,19 +187,15 @@ impl Draft<'_> {
             self.give_back(&name);
         }
         self.write_items(show);
-        if self.edits.is_empty() && !self.is_needed {
+        if self.edits.is_empty() && self.foreign_edits.is_empty() && !self.is_needed {
             return None;
         }
-        let Self { book, edits, confirmations, .. } = self;
+        let Self { book, edits, foreign_edits, confirmations, .. } = self;
         book.sequence += 1;
-        let mut keys = Vec::new();
-        for ((_, key), op) in edits.iter().filter(|((scope, _), _)| *scope == book.scope) {
-            book.overlay.insert(key.clone(), (book.sequence, op.clone()));
-            keys.push(key.clone());
-        }
-        book.written.push_back((book.sequence, keys));
+        book.unsettled.push_back((book.sequence, edits.clone()));
         let confirmations =
             confirmations.into_iter().map(|(place, units)| (place, Op::ConfirmHandBack(units)));
+        let edits = edits.into_iter().map(|(key, op)| ((book.scope, key), op)).chain(foreign_edits);
         Some(Group {
             dot: Dot { writer: book.writer, sequence: book.sequence },
             home: book.scope,
@@ -261,8 +253,7 @@ impl Draft<'_> {
 
     /// This seam's last edit of a row, if the cut lacks it.
     pub(super) fn pending(&self, key: &str) -> Option<&Op> {
-        let drafted = self.edits.get(&(self.book.scope, key.to_owned()));
-        drafted.or_else(|| self.book.overlay.get(key).map(|(_, op)| op))
+        self.pending_edits().rev().find_map(|edits| edits.get(key))
     }
 
     pub(super) fn read<T: Booked>(&self, key: &str) -> Option<T> {
@@ -298,13 +289,16 @@ impl Draft<'_> {
 
     /// This seam's edits under a prefix that the cut lacks, oldest first.
     fn pending_values(&self, prefix: &str) -> impl Iterator<Item = (String, Option<Bytes>)> {
-        let scope = self.book.scope;
-        let decided = self.book.overlay.range(prefix.to_owned()..).map(|(key, (_, op))| (key, op));
-        let drafted = self.edits.range((scope, prefix.to_owned())..);
-        let drafted = drafted.map_while(move |((edited, key), op)| (*edited == scope).then_some((key, op)));
-        let is_under = move |(key, _): &(&String, &Op)| key.starts_with(prefix);
-        let edits = decided.take_while(is_under).chain(drafted.take_while(is_under));
+        let edits = self.pending_edits().flat_map(move |edits| {
+            let from = edits.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+            from.take_while(move |(key, _)| key.starts_with(prefix))
+        });
         edits.map(|(key, op)| (key.clone(), written_value(op)))
+    }
+
+    /// This scope's edits in each decision that the cut lacks, ending with this one.
+    fn pending_edits(&self) -> impl DoubleEndedIterator<Item = &Edits> {
+        self.book.unsettled.iter().map(|(_, edits)| edits).chain([&self.edits])
     }
 
     fn decode_all<T: Booked>(&self, values: Values) -> Vec<T> {
@@ -355,7 +349,9 @@ impl Draft<'_> {
 
     /// Writes a right again. A plain write could bring back one that overruled voters have retired.
     pub(super) fn revise(&mut self, scope: Scope, key: String, value: Bytes) {
-        if self.edits.contains_key(&(scope, key.clone())) {
+        let is_own = scope == self.book.scope;
+        if (is_own && self.edits.contains_key(&key)) || self.foreign_edits.contains_key(&(scope, key.clone()))
+        {
             // It is this very decision that grants it.
             return self.put(scope, key, Some(value));
         }
@@ -384,7 +380,11 @@ impl Draft<'_> {
 
     pub fn edit(&mut self, scope: Scope, key: String, op: Op) {
         self.bytes += key.len() + codec::encoded_len(&op);
-        self.edits.insert((scope, key), op);
+        if scope == self.book.scope {
+            self.edits.insert(key, op);
+        } else {
+            self.foreign_edits.insert((scope, key), op);
+        }
     }
 }
 

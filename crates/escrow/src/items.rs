@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use seamline_core::rights::{Head, Item, Page};
-use seamline_core::{WriterId, codec, fail_point};
+use seamline_core::{Scope, Version, WriterId, codec, fail_point};
 
 use super::{Book, Booked, Draft};
 
@@ -34,6 +34,8 @@ struct Kept {
     /// Whether it has rows here. If not, it has just been created, or opened from the root's listing.
     is_stored: bool,
     used_in: u64,
+    /// For a slice, the seam that dealt it, once the listing has been read for that.
+    owner: Option<Scope>,
 }
 
 impl Items {
@@ -64,7 +66,7 @@ impl Items {
     }
 
     fn keep(&mut self, name: &str, item: Item, is_stored: bool) {
-        self.kept.insert(name.to_owned(), Kept { item, is_stored, used_in: self.draft });
+        self.kept.insert(name.to_owned(), Kept { item, is_stored, used_in: self.draft, owner: None });
     }
 }
 
@@ -155,7 +157,7 @@ impl Draft<'_> {
     /// What overruled voters have made of an item. Only the pages that they wrote since the last audit are still there.
     pub(super) fn overruled_items(&self, name: &str) -> Vec<Item> {
         let key = Item::key(name);
-        let read = |version: seamline_core::Version| {
+        let read = |version: Version| {
             let mut item =
                 Head::decode_in(self.cut, &key, &version.value)?.join(self.pages(name, version.dot.writer));
             let sites: Vec<_> = item.deal.changed.keys().copied().collect();
@@ -167,6 +169,16 @@ impl Draft<'_> {
             self.if_sound(name, item)
         };
         self.standing_overruled_versions(&key).into_iter().filter_map(read).collect()
+    }
+
+    /// The seam that has the whole item's books, given a slice's name here and the item's in the root.
+    pub(super) fn owner_of_slice(&mut self, name: &str, root: Scope, item: &str) -> Scope {
+        if let Some(owner) = self.book.items.kept.get(name).and_then(|kept| kept.owner) {
+            return owner;
+        }
+        let owner = self.listing(root, item).map(|listing| listing.keeper.unwrap_or(root));
+        self.book.items.kept.get_mut(name).into_iter().for_each(|kept| kept.owner = owner);
+        owner.unwrap_or(root)
     }
 
     fn is_contested(&self, name: &str) -> bool {

@@ -157,7 +157,7 @@ impl Draft<'_> {
     /// Sends a site's news of a slice to the seam that dealt it.
     pub(super) fn notify_owner(&mut self, name: &str, slice: Slice) {
         let Some((root, item)) = Slice::parse_name(name) else { return self.cut.reject(&Item::key(name)) };
-        let keeper = self.keeper_of(root, item);
+        let keeper = self.owner_of_slice(name, root, item);
         let name_there = if keeper == root { item } else { name };
         self.notify(keeper, name_there.to_owned(), slice);
     }

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use seamline_core::rights::{ClaimId, Demand, Grant, Loan, Terms};
 use seamline_core::{DeviceId, Moment, Scope};
 
@@ -30,7 +31,7 @@ const UNITS_PER_HOUR_UNKNOWN: u64 = 60;
 
 /// The tallies of one seam's items, and when each is to be shared next.
 pub(super) struct Tallies {
-    by_item: BTreeMap<String, Tally>,
+    by_item: HashMap<String, Tally>,
     agenda: BTreeSet<(Moment, String)>,
     /// The least time between two sharings of one item.
     pub interval: Duration,
@@ -109,7 +110,7 @@ pub(super) struct Customers {
 
 impl Tallies {
     pub fn new(interval: Duration) -> Self {
-        Self { by_item: BTreeMap::new(), agenda: BTreeSet::new(), interval, kept: 0 }
+        Self { by_item: HashMap::default(), agenda: BTreeSet::new(), interval, kept: 0 }
     }
 
     pub fn get_mut(&mut self, name: &str) -> Option<&mut Tally> {
