@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::ops::{BitAnd, BitOr, Range, Sub};
+use std::ops::{BitAnd, BitOr, BitXor, Range, Sub};
 
 use range_collections::RangeSet2;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -129,6 +129,14 @@ impl BitAnd for &Units {
     }
 }
 
+impl BitXor for &Units {
+    type Output = Units;
+
+    fn bitxor(self, other: Self) -> Units {
+        Units::new(self.set.symmetric_difference(&other.set))
+    }
+}
+
 impl Sub for &Units {
     type Output = Units;
 
@@ -210,6 +218,7 @@ mod tests {
                 assert!((0..50).all(|unit| units.contains(unit) == model.contains(&unit)));
                 assert_eq!(units, model.into_iter().collect());
             }
+            assert_eq!(&one ^ &other, &(&one - &other) | &(&other - &one));
             assert_eq!(one.gained_since(&other), &one - &other);
             assert_eq!(one.is_subset(&other), left.is_subset(&right));
         }

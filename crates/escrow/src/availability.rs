@@ -82,6 +82,28 @@ impl Availability {
         availability
     }
 
+    /// The same, but naming just the seats that have changed since `earlier`. Its size follows the change.
+    pub fn change_since(&self, earlier: &Self) -> Self {
+        self.with_seats(earlier, |now, then| &now.gained_since(then) | &then.gained_since(now))
+    }
+
+    /// What such a change makes of the availability that it followed.
+    pub fn applied_to(&self, earlier: &Self) -> Self {
+        self.with_seats(earlier, |changed, then| then ^ changed)
+    }
+
+    fn with_seats(&self, other: &Self, combine: impl Fn(&Units, &Units) -> Units) -> Self {
+        let pool =
+            |own: &Lent, other: &Lent| Lent { count: own.count, seats: combine(&own.seats, &other.seats) };
+        Self {
+            free: pool(&self.free, &other.free),
+            idle: pool(&self.idle, &other.idle),
+            recalled: pool(&self.recalled, &other.recalled),
+            out: pool(&self.out, &other.out),
+            seats: self.seats,
+        }
+    }
+
     /// How many units are free.
     pub fn free(&self) -> u64 {
         self.free.count

@@ -89,6 +89,8 @@ pub(super) struct Answers {
 pub(super) struct Update {
     pub item: String,
     pub availability: Availability,
+    /// Whether that names only the seats that have changed since the item's last update to this router.
+    pub is_change: bool,
     /// If the router lacks it.
     pub seat_map: Option<SeatMap>,
     /// Whether the free units are this router's to claim at once. If not, others have the first turn.

@@ -1,7 +1,8 @@
 //! The leader's side of the availability caches: which routers watch which items, and what each is told.
 //!
 //! A router is subscribed to an item when the leader refuses it a claim, or when it asks. From then on it is sent the
-//! item's availability after every decision that changes it. An item that does not change costs nothing.
+//! item's availability after every decision that changes it. An item that does not change costs nothing. Of a seat map, only
+//! the first update names all the seats, and the rest name those that have changed. A router that misses one asks afresh.
 //!
 //! When only a few units come free, every router with a crowd would send a claim, and most of those customers would
 //! cross the backbone to hear "no". So the leader gives *credit* for them to no more far routers than there are units
@@ -47,6 +48,8 @@ struct Subscriber {
     /// The size of the seat map that it has.
     seats: u64,
     is_owed: bool,
+    /// Whether it has been sent what was last published, and has not asked for it afresh.
+    is_in_step: bool,
 }
 
 /// All that goes to one router.
@@ -85,7 +88,9 @@ impl Publisher {
         }
         let subscriber =
             self.items.entry(item.to_owned()).or_default().subscribers.entry(router).or_default();
-        *subscriber = Subscriber { since: now, seats: seats.unwrap_or(subscriber.seats), is_owed: true };
+        let is_in_step = subscriber.is_in_step && seats.is_none();
+        *subscriber =
+            Subscriber { since: now, seats: seats.unwrap_or(subscriber.seats), is_owed: true, is_in_step };
         self.owed.insert(item.to_owned());
     }
 
@@ -104,6 +109,7 @@ impl Publisher {
         let Some(topic) = self.items.get_mut(item) else { return };
         let News { availability, seating, is_recall_recent } = news;
         let has_changed = topic.published != availability;
+        let change = (availability.seats > 0).then(|| availability.change_since(&topic.published));
         let near_routers = topic.subscribers.keys().filter(|router| self.near.contains(router)).count();
         let mut credits = availability.free().saturating_sub(near_routers as u64);
         topic.subscribers.retain(|&router, subscriber| {
@@ -116,10 +122,13 @@ impl Publisher {
             let unsent_seating = seating.as_ref().filter(|seating| seating.size() != subscriber.seats);
             subscriber.seats = unsent_seating.map_or(subscriber.seats, |seating| seating.size());
             let is_last = now - subscriber.since >= SUBSCRIPTION_TIME;
+            let change = change.as_ref().filter(|_| subscriber.is_in_step);
+            subscriber.is_in_step = true;
             let stream = self.streams.entry(router).or_default();
             stream.updates.push(Update {
                 item: item.to_owned(),
-                availability: availability.clone(),
+                availability: change.unwrap_or(&availability).clone(),
+                is_change: change.is_some(),
                 seat_map: unsent_seating.map(|seating| seating.to_map()),
                 has_credit,
                 is_recall_recent,

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::Moment;
 use seamline_core::rights::{Claim, Refusal, Want};
+use seamline_core::{Moment, fail_point};
 use seamline_escrow::{Availability, Seating, Verdict};
 
 use crate::message::{RequestNumber, Update};
@@ -30,6 +30,8 @@ pub(super) struct Entry {
     is_recall_recent: bool,
     decided_through: Option<RequestNumber>,
     is_current: bool,
+    /// Whether it is just what the leader last sent, so that the next change applies to it.
+    is_in_step: bool,
     /// From when this router has credit for the units that are free.
     credit_at: Moment,
     /// From when a till with a slow link may have them.
@@ -47,7 +49,13 @@ impl AvailabilityCache {
         self.entries.get(item)
     }
 
-    pub fn apply(&mut self, now: Moment, update: Update) {
+    /// Returns the item's entry, unless the update is a change to something that this cache does not have.
+    pub fn apply(&mut self, now: Moment, mut update: Update) -> Option<&Entry> {
+        if update.is_change {
+            let is_in_step = |entry: &&Entry| entry.is_in_step || fail_point!("seat-change-follows-gap");
+            let earlier = self.entries.get(&update.item).filter(is_in_step)?;
+            update.availability = update.availability.applied_to(&earlier.availability);
+        }
         let earlier = self.entries.remove(&update.item);
         let was_free = earlier.as_ref().filter(|entry| entry.availability.free() > 0);
         let credit_at =
@@ -65,11 +73,17 @@ impl AvailabilityCache {
             is_recall_recent: update.is_recall_recent,
             decided_through: update.decided_through,
             is_current: true,
+            is_in_step: true,
             credit_at,
             slow_tills_at,
             crowded_until,
         };
-        self.entries.insert(update.item, entry);
+        Some(self.entries.entry(update.item).or_insert(entry))
+    }
+
+    /// Notes that some update may have been lost.
+    pub fn note_gap(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_in_step = false);
     }
 
     pub fn note_refusal(&mut self, now: Moment, item: &str) {

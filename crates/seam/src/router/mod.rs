@@ -227,9 +227,10 @@ impl<Client> Router<Client> {
 
     fn apply(&mut self, now: Moment, update: Update) {
         let (item, is_last) = (update.item.clone(), update.is_last);
-        self.cache.apply(now, update);
         self.is_subscribed = true;
-        self.waitlist.note_update(now, &item, self.cache.get(&item).expect("just applied"));
+        // Whoever needs an entry that is missing or out of step has asked for it afresh.
+        let Some(entry) = self.cache.apply(now, update) else { return };
+        self.waitlist.note_update(now, &item, entry);
         if is_last {
             self.doubt(now, &item);
         }
@@ -248,6 +249,7 @@ impl<Client> Router<Client> {
             return;
         }
         self.is_subscribed = false;
+        self.cache.note_gap();
         for item in self.cache.items() {
             self.doubt(now, &item);
         }

@@ -275,3 +275,32 @@ fn a_leader_that_begins_again_within_its_term_is_still_believed() {
     fleet.run(3000);
     assert_eq!(fleet.woken.len(), 12);
 }
+
+#[test]
+fn an_update_is_as_small_for_a_half_sold_seat_map_as_for_an_empty_one() {
+    let mut fleet = Fleet::with_seats(SEATS);
+    (0..ROUTERS).for_each(|_| fleet.claim(Want::Count(SEATS + 1)));
+    fleet.run(500);
+    (0..SEATS).step_by(2).for_each(|number| fleet.claim(seat(number)));
+    fleet.run(500);
+    fleet.update_bytes = 0;
+    assert_eq!(fleet.ask(seat(1)).1, Some(Answer::Granted));
+    assert!((1..ROUTERS * 64).contains(&fleet.update_bytes), "{} bytes", fleet.update_bytes);
+    (0..ROUTERS).for_each(|_| assert_eq!(fleet.ask(seat(1)), (0, refused(Refusal::NoneNow))));
+}
+
+#[test]
+fn a_change_of_seats_is_not_applied_to_an_entry_that_missed_the_one_before() {
+    let mut fleet = Fleet::with_seats(2);
+    (0..ROUTERS).for_each(|_| fleet.claim(Want::Count(3)));
+    fleet.run(500);
+    fleet.is_leader_cut_off = true;
+    fleet.claim(seat(0));
+    fleet.run(SETTLE_MS + 2 * ONE_WAY_MS);
+    fleet.is_leader_cut_off = false;
+    // To a router that never heard of the grant, the seat would seem to be taken just as it comes back.
+    fleet.close(ROUTERS as u64, true);
+    fleet.run(ONE_WAY_MS + 5);
+    fleet.claim(seat(0));
+    assert_eq!(fleet.customers.last().unwrap().answer, None, "the router refused a seat that is free");
+}

@@ -37,6 +37,8 @@ struct Fleet {
     answers: VecDeque<(u64, ServerId, Answers)>,
     decisions: VecDeque<(u64, Group)>,
     forwarded: usize,
+    /// The size of all the updates that the leader has sent.
+    update_bytes: usize,
     /// The leader decides only once in so many milliseconds, as when its window is full.
     turn_ms: u64,
     customers: Vec<Customer>,
@@ -98,6 +100,7 @@ impl Fleet {
             answers: VecDeque::new(),
             decisions: VecDeque::new(),
             forwarded: 0,
+            update_bytes: 0,
             turn_ms: 1,
             customers: Vec::new(),
             woken: Vec::new(),
@@ -188,6 +191,7 @@ impl Fleet {
     fn run_routers(&mut self) {
         let (ms, now) = (self.ms, self.now());
         while let Some((_, router, answers)) = due(&mut self.answers, |first| first.0 <= ms) {
+            self.update_bytes += seamline_core::codec::encoded_len(&answers.updates);
             self.routers[usize::from(router.0)].receive(now, ServerId(0), answers);
         }
         for (index, router) in self.routers.iter_mut().enumerate() {
