@@ -87,8 +87,8 @@ pub(super) fn deal_evenly(item: &mut Item, sites: Vec<Scope>) {
 pub(super) fn take_back(item: &mut Item, site: Scope, copy: &Slice) {
     let slice = item.deal.slice_mut(site);
     let fresh = &copy.given_back - &slice.given_back;
-    item.free = &item.free | if fail_point!("given-back-frees-twice") { &copy.given_back } else { &fresh };
     slice.merge(copy);
+    item.free = &item.free | if fail_point!("given-back-frees-twice") { &slice.given_back } else { &fresh };
     withhold(item);
     item.recalling &= Outlook::of(item).is_owed();
 }

@@ -229,7 +229,7 @@ fn close(world: &mut World) -> Verdict {
     come_to_rest(world)
 }
 
-fn sell_off(world: &mut World) -> Verdict {
+pub(crate) fn sell_off(world: &mut World) -> Verdict {
     tracing::warn!("selling off");
     let disputes = world.oracle.sales.disputes();
     let topology = world.plan.topology.clone();

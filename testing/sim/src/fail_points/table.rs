@@ -1,7 +1,7 @@
 //! Every fail point, under the rule that it breaks, and what must catch it.
 
 use super::Guard;
-use crate::scenes::{bulk, catching_up, devices, disks, leads, orders, schisms, slowness};
+use crate::scenes::{books, bulk, catching_up, devices, disks, leads, orders, schisms, slowness};
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
@@ -190,6 +190,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("dealt-again-to-a-site", General, &[NoLeak]),
     // Each decision's notice has a row of its own, since it says only what is new.
     Guard::seeds("notice-replaces-the-last", General, &[NoLeak]),
+    // A router applies a change of seats only to the update that it follows.
+    Guard::seeds("seat-change-follows-gap", General, &[TrueRefusal, OfferedAgain, NoLeak]),
 
     // == Changing the cluster, and forcing a seam ==
     // A removed server takes part for as long as it votes.
@@ -209,7 +211,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A forced seam looks for an overruled version of an item before it uses the copy that it has kept.
     Guard::seeds("kept-item-hides-overruled-version", Ousting, &[NoOversell]),
     // A forced seam writes all of an item's pages when it first writes the item.
-    Guard::seeds("forced-seam-lacks-pages", General, &[NoOversell, NoLeak]),
+    Guard::scene("forced-seam-lacks-pages", books::a_finely_split_item_stays_whole_when_its_seams_are_forced, &[NoLeak]),
     // Overruled decisions raise an alarm when they turn up.
     Guard::seeds("no-alarm-for-overruled", Ousting, &[NoOversell]),
     // The root keeps off sale what a forced site has lent, although its old voters gave it back.
@@ -221,7 +223,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A change to such an item's stock is made by its keeper, and never to its listing.
     Guard::seeds("root-changes-listed-stock", StockScopes, &[NoLeak]),
     // A site heeds a call that a stock scope makes in its first decision.
-    Guard::seeds("first-call-ties-with-deal", StockScopes, &[NoLeak]),
+    Guard::scene("first-call-ties-with-deal", books::a_stock_scope_can_gather_the_slices_in_its_very_first_decision, &[NoLeak]),
     // A restore freezes the units that were free at a stock scope.
     Guard::seeds("restore-skips-stock-scope", StockScopes, &[NoOversell]),
 

@@ -73,7 +73,7 @@ impl Stock {
         Self::new(number, topology.root, false, sites * dice.scale(12..=60))
     }
 
-    fn new(number: usize, scope: Scope, is_seated: bool, created: u64) -> Self {
+    pub fn new(number: usize, scope: Scope, is_seated: bool, created: u64) -> Self {
         Self {
             scope,
             item: format!("item-{number}"),

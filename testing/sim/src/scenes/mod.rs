@@ -5,6 +5,7 @@
 //!
 //! Each scene is a test. Most are also [guards](crate::fail_points), which shows that they fail when their bug is back.
 
+pub(crate) mod books;
 pub(crate) mod bulk;
 pub(crate) mod catching_up;
 pub(crate) mod devices;

@@ -135,10 +135,13 @@ impl App<'_> {
         let (sales, history) = (&self.oracle.sales.made, &self.oracle.history);
         let known =
             (0..sales.len()).rev().filter(|&index| history.is_in(sales[index].dot, &self.memory.known.all));
-        let Some(index) = self.dice.pick(&known.take(REFUNDABLE_SALES).collect::<Vec<_>>()) else {
-            return Ok(());
-        };
-        let (spends, intents) = (sales[index].spends.clone(), self.draw_intents());
+        let index = self.dice.pick(&known.take(REFUNDABLE_SALES).collect::<Vec<_>>());
+        index.map_or(Ok(()), |index| self.refund_sale(index))
+    }
+
+    /// Refunds the sale with this place among all that were made.
+    pub fn refund_sale(&mut self, index: usize) -> Verdict {
+        let (spends, intents) = (self.oracle.sales.made[index].spends.clone(), self.draw_intents());
         let outcome = self.run.replica.commit(self.now, |transaction| {
             spends.iter().for_each(|spend| transaction.refund(spend));
             carry_out(&intents, transaction)
