@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seamline_core::Moment;
 use seamline_core::rights::{Claim, Refusal, Want};
-use seamline_core::{Moment, fail_point};
 use seamline_escrow::{Availability, Seating, Verdict};
 
 use crate::message::{RequestNumber, Update};
@@ -52,8 +52,7 @@ impl AvailabilityCache {
     /// Returns the item's entry, unless the update is a change to something that this cache does not have.
     pub fn apply(&mut self, now: Moment, mut update: Update) -> Option<&Entry> {
         if update.is_change {
-            let is_in_step = |entry: &&Entry| entry.is_in_step || fail_point!("seat-change-follows-gap");
-            let earlier = self.entries.get(&update.item).filter(is_in_step)?;
+            let earlier = self.entries.get(&update.item).filter(|entry| entry.is_in_step)?;
             update.availability = update.availability.applied_to(&earlier.availability);
         }
         let earlier = self.entries.remove(&update.item);

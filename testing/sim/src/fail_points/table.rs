@@ -190,8 +190,6 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("dealt-again-to-a-site", General, &[NoLeak]),
     // Each decision's notice has a row of its own, since it says only what is new.
     Guard::seeds("notice-replaces-the-last", General, &[NoLeak]),
-    // A router applies a change of seats only to the update that it follows.
-    Guard::seeds("seat-change-follows-gap", General, &[TrueRefusal, OfferedAgain, NoLeak]),
 
     // == Changing the cluster, and forcing a seam ==
     // A removed server takes part for as long as it votes.

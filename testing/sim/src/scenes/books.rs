@@ -51,10 +51,8 @@ pub(crate) fn a_finely_split_item_stays_whole_when_its_seams_are_forced() -> Ver
     sell(&mut world, STOCK - 80)?;
     refund(&mut world, (0..60).step_by(2))?;
     let rows = world.inspect(ServerId(1), keeper())?;
-    assert!(
-        with_prefix(&rows, PAGE_PREFIX).any(|(key, _)| key.contains(" given-back/")),
-        "nothing is in pages"
-    );
+    let pages: Vec<_> = with_prefix(&rows, PAGE_PREFIX).map(|(key, _)| key).collect();
+    assert!(pages.iter().any(|key| key.contains(" given-back/")), "the only pages are {pages:?}");
 
     for forced in [keeper(), world.handhelds[0].identity.home] {
         let host = world.plan.topology.hosts(forced)[0];
