@@ -292,14 +292,16 @@ fn an_update_is_as_small_for_a_half_sold_seat_map_as_for_an_empty_one() {
 #[test]
 fn a_change_of_seats_is_not_applied_to_an_entry_that_missed_the_one_before() {
     let mut fleet = Fleet::with_seats(2);
-    (0..ROUTERS).for_each(|_| fleet.claim(Want::Count(3)));
+    fleet.ask(seat(1));
+    // Each router keeps its entry for the till that waits for this seat.
+    (0..ROUTERS).for_each(|_| fleet.claim(seat(1)));
     fleet.run(500);
     fleet.is_leader_cut_off = true;
     fleet.claim(seat(0));
     fleet.run(SETTLE_MS + 2 * ONE_WAY_MS);
     fleet.is_leader_cut_off = false;
     // To a router that never heard of the grant, the seat would seem to be taken just as it comes back.
-    fleet.close(ROUTERS as u64, true);
+    fleet.close(1 + ROUTERS as u64, true);
     fleet.run(ONE_WAY_MS + 5);
     fleet.claim(seat(0));
     assert_eq!(fleet.customers.last().unwrap().answer, None, "the router refused a seat that is free");

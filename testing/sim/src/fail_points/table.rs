@@ -209,7 +209,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A forced seam looks for an overruled version of an item before it uses the copy that it has kept.
     Guard::seeds("kept-item-hides-overruled-version", Ousting, &[NoOversell]),
     // A forced seam writes all of an item's pages when it first writes the item.
-    Guard::scene("forced-seam-lacks-pages", books::a_finely_split_item_stays_whole_when_its_seams_are_forced, &[NoLeak]),
+    Guard::scene("forced-seam-lacks-pages", books::a_finely_split_item_stays_whole_when_its_seam_is_forced, &[NoLeak]),
     // Overruled decisions raise an alarm when they turn up.
     Guard::seeds("no-alarm-for-overruled", Ousting, &[NoOversell]),
     // The root keeps off sale what a forced site has lent, although its old voters gave it back.

@@ -2,34 +2,37 @@
 
 use seamline_core::rights::PAGE_PREFIX;
 use seamline_core::{Scope, ServerId};
-use seamline_server::{Epoch, Order};
+use seamline_server::{Epoch, Order, Overview};
 
 use super::{ids, stage};
 use crate::oracle::{Stock, with_prefix};
 use crate::ousting::insist;
 use crate::plan::{Plan, STOCK_SCOPES, scope};
-use crate::steps::{audit, come_to_rest, heal};
+use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
 use crate::story::sell_off;
 use crate::violation::Verdict;
 use crate::world::World;
 
-const STOCK: u64 = 400;
+/// The places of the two items in the plan.
+const PASSES: usize = 0;
+const SEATS: usize = 1;
 
 fn keeper() -> Scope {
     scope(STOCK_SCOPES[0])
 }
 
-/// One counted item of the root, which a stock scope keeps, and one till.
+/// Two items of the root, which a stock scope keeps, and one till.
 fn stage_with_stock() -> Verdict<World> {
     let mut plan = Plan::calm(1);
-    plan.topology.scopes.insert(keeper(), ids(&[1, 2, 3]));
+    plan.topology.scopes.insert(keeper(), ids(&[4, 5, 6]));
     plan.topology.stock_scopes.insert(keeper());
-    plan.stock = vec![Stock::new(0, plan.topology.root, false, STOCK)];
+    plan.stock =
+        vec![Stock::new(PASSES, scope("root"), false, 400), Stock::new(SEATS, scope("root"), true, 96)];
     stage(plan, 0)
 }
 
-fn sell(world: &mut World, count: u64) -> Verdict {
-    world.with_app(0, |app| app.insist(0, count))?;
+fn sell(world: &mut World, item: usize, count: u64) -> Verdict {
+    world.with_app(0, |app| app.insist(item, count))?;
     come_to_rest(world)
 }
 
@@ -43,25 +46,25 @@ pub(crate) fn a_stock_scope_can_gather_the_slices_in_its_very_first_decision() -
     sell_off(&mut stage_with_stock()?)
 }
 
-/// Every other sale is refunded, so what the site gives back and what is free at the keeper are both in dozens of runs.
+/// Every other seat is refunded, so the free ones are in dozens of runs. The passes have a page for each site.
 #[cfg_attr(test, test)]
-pub(crate) fn a_finely_split_item_stays_whole_when_its_seams_are_forced() -> Verdict {
+pub(crate) fn a_finely_split_item_stays_whole_when_its_seam_is_forced() -> Verdict {
     let mut world = stage_with_stock()?;
-    (0..80).try_for_each(|_| sell(&mut world, 1))?;
-    sell(&mut world, STOCK - 80)?;
+    (0..80).try_for_each(|_| sell(&mut world, SEATS, 1))?;
+    sell(&mut world, PASSES, 300)?;
     refund(&mut world, (0..60).step_by(2))?;
-    let rows = world.inspect(ServerId(1), keeper())?;
+    let rows = world.inspect(ServerId(4), keeper())?;
     let pages: Vec<_> = with_prefix(&rows, PAGE_PREFIX).map(|(key, _)| key).collect();
-    assert!(pages.iter().any(|key| key.contains(" given-back/")), "the only pages are {pages:?}");
+    let has_page = |part| pages.iter().any(|key| key.contains(part));
+    assert!(has_page(" free/") && has_page(" site/"), "the only pages are {pages:?}");
 
-    for forced in [keeper(), world.handhelds[0].identity.home] {
-        let host = world.plan.topology.hosts(forced)[0];
-        insist(&mut world, host, &Order::ForceSeam(forced, Epoch::default()), |overview| {
-            overview.charters[&forced].epoch != Epoch::default() && overview.leader(forced).is_some()
-        })?;
-    }
-    refund(&mut world, (60..80).step_by(2))?;
+    ids(&[5, 6]).into_iter().for_each(|voter| world.cut_server_power(voter, FOR_GOOD));
+    let is_led = |overview: &Overview| {
+        overview.charters[&keeper()].epoch != Epoch::default() && overview.leader(keeper()).is_some()
+    };
+    insist(&mut world, ServerId(4), &Order::ForceSeam(keeper(), Epoch::default()), is_led)?;
     heal(&mut world)?;
+    refund(&mut world, (60..=80).step_by(2))?;
     audit(&mut world, false)?;
     sell_off(&mut world)
 }
