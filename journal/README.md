@@ -86,6 +86,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Bulk work only by credit](bulk-by-credit.md)
+- [Shortest first, by the pressure on live work](shortest-first.md)
 - [The first run at full size](full-size.md)
 - [Full size, to a verdict](full-size-again.md)
 

@@ -4,7 +4,9 @@
 every live sale. Each collapse had been answered with [one more rule](a-busy-server.md): smaller batches while busy, lulls, a turn for those that had waited 400 ms, limits that grew. A
 [budget for each device](device-budgets.md) then added a second queue. With three servers on one core, the median live sale took 8.5 s while a site returned.
 
-**The choice** is [one rule](../docs/tour/credit.md). A small message goes in at once. All else waits, unchecked, in a fair queue, and goes in as earlier bulk is finished. The budget only makes a device skip its turns.
+**The choice** was one rule. A small message goes in at once. All else waits, unchecked, in a fair queue, and goes in as earlier bulk is finished. The budget only makes a device skip its turns.
+
+The queue and the limit that this page describes were [later replaced](shortest-first.md), and its open misses explained.
 
 ## How much credit
 

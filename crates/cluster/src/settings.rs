@@ -52,7 +52,7 @@ pub struct Tuning {
     /// waits for a store three times on its way to a gate, and one that claims about eight.
     #[serde(rename = "live_wait_ms", deserialize_with = "milliseconds")]
     pub live_wait: Duration,
-    /// A site's bulk also gives way once most of its gates store their cuts this much later than they can. It is well
+    /// A site's bulk also gives way once a tenth of its gates store their cuts this much later than they can. It is well
     /// above a wireless link's jitter, and well below what a scan may take.
     #[serde(rename = "gate_lag_ms", deserialize_with = "milliseconds")]
     pub gate_lag: Duration,
