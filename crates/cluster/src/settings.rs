@@ -150,7 +150,7 @@ impl Default for Tuning {
             probation: Duration::from_secs(2),
             batch_bytes: 256 << 10,
             causes_bytes: 256 << 10,
-            live_wait: Duration::from_millis(4),
+            live_wait: Duration::from_millis(5),
             gate_lag: Duration::from_millis(60),
             device_time_ms_per_s: 200,
             device_bytes_per_s: 8 << 20,
