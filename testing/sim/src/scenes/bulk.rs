@@ -8,7 +8,7 @@ use seamline_core::{ServerId, Shape};
 use seamline_device::{Error, Replica};
 
 use super::leads::gather;
-use super::{machine, ms, one_site, server_of, stage};
+use super::{machine, ms, one_site, stage};
 use crate::machine::OpenMap;
 use crate::plan::scope;
 use crate::steps::FOR_GOOD;
@@ -100,6 +100,16 @@ impl Site {
         Ok(())
     }
 
+    /// Leaves each of the crowd a way to only one host, and waits until it is there.
+    fn confine_crowd(&mut self, host: impl Fn(usize) -> ServerId) -> Verdict {
+        for device in self.crowd.clone() {
+            self.world.handhelds[device].confined_to = Some(host(device));
+            self.world.take_offline(device, self.world.now);
+        }
+        self.world.run_for(ms(3000))?;
+        self.drain_within(ms(5000))
+    }
+
     /// Lets a moment pass, in which a till may make a live sale.
     fn step(&mut self) -> Verdict {
         self.steps += 1;
@@ -171,8 +181,15 @@ fn return_to_slow_gates(cast: Cast) -> Verdict {
 
 /// Nobody has a backlog at first. For three seconds the crowd just sells twice as fast as the servers can merge.
 fn overload(cast: Cast, wait_max: Duration) -> Verdict {
-    let mut site = Site::open(cast)?;
-    let servers = |site: &Site| site.crowd.clone().map(|it| server_of(&site.world, it)).collect::<Vec<_>>();
+    overload_site(Site::open(cast)?, wait_max)
+}
+
+fn overload_site(mut site: Site, wait_max: Duration) -> Verdict {
+    // A device that has left its server and come back has a reason to show for it.
+    let server = |world: &World, device: usize| {
+        world.handhelds[device].status(world.now).map(|status| (status.server, status.last_error))
+    };
+    let servers = |site: &Site| site.crowd.clone().map(|it| server(&site.world, it)).collect::<Vec<_>>();
     let servers_before = servers(&site);
     for device in site.crowd.clone().cycle().take(30_000) {
         site.sell(device, "order")?;
@@ -207,11 +224,7 @@ pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
 #[cfg_attr(test, test)]
 pub(crate) fn a_backlog_goes_no_faster_than_its_slowest_host() -> Verdict {
     let mut site = Site::open(Cast { slowness: [6, 1, 1], ..RETURNING })?;
-    for device in site.crowd.clone() {
-        site.world.handhelds[device].confined_to = Some(ServerId(2));
-        site.world.take_offline(device, site.world.now);
-    }
-    site.drain_within(ms(5000))?;
+    site.confine_crowd(|_| ServerId(2))?;
     for device in site.crowd.clone() {
         (0..120).try_for_each(|_| site.sell(device, "order").map(drop))?;
     }
@@ -274,7 +287,14 @@ fn an_ungathered_region_recovers_from_overload() -> Verdict {
 }
 
 #[test]
-#[ignore = "an open miss: devices change server during the overload. See journal/bulk-by-credit.md"]
 fn an_ungathered_region_recovers_from_a_larger_crowd() -> Verdict {
     overload(Cast { tills: 6, crowd: 600, is_gathered: false, ..OVERLOADED }, ms(2000))
+}
+
+/// Each host then lets in a third of the overload, and merges all of it.
+#[test]
+fn a_region_recovers_from_a_larger_crowd_that_cannot_gather() -> Verdict {
+    let mut site = Site::open(Cast { tills: 6, crowd: 600, ..OVERLOADED })?;
+    site.confine_crowd(|device| ServerId(1 + device as u16 % 3))?;
+    overload_site(site, ms(2000))
 }
