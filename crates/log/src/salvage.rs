@@ -6,8 +6,6 @@
 //! A server whose state lacks the batch must then copy its scopes, as if it were below the floor. But here no majority
 //! has made sure that others have them, so it checks that itself before it gives them up.
 
-use std::time::Duration;
-
 use seamline_core::{Moment, Position, Scope, ServerId, codec, fail_point};
 use seamline_store::Frontier;
 use seamline_store::disk::{DiskError, Result, Volume};
@@ -15,8 +13,8 @@ use seamline_store::disk::{DiskError, Result, Volume};
 use super::{Lanes, StoreSummary};
 use crate::Context;
 
-/// How long the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.
-const LOSS_PATIENCE: Duration = Duration::from_secs(3);
+/// For how many timeouts the log must have come no nearer to the state. A peer may be about to hold a batch that was stranded.
+const LOSS_TIMEOUTS: u32 = 3;
 
 /// How much of the state the log has, and since when.
 pub(super) type Refill = (Frontier, Moment);
@@ -51,7 +49,7 @@ impl Lanes {
         if self.refill.0 != reached {
             self.refill = (reached, now);
         }
-        if now - self.refill.1 < LOSS_PATIENCE * self.timeout_scale().factor() {
+        if now - self.refill.1 < LOSS_TIMEOUTS * self.peers.timeout() {
             return Ok(());
         }
         let is_of_no_help = |peer: ServerId| {

@@ -120,7 +120,7 @@ impl StorePart {
             retention,
             backups: Backups::default(),
             damage: Vec::new(),
-            placing: Placing::new(seed, now),
+            placing: Placing::new(seed, &tuning, now),
             tuning,
         };
         let mut origin = Frontier::default();

@@ -26,7 +26,7 @@ pub use orders::{Order, OrderRefusal};
 pub use overview::{Overview, Standing};
 use seamline_cluster::{
     CHARTER_KEY, Charter, Checkpoint, ClusterMap, Counters, Current, Epoch, Floor, PLACEMENT_KEY, Placement,
-    Progress, ratification,
+    Progress, TICK_INTERVAL, Tuning, ratification,
 };
 use seamline_core::{Moment, Scope, ServerId, fail_point};
 use seamline_escrow::{Decree, Guard};
@@ -44,9 +44,8 @@ pub struct Counts {
     overruled_decisions: u64,
 }
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// A server that has not reported for this long is absent.
-const SILENCE_MAX: Duration = Duration::from_millis(1600);
+/// A server is absent once it has missed this many reports, of which there are two in each peer timeout.
+const REPORTS_MISSED_MAX: u32 = 3;
 /// A seam is forced only once it has been without a leader for longer than any election takes. By then, too, every
 /// decision that a server within reach holds has come here.
 const LEADERLESS_MIN: Duration = Duration::from_secs(5);
@@ -69,6 +68,7 @@ pub struct Placing {
     /// What was last reported, and when the next report is due even if nothing changes.
     own: Standing,
     report_at: Moment,
+    report_interval: Duration,
     /// Each other server's last report, and when it came. Removed servers that still call are here too.
     reports: BTreeMap<ServerId, (Standing, Moment)>,
     /// Since when each member has been listened for in vain, and each seam has been without a leader. Both start
@@ -83,11 +83,12 @@ pub struct Placing {
 }
 
 impl Placing {
-    pub fn new(seed: u64, now: Moment) -> Self {
+    pub fn new(seed: u64, tuning: &Tuning, now: Moment) -> Self {
         let (own, reports, silent_since, leaderless_since, forced, outbox) = Default::default();
         Self {
             own,
             report_at: now,
+            report_interval: tuning.peer_timeout / 2,
             reports,
             silent_since,
             leaderless_since,
@@ -145,7 +146,8 @@ impl Placing {
         let waiting = seams.waiting().map(|(scope, own)| (scope, own.or(unsound))).collect();
         let start = Start(self.seed);
         self.report(Standing { start, waiting, ..standing(is_serving, seams, current) }, current);
-        self.reports.retain(|_, (_, heard_at)| now - *heard_at < SILENCE_MAX);
+        let silence_max = self.silence_max();
+        self.reports.retain(|_, (_, heard_at)| now - *heard_at < silence_max);
         self.discount_own_absence(now);
         self.silent_since.retain(|server, _| is_serving && !self.reports.contains_key(server));
         for peer in current.peers().into_iter().filter(|peer| !self.reports.contains_key(peer)) {
@@ -164,11 +166,16 @@ impl Placing {
         Ok(overview)
     }
 
+    /// A report leaves at the first tick after it is due.
+    fn silence_max(&self) -> Duration {
+        REPORTS_MISSED_MAX * self.report_interval + TICK_INTERVAL
+    }
+
     /// A server that was paused, or whose clock leapt, has not listened all that time. If it counted as silence,
     /// one leap would replace a host that is merely restarting.
     fn discount_own_absence(&mut self, now: Moment) {
         let gap = now - std::mem::replace(&mut self.ticked_at, now);
-        if gap >= SILENCE_MAX && !fail_point!("own-pause-counts-as-silence") {
+        if gap >= self.silence_max() && !fail_point!("own-pause-counts-as-silence") {
             self.silent_since.values_mut().for_each(|since| *since = *since + gap);
         }
     }
@@ -185,7 +192,7 @@ impl Placing {
                         .tell_peer(peer, PlacementMessage::ClusterMap(Box::new(current.cluster_map.clone())));
                 }
             }
-            (self.own, self.report_at) = (standing, current.now + REPORT_INTERVAL);
+            (self.own, self.report_at) = (standing, current.now + self.report_interval);
         }
     }
 

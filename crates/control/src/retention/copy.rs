@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_cluster::Current;
+use seamline_cluster::{Current, Tuning};
 use seamline_core::{Moment, Position, Scope, ServerId};
 use seamline_log::LogLink;
 use seamline_store::disk::Result;
@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::retention::Outbox;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// How much of a lull may be made up for afterwards.
 const LULL_MAX: Duration = Duration::from_millis(50);
-/// How long a copy waits for a silent source before it starts over with another.
-const SOURCE_PATIENCE: Duration = Duration::from_secs(5);
+/// A page is asked for this often in each peer timeout, since a link for bulk drops what it cannot send.
+const ASKS_PER_TIMEOUT: u32 = 3;
+/// Starting over with another source loses all that has been copied, so a silent one gets this many timeouts.
+const SOURCE_TIMEOUTS: u32 = 5;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum CopyMessage {
@@ -62,6 +63,7 @@ pub struct Page {
 pub(super) struct Copier {
     copy: Option<Copy>,
     bytes_per_s: u64,
+    peer_timeout: Duration,
 }
 
 struct Copy {
@@ -75,8 +77,8 @@ struct Copy {
 }
 
 impl Copier {
-    pub fn new(bytes_per_s: u64) -> Self {
-        Self { copy: None, bytes_per_s }
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { copy: None, bytes_per_s: tuning.copy_bytes_per_s, peer_timeout: tuning.peer_timeout }
     }
 
     /// Returns whether that completed the copy.
@@ -155,7 +157,7 @@ impl Copier {
         }
         let copy = self.copy.as_mut()?;
         if copy.ask_at <= now {
-            copy.ask_at = now.max(copy.paid_until) + RETRY_INTERVAL;
+            copy.ask_at = now.max(copy.paid_until) + self.peer_timeout / ASKS_PER_TIMEOUT;
             if let Some((host, ask)) = copy.next_ask(preferred(copy.scope), log, current) {
                 outbox.tell_peer(host, CopyMessage::Ask { scope: copy.scope, ask });
             }
@@ -165,7 +167,8 @@ impl Copier {
 
     /// Gives up on a source that has gone silent.
     pub fn tick(&mut self, state: &mut State, now: Moment) -> Result<()> {
-        match self.copy.take_if(|copy| now - copy.progress_at.max(copy.paid_until) > SOURCE_PATIENCE) {
+        let patience = SOURCE_TIMEOUTS * self.peer_timeout;
+        match self.copy.take_if(|copy| now - copy.progress_at.max(copy.paid_until) > patience) {
             Some(Copy { scope, .. })
                 if matches!(state.copy_readiness(scope), Some(Readiness::Copying { .. })) =>
             {

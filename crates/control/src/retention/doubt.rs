@@ -17,6 +17,7 @@ use seamline_store::disk::Result;
 
 /// The pause after lifting a scope's doubt doubles each time, so that a device cannot keep the others reloading.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
+/// Rare enough to cost nothing, and still within a working day.
 const PAUSE_MAX: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]

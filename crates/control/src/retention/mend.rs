@@ -23,6 +23,7 @@ use seamline_store::{Applied, Digest, MENDED_KEY, State};
 
 /// The pause after one mending doubles with each, so that a device cannot keep a server copying.
 const PAUSE_MIN: Duration = Duration::from_secs(2);
+/// Rare enough to cost nothing, and still within a working day.
 const PAUSE_MAX: Duration = Duration::from_secs(3600);
 /// How many hosts must take part, if a scope has so many. Fewer could not outvote each other.
 const HOSTS_MIN: usize = 3;

@@ -93,7 +93,7 @@ impl Retention {
             checkpoint_at: now,
             mandate: Mandate::default(),
             missing: Vec::new(),
-            copier: Copier::new(tuning.copy_bytes_per_s),
+            copier: Copier::new(&tuning),
             source: Source::default(),
             mender: Mender::default(),
             doubts: Doubts::default(),

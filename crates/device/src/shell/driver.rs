@@ -21,6 +21,7 @@ const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// After storing a page of a catch-up, the driver takes no message for this many times as long, so that
 /// sales mostly find the device and its disk idle.
 const STAGE_REST_RATIO: u32 = 3;
+/// One slow write must not hold up the cuts behind it for long.
 const STAGE_REST_MAX: Duration = Duration::from_millis(20);
 
 const SWITCHED_OFFLINE: &str = "the app has set the device offline";

@@ -14,6 +14,7 @@ use crate::{
 
 /// Long enough for a seam to elect a new leader, or for the device to find another server.
 const WAIT_DEFAULT: Duration = Duration::from_secs(4);
+/// Nobody is at the till yet, so stocking up may wait behind a whole site that is doing the same.
 const PREPARE_TIME: Duration = Duration::from_secs(30);
 
 /// All that one limited transaction needs. It gets all of it or none, also from several seams.

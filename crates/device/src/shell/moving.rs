@@ -16,6 +16,7 @@ use super::{Device, Options};
 use crate::storage::{self, Table};
 use crate::{Error, Storage, StorageError};
 
+/// Twice as long as a whole site takes to upload four hours of sales.
 const SYNC_TIME: Duration = Duration::from_secs(60);
 
 impl Device {

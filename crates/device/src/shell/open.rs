@@ -14,7 +14,9 @@ use crate::replica::salvage;
 use crate::storage::{self, Table};
 use crate::{Error, Replica, Setup, Storage, StorageError, SyncFailure, WriteBatch};
 
+/// Outlasts a restart of every host, and is about as long as a person will watch.
 const ENROLMENT_TIME: Duration = Duration::from_secs(60);
+/// A host that has come back is found about as soon as it can serve.
 const ENROLMENT_RETRY_MAX: Duration = Duration::from_secs(2);
 
 /// Where a device keeps its data, and how it finds its cluster.

@@ -11,6 +11,7 @@ use seamline_core::rights::StockError;
 
 use crate::{Error, Output, Signal};
 
+/// Outlasts several failovers and elections, so that an app seldom has to ask again.
 const ANSWER_TIME: Duration = Duration::from_secs(30);
 /// A stock request can be lost between servers, when its seam changes leader.
 const STOCK_RESEND_INTERVAL: Duration = Duration::from_secs(3);

@@ -30,6 +30,7 @@ use crate::{BasketId, Entry, Error, Need, Refused, Signal, Spends, Transaction, 
 const ACTIVE_MAX: usize = 64;
 /// After this long without an answer, one goes to the back, so that a seam which is down holds up no other.
 const TURN_TIME: Duration = Duration::from_secs(5);
+/// The pause after one has come to no verdict, so that a seam which cannot answer is not asked without end.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How often an app may fail to write a confirmation. The first failure may be a passing one of the app's own.
 const TRIES_MAX: u8 = 3;

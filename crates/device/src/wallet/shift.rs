@@ -6,16 +6,14 @@
 //! in a cut after all its earlier grants, which by then the device has handed back.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use seamline_core::protocol::ToServer;
 use seamline_core::rights::{ClaimId, Grant, Right};
 use seamline_core::{Moment, Scope, Topology, codec};
 
+use super::rights::RESEND_INTERVAL;
 use super::{Holder, Till};
 use crate::View;
-
-const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The end of a shift, while it is under way.
 #[derive(Debug)]

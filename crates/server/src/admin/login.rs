@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::net::http;
 
 const PAGE: &str = include_str!("login.html");
+/// One operator's shift.
 const SESSION_LIFE: Duration = Duration::from_secs(12 * 60 * 60);
 /// One more login ends the oldest session.
 const SESSIONS_MAX: usize = 1024;

@@ -35,6 +35,7 @@ use crate::{DiskReport, Status, Traffic};
 
 /// Of operators and monitors, and as many again of strangers.
 const CONNECTIONS_MAX: usize = 128;
+/// Far longer than any turn, so a store that takes this long is stuck.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 const LOGIN_BYTES_MAX: usize = 1024;
 const CONTENT_POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; \

@@ -27,6 +27,7 @@ const GRACE: Duration = Duration::from_secs(3);
 const KEPT_PLACES: usize = 32;
 /// Callers must wait here and not in the kernel, which knows only their order. So accepting outpaces the handshakes.
 const ACCEPTED_AT_ONCE: u64 = 16;
+/// Accepting fails for want of descriptors, and would fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The unidentified callers of one port. Clones are the same lobby.

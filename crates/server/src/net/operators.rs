@@ -12,6 +12,7 @@ use crate::{OperatorAnswer, OperatorCall};
 
 /// The largest call names a position in every lane that there has ever been.
 const CALL_BYTES_MAX: usize = 4 << 20;
+/// An operator's command calls several times a second, so one that is silent for this long has gone.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
 /// A call that is not allowed ends the connection.

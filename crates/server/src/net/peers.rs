@@ -29,12 +29,15 @@ use crate::{PeerDecoder, PeerEncoder, PeerMessage, Traffic};
 
 /// Beyond this, a message would arrive too late to be of use, and would delay those after it.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
+/// Several pulses can be held up by lost packets before a link is given up.
 const PULSE_INTERVAL: Duration = Duration::from_millis(250);
+/// Dialling afresh drops what was queued, so it waits until the peer counts as absent in any case.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Peers gossip many times a second, so an incoming link that is silent for this long was given up.
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
 /// A link for bulk is closed after this long with nothing to send, well before the other end gives it up.
 const BULK_IDLE_MAX: Duration = Duration::from_secs(20);
+/// One tick, so a peer that has restarted misses one gossip at most.
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// While a dial gets no answer, another starts beside it this often. A link that heals is then found soon,
 /// and a slow one still gets its time.

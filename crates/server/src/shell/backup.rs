@@ -14,6 +14,7 @@ use crate::{OperatorAnswer, OperatorCall};
 
 /// Less than a server waits on an idle connection, so that one slow host is named before the others hang up.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A host that is not ready needs one more step, which takes a beat or two.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 type Result<T> = std::result::Result<T, BackupError>;

@@ -30,9 +30,11 @@ use crate::{Event, Status, Traffic};
 
 /// The pause before a start doubles while runs keep failing, since each opens a lane that all servers must track.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
+/// A disk that has been mended is back in use within a minute.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// A run that lasts this long wipes out the failures before it.
 const HEALTHY_TIME: Duration = Duration::from_secs(60);
+/// A test write opens no lane, so its pause need not grow.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A server that has just started, and the means to sync its volumes.

@@ -7,6 +7,7 @@ use seamline_core::Moment;
 
 use super::meters::thread_cpu;
 
+/// About as often as a monitor asks.
 const WINDOW: Duration = Duration::from_secs(1);
 
 pub(super) struct Turns {

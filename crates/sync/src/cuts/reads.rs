@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_cluster::{Current, SessionId};
+use seamline_cluster::{Current, SessionId, Tuning};
 use seamline_core::protocol::{Page, Read, ReadError, RequestId, ToDevice};
 use seamline_core::{Dot, Moment, Position, Row, ServerId, WriterId, fail_point, key};
 use seamline_store::State;
@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::Cuts;
 use crate::outbox::Outbox;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(600);
-const ATTEMPTS_MAX: usize = 6;
+const ATTEMPTS_MAX: usize = 7;
 /// How many other servers' reads may wait here for a cut.
 const GUESTS_MAX: usize = 4096;
 /// How many pages' worth of those is answered in one poll. Live traffic goes in between.
@@ -47,6 +46,8 @@ pub(crate) struct Reads {
     /// Reads of other servers' devices, waiting for a cut here.
     guests: Vec<Guest>,
     page_bytes: usize,
+    /// A host that has not answered by then is late, and the next is asked.
+    retry_interval: Duration,
 }
 
 struct Asked {
@@ -69,8 +70,14 @@ struct Guest {
 }
 
 impl Reads {
-    pub fn new(page_bytes: usize) -> Self {
-        Self { asked: BTreeMap::new(), ids_issued: 0, guests: Vec::new(), page_bytes }
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            asked: BTreeMap::new(),
+            ids_issued: 0,
+            guests: Vec::new(),
+            page_bytes: tuning.page_bytes,
+            retry_interval: tuning.peer_timeout / 2,
+        }
     }
 
     pub fn under_way(&self, session: SessionId) -> usize {
@@ -113,7 +120,7 @@ impl Reads {
     pub fn on_message(&mut self, from: ServerId, message: ReadMessage, now: Moment) {
         match message {
             ReadMessage::Ask { id, read, writers } if self.guests.len() < GUESTS_MAX => {
-                self.guests.push(Guest { from, id, read, writers, until: now + RETRY_INTERVAL * 2 });
+                self.guests.push(Guest { from, id, read, writers, until: now + self.retry_interval * 2 });
             }
             ReadMessage::Ask { .. } => {}
             ReadMessage::Answer { id, page, at } => {
@@ -170,7 +177,7 @@ impl Reads {
                 let ask = ReadMessage::Ask { id, read: asked.read.clone(), writers: asked.writers.clone() };
                 outbox.tell_peer(host, ask);
             }
-            (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + RETRY_INTERVAL);
+            (asked.attempts, asked.retry_at) = (asked.attempts + 1, now + self.retry_interval);
             true
         });
         Ok(read_bytes() >= bytes_max)

@@ -37,6 +37,7 @@ use crate::credit::{Cost, Credit};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::outbox::Outbox;
 
+/// Three missed heartbeats. A dead session costs only memory, so there is no hurry.
 const SILENCE_MAX: Duration = DEVICE_HEARTBEAT_INTERVAL.saturating_mul(3);
 
 pub struct Sessions {
@@ -128,7 +129,7 @@ impl Sessions {
             reassured_at: Moment::default(),
             outbox: Outbox::default(),
             cuts: Cuts::new(tuning.clone()),
-            reads: Reads::new(tuning.page_bytes),
+            reads: Reads::new(tuning),
         }
     }
 

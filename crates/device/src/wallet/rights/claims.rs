@@ -9,7 +9,8 @@ use seamline_core::{Moment, Scope, invariant};
 
 use super::BasketId;
 
-const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// For claims and cancellations. A server pursues one itself, so this is only for those that it has dropped or skipped.
+pub const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Claims {

@@ -9,6 +9,7 @@ mod shortages;
 mod till;
 mod top_ups;
 
+pub(super) use claims::RESEND_INTERVAL;
 pub use demand::{Expect, Forecast};
 pub(crate) use demand::{Forecasts, Marks};
 pub use holdings::Holding;
