@@ -106,6 +106,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [One lead host for a site, and one rule for health](lead-host.md)
 - [A late leader, and a host of last resort](late-leaders.md)
 - [One beat, and no waiting for far batches](one-beat.md)
+- [Waking only for what a customer waits for](waking.md)
 - [Servers that waited for a core while they had one](real-time.md)
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [What one device could still do](second-attack.md)

@@ -18,5 +18,7 @@ Both runs were starved, 40% and 23% of the time, so only their CPU says anything
 A second pair, with that day's work on stock in it too, was starved 13% and 9% of the time. Held rights went from 53 / 76 ms (p50 / p99) to 45 / 66, claimed ones from 98 / 191 to 86 / 189, and a sale from 1,253 µs to 973.
 No change here was measured by itself.
 
+[Later](waking.md), the rule for far causes was replaced, and Raft was made to keep the beat.
+
 **Not built.** Raft still syncs a log of its own: it lives in another part than the lanes, and its log is rewritten while theirs is pruned. A leader still decides on its own clock.
 An idle server still ticks, gossips and sends Raft's heartbeats.

@@ -11,7 +11,6 @@ use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
-use super::acknowledger::Acknowledger;
 use super::gossip::Gossip;
 use super::peers::PullId;
 use super::{Batch, Lanes, NEAR_ACK_PATIENCE, is_news};
@@ -24,10 +23,10 @@ const SEQUEL_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LaneMessage {
-    /// A new batch of the sender's lane, or one of another lane that the next such batch comes after.
+    /// A new batch of the sender's lane.
     Batch { batch: Arc<Batch>, wants_ack: bool },
-    /// The sender has this batch and all its causes on disk. `held` is what its log has beyond its floor, synced or not.
-    Ack { position: Position, held: Frontier },
+    /// The sender has this batch and all its causes on disk.
+    Ack(Position),
     /// Asks for an acknowledgement of this lane's batches, since the neighbour that was asked first is late.
     WantAck(LaneId),
     /// Sent to every peer at every tick.
@@ -51,7 +50,7 @@ impl fmt::Display for LaneMessage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Batch { batch, .. } => write!(f, "batch {batch}"),
-            Self::Ack { position, .. } => write!(f, "ack {position}"),
+            Self::Ack(position) => write!(f, "ack {position}"),
             Self::WantAck(_) => f.write_str("want-ack"),
             Self::Gossip(_) => f.write_str("gossip"),
             Self::Pull { .. } => f.write_str("pull"),
@@ -85,12 +84,12 @@ impl Lanes {
                 }
                 self.receive(from, batch, true, context)?;
             }
-            LaneMessage::Ack { position, held } if position.lane == self.own.id => {
+            LaneMessage::Ack(position) if position.lane == self.own.id => {
                 if self.own.on_acknowledged(position.number, self.spread.is_neighbour(from)) {
-                    self.acknowledger = Some(Acknowledger { server: from, number: position.number, held });
+                    self.acknowledger = Some(from);
                 }
             }
-            LaneMessage::Ack { .. } => {}
+            LaneMessage::Ack(_) => {}
             LaneMessage::WantAck(lane) => {
                 self.acks_owed.insert(lane);
                 if self.log.held().number(lane) == self.log.durable().number(lane) {

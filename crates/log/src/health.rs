@@ -66,7 +66,8 @@ impl Health {
         self.prompt(leader).is_some_and(|peer| peer.is_serving && !peer.is_degraded)
     }
 
-    fn is_healthy(&self, peer: ServerId, scope: Scope) -> bool {
+    /// Whether a peer hosts a scope, answers in time, and last said that it is healthy.
+    pub fn is_healthy(&self, peer: ServerId, scope: Scope) -> bool {
         self.prompt(peer).is_some_and(|peer| peer.healthy_for.contains(&scope))
     }
 

@@ -12,7 +12,6 @@
     reason = "only the server uses this crate, so an item that explains itself needs no comment"
 )]
 
-mod acknowledger;
 mod batch;
 mod cause_credit;
 mod early;
@@ -51,14 +50,13 @@ use seamline_store::disk::{Files, Result};
 pub use status::{Condition, PeerStatus};
 pub use timeout_scale::TimeoutScale;
 
-use self::acknowledger::Acknowledger;
 use self::batch::Packer;
 use self::early::Early;
 use self::gossip::{Gossip, Report};
 use self::health::{Monitor, Sample};
 use self::log::{Entry, LaneLog};
 use self::mail::Safe;
-use self::own::{Cause, OwnLane};
+use self::own::OwnLane;
 use self::part::Context;
 use self::peers::Peers;
 use self::repair::Repair;
@@ -85,7 +83,8 @@ struct Lanes {
     /// As of the last tick.
     health: Health,
     spread: Spread,
-    acknowledger: Option<Acknowledger>,
+    /// The last peer that was the first to acknowledge a batch. It is asked to acknowledge the next.
+    acknowledger: Option<ServerId>,
     /// The last own batch that a second neighbour has been asked to acknowledge.
     asked_twice: u64,
     packer: Packer,
@@ -140,7 +139,7 @@ impl Lanes {
             lag: Lag::new(now),
             monitor: Monitor::new(&tuning, now),
             health: Health::default(),
-            spread: Spread::default(),
+            spread: Spread::new(tuning.seal_interval),
             acknowledger: None,
             asked_twice: 0,
             packer: Packer::default(),
@@ -168,20 +167,11 @@ impl Lanes {
         counters.sealed_groups += groups.len() as u64;
         counters.sealed_metadata_bytes += groups.iter().map(Group::metadata_bytes).sum::<u64>();
 
-        // After two beats without groups the lane is quiet, and names all that it has. That delays no sale.
-        let has_sales = self.condition == Condition::Serving && (!groups.is_empty() || self.own.had_groups);
-        let acknowledger =
-            self.acknowledger.as_ref().filter(|it| has_sales && it.number == self.own.acknowledged());
-        let acknowledger = acknowledger.filter(|_| !fail_point!("sale-waits-for-far-batch"));
-        let may_name = |cause: &Cause| acknowledger.is_none_or(|acknowledger| acknowledger.allows(cause));
         let (position, after) =
-            self.own.seal((groups, contents.bytes as usize), may_name, &floor.frontier, context.now);
+            self.own.seal((groups, contents.bytes as usize), &floor.frontier, context.now);
         let batch = Arc::new(Batch { position, after, contents });
         self.log.append(&batch)?;
         self.needs_sync = true;
-        if let Some(acknowledger) = acknowledger {
-            self.forward_causes(acknowledger, context)?;
-        }
 
         if context.topology.servers.keys().all(|&server| server == context.me) {
             // A cluster of one has no second disk. It is for trying things out.
@@ -189,8 +179,12 @@ impl Lanes {
         }
         let now = context.now;
         let is_moving = self.own.stalled_for(now) < NEAR_ACK_PATIENCE;
-        let first = self.acknowledger.as_ref().map(|acknowledger| acknowledger.server);
-        self.spread.send(batch, first, |peer| is_moving && self.peers.is_present(peer, now), context);
+        self.spread.send(
+            batch,
+            self.acknowledger,
+            |peer| is_moving && self.peers.is_present(peer, now),
+            context,
+        );
         Ok(position)
     }
 
@@ -205,13 +199,7 @@ impl Lanes {
         self.acks_owed.retain(|&lane| {
             let number = if fail_point!("ack-before-sync") { held } else { durable }.number(lane);
             invariant!(number <= durable.number(lane), "only what is synced is acknowledged");
-            context.tell_peer(
-                lane.server,
-                LaneMessage::Ack {
-                    position: Position { lane, number },
-                    held: held.beyond(&self.floor).collect(),
-                },
-            );
+            context.tell_peer(lane.server, LaneMessage::Ack(Position { lane, number }));
             number < held.number(lane) || self.early.has(lane)
         });
     }
@@ -244,17 +232,34 @@ impl Lanes {
             self.lag.on_sync_started(context.now);
             context.actions.push(Action::Sync(volume));
         }
-        let mut wake_at = self.spread.poll(context).into_iter().chain(self.ask_again(context)).min();
+        let wishes = [self.spread.poll(context), self.ask_again(context), self.pull_causes(context)];
+        Ok(if has_more { Some(context.now) } else { wishes.into_iter().flatten().min() })
+    }
+
+    /// Asks the senders of early batches for the causes that are overdue. Returns when the next will be.
+    ///
+    /// A batch names all that its server holds, so its sales can come after far batches that they have nothing to do with.
+    /// If one of those is late here, and a near sender is waiting for an acknowledgement, it is asked for at once. The sales
+    /// then wait for one more short round trip, and never for the far link.
+    fn pull_causes(&mut self, context: &mut Context) -> Option<Moment> {
+        let mut wake_at = None;
         for (sender, since) in self.early.senders() {
-            let overdue_at = since + self.spread.grace_for(sender);
-            if overdue_at <= context.now {
-                let sent_by = Moment(context.now.0.saturating_sub(self.spread.grace_for(sender)));
-                self.peers.pull(sender, self.log.held(), &self.early.causes_from(sender, sent_by), context);
+            let is_awaited = self.acks_owed.iter().any(|lane| lane.server == sender)
+                && context.topology.are_near(context.me, sender)
+                && !fail_point!("sale-waits-for-far-batch");
+            let grace = if is_awaited { Duration::ZERO } else { self.spread.grace_for(sender) };
+            if context.now < since + grace {
+                wake_at = wake_at.into_iter().chain([since + grace]).min();
+                continue;
+            }
+            let lacking = self.early.causes_from(sender, Moment(context.now.0.saturating_sub(grace)));
+            if is_awaited {
+                self.peers.pull_on(sender, false, self.log.held(), &lacking, context);
             } else {
-                wake_at = Some(overdue_at.min(wake_at.unwrap_or(overdue_at)));
+                self.peers.pull(sender, self.log.held(), &lacking, context);
             }
         }
-        Ok(if has_more { Some(context.now) } else { wake_at })
+        wake_at
     }
 
     /// Asks another neighbour to acknowledge if the first is late. Returns when it next may be.
@@ -279,6 +284,7 @@ impl Lanes {
         floor: &Floor,
         context: &mut Context,
     ) -> Result<()> {
+        self.spread.follow(context);
         self.append_early(context)?;
         self.needs_sync |= self.log.held() != self.log.durable();
         self.floor.clone_from(&floor.frontier);
@@ -327,11 +333,6 @@ impl Lanes {
             self.own.credit.is_serving = condition == Condition::Serving;
         }
         Ok(())
-    }
-
-    /// Decides afresh who gets each new batch at once. Must be called before the first is sealed.
-    pub fn follow(&mut self, root_leader: Option<ServerId>, context: &mut Context) {
-        self.spread.follow(root_leader, context);
     }
 
     /// Caught up means having applied all that every reachable peer held when this server came back.

@@ -85,7 +85,6 @@ pub struct StoreSummary {
     pub cluster_map: Arc<ClusterMap>,
     pub floor: Floor,
     pub checkpoint: Checkpoint,
-    pub root_leader: Option<ServerId>,
     pub pressure: Pressure,
     /// Positions that something is waiting to see in a cut.
     pub awaited: Frontier,
@@ -131,7 +130,6 @@ impl StoreSummary {
             cluster_map,
             floor: floor.clone(),
             checkpoint: checkpoint.clone(),
-            root_leader: None,
             pressure: Pressure::default(),
             awaited: Frontier::default(),
         }

@@ -32,8 +32,8 @@ pub(super) struct Cause {
     pub position: Position,
     pub bytes: usize,
     pub has_groups: bool,
-    /// The number of the own batch that was the latest when it came. None if the log has skipped it, and lacks it.
-    pub came_after: Option<u64>,
+    /// Whether the log has skipped it, and lacks it.
+    pub is_skipped: bool,
     /// Saves reading it back from the log.
     pub batch: Option<Arc<Batch>>,
 }
@@ -57,8 +57,6 @@ pub(super) struct OwnLane {
     /// Whether no neighbour has been heard since this server started, or was last isolated.
     is_alone: bool,
     sealed_at: Moment,
-    /// Whether the last batch had any groups.
-    pub had_groups: bool,
     progress_at: Moment,
     /// How long the last batch that is safe took to become so.
     pub last_wait: Duration,
@@ -83,7 +81,6 @@ impl OwnLane {
             far_acknowledged: 0,
             is_alone: true,
             sealed_at: now,
-            had_groups: false,
             progress_at: now,
             last_wait: Duration::ZERO,
             sealed: VecDeque::new(),
@@ -106,7 +103,7 @@ impl OwnLane {
             position: *position,
             bytes: weight(batch),
             has_groups: contents.groups > 0,
-            came_after: Some(self.sealed_number),
+            is_skipped: false,
             batch: (contents.groups > 0 && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
         self.last_news = is_news.then_some(*position).or(self.last_news);
@@ -126,7 +123,7 @@ impl OwnLane {
         }
         // They weigh nothing, so one batch names them all, and its cut is causally whole.
         let weightless =
-            |&position| Cause { position, bytes: 0, has_groups: false, came_after: None, batch: None };
+            |&position| Cause { position, bytes: 0, has_groups: false, is_skipped: true, batch: None };
         self.unnamed.extend(skipped.iter().map(weightless));
         self.last_news = skipped.last().copied().or(self.last_news);
         true
@@ -180,11 +177,10 @@ impl OwnLane {
 
     /// Adds a batch to the lane, and returns its position and the positions that it comes after.
     ///
-    /// It names causes in log order, which keeps its past whole, up to the first that `may_name` puts off.
+    /// It names causes in log order, which keeps its past whole.
     pub fn seal(
         &mut self,
         (groups, bytes): (Vec<Group>, usize),
-        may_name: impl Fn(&Cause) -> bool,
         floor: &Frontier,
         now: Moment,
     ) -> (Position, Vec<Position>) {
@@ -192,7 +188,6 @@ impl OwnLane {
         let mut causes_bytes = 0;
         let causes_bytes_max = self.credit.bytes_max();
         while causes_bytes < causes_bytes_max
-            && self.unnamed.front().is_some_and(&may_name)
             && let Some(cause) = self.unnamed.pop_front()
         {
             causes_bytes += cause.bytes;
@@ -206,29 +201,18 @@ impl OwnLane {
         self.named.extend(after.positions());
         self.sealed_number += 1;
         self.sealed_at = now;
-        self.had_groups = !groups.is_empty();
         let position = Position { lane: self.id, number: self.sealed_number };
         self.credit.on_sealed(position, causes_bytes, self.unnamed.is_empty());
         self.sealed.push_back(Sealed { position, causes, groups, bytes: bytes + causes_bytes, at: now });
         (position, after.positions().collect())
     }
 
-    /// The causes that the last batch has added.
-    pub fn latest_causes(&self) -> &[Cause] {
-        self.sealed.back().map_or(&[], |sealed| &sealed.causes)
-    }
-
     /// The batches that are in the log and in no step, if there are some and nothing will cause them to be named.
     pub fn tail(&self) -> Option<impl Iterator<Item = Position>> {
-        let is_empty_batch = |cause: &Cause| !cause.has_groups && cause.came_after.is_some();
+        let is_empty_batch = |cause: &Cause| !cause.has_groups && !cause.is_skipped;
         let is_quiet =
             self.sealed.is_empty() && !self.unnamed.is_empty() && self.unnamed.iter().all(is_empty_batch);
         is_quiet.then(|| self.unnamed.iter().map(|cause| cause.position))
-    }
-
-    /// The last batch that a peer has acknowledged.
-    pub fn acknowledged(&self) -> u64 {
-        self.acknowledged
     }
 
     /// When the oldest batch after this number that nobody has acknowledged was sealed, and the number of the latest.

@@ -28,8 +28,8 @@ pub struct LogTurn {
     pub actions: Vec<Action<LaneMessage>>,
     /// When to poll again, if no event comes first.
     pub wake_at: Moment,
-    /// Whether it could seal nothing before then, so that only [urgent](ToLog::is_urgent) mail need wake it.
-    pub can_mail_wait: bool,
+    /// The next beat, unless it could seal now. Until then, only [urgent](ToLog::is_urgent) mail need wake it.
+    pub beat_at: Option<Moment>,
 }
 
 pub struct LogPart {
@@ -193,6 +193,10 @@ impl LogPart {
         }
         if self.seal_at().is_some_and(|at| at <= now) {
             self.seal(now)?;
+            // Gossip that falls due before the next batch leaves in one write with this one.
+            if self.tick_at <= self.lanes.own.beat_at(&self.lanes.tuning).min(now + TICK_INTERVAL / 4) {
+                self.tick(now)?;
+            }
         }
         let (lanes, mut context) = self.lend(now);
         let lanes_at = lanes.poll(&mut context)?;
@@ -203,7 +207,7 @@ impl LogPart {
             mail: self.take_mail(),
             actions: std::mem::take(&mut self.actions),
             wake_at: wishes.into_iter().flatten().fold(self.tick_at, Moment::min).max(now),
-            can_mail_wait: beat_at.is_some(),
+            beat_at,
         })
     }
 
@@ -250,12 +254,12 @@ impl LogPart {
     }
 
     fn tick(&mut self, now: Moment) -> Result<()> {
-        let delay = now - std::mem::replace(&mut self.tick_at, now + TICK_INTERVAL);
+        let delay = now - self.tick_at;
+        self.tick_at = self.tick_at.max(now) + TICK_INTERVAL;
         self.output.awaited.clone_from(&self.store.awaited);
         let (lanes, mut context) = self.lend(now);
         let store = context.state;
         lanes.tick(delay, &store.checkpoint, &store.floor, &mut context)?;
-        lanes.follow(store.root_leader, &mut context);
         let summary = LogSummary {
             condition: lanes.condition,
             peers: lanes.peers.clone(),

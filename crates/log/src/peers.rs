@@ -126,7 +126,7 @@ impl Peers {
     }
 
     /// Returns whether it asked. It does not while that peer owes it an answer, or any peer is supplying a long catch-up.
-    fn pull_on(
+    pub fn pull_on(
         &mut self,
         from: ServerId,
         is_sequel: bool,

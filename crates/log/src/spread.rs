@@ -4,9 +4,9 @@
 //! cost each of them 15,000 system calls a second. So only one near peer is asked to sync and acknowledge, and
 //! a second if that one is late. Peers outside the server's *circle* get batches in bundles. None of this bears on safety.
 //!
-//! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale
-//! waits for a server beyond its circle only through the root's seam. That seam's decisions come after the batches
-//! of its leader's circle, so that circle holds nothing back.
+//! A circle is the servers that host a site together, those that host another with any of them, and so on. A sale waits
+//! for a server beyond its circle only if it claims from a far seam. So bundles are no larger than it takes to bound the
+//! writes of a beat, and a cluster of a dozen servers has none.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,8 +17,8 @@ use seamline_core::{Moment, ServerId, Topology};
 use super::{Batch, LaneMessage};
 use crate::Context;
 
-/// How long a batch may wait for others to be sent with.
-const BUNDLE_DELAY: Duration = Duration::from_millis(20);
+/// How many servers beyond its circle a busy server writes to in the average beat, at most.
+const FAR_WRITES_PER_BEAT: usize = 10;
 /// A bundle this large is worth its system call.
 const BUNDLE_BYTES: usize = 64 << 10;
 /// How long a batch waits for its causes to come by themselves before its sender is asked for them.
@@ -28,6 +28,7 @@ const ACKNOWLEDGERS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Spread {
+    beat: Duration,
     /// The peers that get each batch at once, and those that get bundles.
     prompt: Vec<ServerId>,
     patient: Vec<ServerId>,
@@ -42,19 +43,21 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    /// Sorts the peers afresh.
-    pub fn follow(&mut self, root_leader: Option<ServerId>, context: &mut Context) {
-        self.send_bundle(false, context);
-        self.sort(context.me, root_leader, context.topology);
+    pub fn new(beat: Duration) -> Self {
+        Self { beat, ..Self::default() }
     }
 
-    fn sort(&mut self, me: ServerId, root_leader: Option<ServerId>, topology: &Topology) {
+    /// Sorts the peers afresh. Must be called before the first batch is sent.
+    pub fn follow(&mut self, context: &mut Context) {
+        self.send_bundle(false, context);
+        self.sort(context.me, context.topology);
+    }
+
+    fn sort(&mut self, me: ServerId, topology: &Topology) {
         let circle = circle_of(me, topology);
         let is_near = |&server: &ServerId| topology.are_near(me, server);
         // A circle that needs outsiders to acknowledge its batches must not keep them waiting either.
-        let may_bundle = circle.len() > ACKNOWLEDGERS
-            && circle.iter().all(is_near)
-            && root_leader.is_some_and(|leader| !circle.contains(&leader));
+        let may_bundle = circle.len() > ACKNOWLEDGERS && circle.iter().all(is_near);
         let peers = topology.servers.keys().copied().filter(|&peer| peer != me);
         let (prompt, patient) = peers.partition(|peer| !may_bundle || circle.contains(peer));
         (self.prompt, self.patient) = (prompt, patient);
@@ -82,9 +85,9 @@ impl Spread {
             context.tell_peer(*peer, LaneMessage::Batch { batch: batch.clone(), wants_ack });
         }
         self.bundle.push(batch);
-        self.due_at.get_or_insert(context.now + BUNDLE_DELAY);
+        self.due_at.get_or_insert(context.now + self.bundle_delay());
         let bytes: usize = self.bundle.iter().map(|batch| batch.contents.body.len()).sum();
-        if asks_all || self.patient.is_empty() || bytes >= BUNDLE_BYTES {
+        if asks_all || self.bundle.len() >= self.bundle_batches() || bytes >= BUNDLE_BYTES {
             self.send_bundle(asks_all, context);
         }
     }
@@ -109,7 +112,16 @@ impl Spread {
 
     /// How long to wait for the causes of a batch from a peer. An outsider's may be in its neighbours' bundles.
     pub fn grace_for(&self, sender: ServerId) -> Duration {
-        if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + BUNDLE_DELAY }
+        if self.circle.contains(&sender) { CAUSE_GRACE } else { CAUSE_GRACE + self.bundle_delay() }
+    }
+
+    fn bundle_batches(&self) -> usize {
+        self.patient.len().div_ceil(FAR_WRITES_PER_BEAT)
+    }
+
+    /// A busy lane fills its bundle half a beat sooner.
+    fn bundle_delay(&self) -> Duration {
+        (self.beat * self.bundle_batches() as u32).saturating_sub(self.beat / 2)
     }
 
     fn send_bundle(&mut self, wants_ack: bool, context: &mut Context) {
@@ -160,16 +172,15 @@ mod tests {
             scopes: (0..).map(scope).zip(hosts).collect(),
         };
         let mut spread = Spread::default();
-        spread.sort(ServerId(me), Some(ServerId(root[0])), &topology);
+        spread.sort(ServerId(me), &topology);
         let numbers = |servers: &[ServerId]| servers.iter().map(|server| server.0).collect();
         (numbers(&spread.near[..ACKNOWLEDGERS]), numbers(&spread.patient))
     }
 
     #[test]
-    fn nothing_that_a_sale_may_wait_for_is_held_back() {
+    fn nothing_that_a_local_sale_may_wait_for_is_held_back() {
         let apart = [[1, 2, 3], [4, 5, 6], [7, 8, 9]];
         assert_eq!(sorted_by(5, [1, 4, 7], &apart), (vec![6, 4], vec![1, 2, 3, 7, 8, 9]));
-        assert_eq!(sorted_by(3, [1, 4, 7], &apart), (vec![1, 2], vec![]), "it is beside the root's leader");
         assert_eq!(sorted_by(4, [1, 2, 3], &[[4, 5, 6], [6, 7, 8]]).1, [1, 2, 3, 9]);
         assert_eq!(sorted_by(9, [1, 2, 3], &[[4, 5, 6]]), (vec![1, 2], vec![]), "it has no circle");
     }

@@ -26,7 +26,7 @@ use super::recall_waits::RecallWaits;
 use super::return_queue::ReturnQueue;
 
 /// The least time between decisions when someone is waiting. Requests that come meanwhile share the next.
-const PROMPT_INTERVAL: Duration = Duration::from_millis(5);
+pub(super) const PROMPT_INTERVAL: Duration = Duration::from_millis(4);
 /// Bounds the time that one decision takes, even if it only refuses.
 const REQUESTS_PER_DECISION_MAX: usize = 4096;
 /// The same for background claims. It is smaller, since a customer's grant is no sooner than its whole decision.

@@ -26,6 +26,7 @@ mod queue;
 mod raft;
 mod recall_waits;
 mod return_queue;
+mod rounds;
 mod router;
 mod routers;
 mod status;
@@ -54,6 +55,7 @@ use self::inflow::Inflow;
 use self::message::{Body, Request};
 use self::outbox::Outbox;
 use self::raft::{Memory, Recollection, StartId, TICK};
+use self::rounds::Rounds;
 use self::router::Router;
 use self::routers::Routers;
 use self::storage::{GroupId, SeamLog};
@@ -71,6 +73,7 @@ pub struct Seams {
     tuning: Tuning,
     seed: u64,
     tick_at: Moment,
+    rounds: Rounds,
     /// Says who should lead, and stretches the timeouts of elections.
     pub health: Health,
     /// For tills that may be connected here. The server takes them in every turn.
@@ -115,6 +118,7 @@ impl Seams {
             tuning: settings.tuning.clone(),
             seed,
             tick_at: now,
+            rounds: Rounds::default(),
             health: Health::default(),
             trims: BTreeMap::new(),
             post: Post::default(),
@@ -295,15 +299,18 @@ impl Seams {
         }
     }
 
-    /// Does what is due, and returns when to be called again. `is_fit` says whether the lane is moving well.
+    /// Does what is due, and returns when to be called again. `is_fit` says whether the lane is moving well, and
+    /// `has_sales` whether this turn has any to pass on.
     pub fn poll(
         &mut self,
         is_fit: bool,
+        has_sales: bool,
         is_open: impl Fn(SessionId) -> bool,
         current: &Current,
     ) -> Result<Moment> {
         if self.tick_at <= current.now {
             self.tick_at = current.now + TICK;
+            self.log.needs_sync = true;
             for (&scope, voter) in &mut self.voters {
                 let may_lead = is_fit && current.state.hosts(scope);
                 voter.tick(may_lead, &self.health, &mut self.post, current)?;
@@ -314,11 +321,18 @@ impl Seams {
             .poll(is_open, &mut self.post, current)?
             .map_or(self.tick_at, |at| at.min(self.tick_at));
         self.deliver(current);
+        let leaders_due = self.voters.values().filter_map(|voter| voter.leader.as_ref()?.due_at());
+        let round_by = self.rounds.open(leaders_due.min(), has_sales, self.tuning.seal_interval, current.now);
+        let entries = self.post.outbox.counts.seam_entries;
+        let mut leaders_at = None;
         for voter in self.voters.values_mut() {
-            due_at = voter
-                .poll(&mut self.log, &self.tuning, &mut self.post, current)?
-                .map_or(due_at, |at| at.min(due_at));
+            let at = voter.poll(round_by, &mut self.log, &self.tuning, &mut self.post, current)?;
+            leaders_at = leaders_at.into_iter().chain(at).min();
         }
+        if self.post.outbox.counts.seam_entries > entries {
+            self.rounds.note_proposed(current.now);
+        }
+        due_at = leaders_at.map_or(due_at, |at| self.rounds.next_at(at).min(due_at));
         if self.deliver(current) {
             due_at = current.now;
         }

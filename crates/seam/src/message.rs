@@ -103,6 +103,13 @@ pub(super) struct Update {
     pub is_last: bool,
 }
 
+impl SeamMessage {
+    /// Whether it may ride with the next message to its server, and be read at that server's next turn.
+    pub fn can_wait(&self) -> bool {
+        matches!(&self.body, Body::Voter(_, VoterMessage::Raft(message)) if message.can_wait)
+    }
+}
+
 impl Request {
     /// For how long after it came it is worth any work.
     pub fn patience(&self) -> Duration {

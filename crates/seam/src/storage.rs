@@ -28,6 +28,8 @@ pub(super) struct SeamLog {
     rewrite_at_bytes: u64,
     /// Once this write is durable, the files before this one are redundant.
     rewriting: Option<(u64, u64)>,
+    /// Whether what has been written so far is to be synced.
+    pub needs_sync: bool,
 }
 
 impl SeamLog {
@@ -54,7 +56,7 @@ impl SeamLog {
             }
             Ok(())
         })?;
-        let log = Self { records, segment_bytes, rewrite_at_bytes: 0, rewriting: None };
+        let log = Self { records, segment_bytes, rewrite_at_bytes: 0, rewriting: None, needs_sync: true };
         memories.values_mut().for_each(|memory| memory.is_damaged |= log.damage().is_some());
         Ok((log, memories))
     }
@@ -83,7 +85,9 @@ impl SeamLog {
             self.rewriting = Some((self.records.appended(), file));
             self.rewrite_at_bytes = self.segment_bytes + 2 * self.records.current_file().1;
         }
-        Ok(self.records.start_sync())
+        let volume = if self.needs_sync { self.records.start_sync() } else { None };
+        self.needs_sync &= volume.is_none() && self.records.durable() < self.records.appended();
+        Ok(volume)
     }
 
     /// Returns the last write that is now durable.

@@ -171,6 +171,10 @@ impl Voter {
                 node.tick(health.timeout_scale.factor());
                 if self.leader.is_some() {
                     let succession = current.topology.succession(self.scope, &self.charter.voters);
+                    let heir = succession.iter().copied().find(|&voter| voter != current.me);
+                    node.heir = heir.filter(|&heir| {
+                        current.topology.are_near(current.me, heir) && health.is_healthy(heir, self.scope)
+                    });
                     if let Some(host) = health.better_leader(current.me, self.scope, &succession)
                         && node.transfer_lead(host)
                     {
@@ -184,9 +188,10 @@ impl Voter {
         Ok(())
     }
 
-    /// Does what is due, and returns when a leader will next have something to decide.
+    /// Does what is due, and returns when a leader will next have something to decide. It decides what falls due by `round_by`.
     pub fn poll(
         &mut self,
+        round_by: Option<Moment>,
         log: &mut SeamLog,
         tuning: &Tuning,
         post: &mut Post,
@@ -195,8 +200,9 @@ impl Voter {
         self.enlist(log, current)?;
         self.try_to_resume(log, current)?;
         self.flush(log)?;
-        let due_at = self.lead(tuning, post, current)?;
+        let due_at = self.lead(round_by, tuning, post, current)?;
         self.flush(log)?;
+        log.needs_sync |= !matches!(&self.phase, Phase::Running(node) if !node.awaits_sync());
         for (to, message) in std::mem::take(&mut self.outbox) {
             self.send(to, VoterMessage::Raft(message), post);
         }
@@ -287,7 +293,13 @@ impl Voter {
         }
     }
 
-    fn lead(&mut self, tuning: &Tuning, post: &mut Post, current: &Current) -> Result<Option<Moment>> {
+    fn lead(
+        &mut self,
+        round_by: Option<Moment>,
+        tuning: &Tuning,
+        post: &mut Post,
+        current: &Current,
+    ) -> Result<Option<Moment>> {
         let Phase::Running(node) = &mut self.phase else { return Ok(None) };
         // A scope that is still being copied has rows and a mark, but they are not those of the cut.
         // And where there are stock scopes, decisions rest on the root's listings too.
@@ -332,7 +344,7 @@ impl Voter {
         let decision = if let Some((voters, topology_version)) = self.successors.take() {
             let next = Charter { voters, topology_version, ..self.charter.clone() };
             with_rows(current.state, current.topology, scope, |rows| leader.hand_over(next, rows))?
-        } else if has_room && leader.due_at().is_some_and(|at| at <= current.now) {
+        } else if has_room && leader.due_at().is_some_and(|at| Some(at) <= round_by) {
             with_rows(current.state, current.topology, scope, |rows| leader.decide(current.now, rows))?
         } else {
             None

@@ -19,6 +19,7 @@ mod calls;
 mod event;
 mod inquiry;
 mod message;
+mod riders;
 mod status;
 mod store_part;
 mod together;

@@ -26,6 +26,11 @@ pub(crate) enum Topic {
 const PROMPT_SUPPLY_BYTES_MAX: usize = 64 << 10;
 
 impl PeerMessage {
+    /// Whether nobody waits for it, so that it is worth neither a write of its own nor waking its reader.
+    pub fn can_wait(&self) -> bool {
+        matches!(&self.0, Topic::Seam(message) if message.can_wait())
+    }
+
     /// Whether it is a large piece of a catch-up, which should share no queue with acknowledgements and votes.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

@@ -38,7 +38,6 @@ pub(crate) struct StorePart {
     log: LogLink,
     /// What the log was last told is awaited.
     told_awaited: Frontier,
-    root_leader: Option<ServerId>,
     pressure: Pressure,
     sessions: Sessions,
     seams: Seams,
@@ -109,7 +108,6 @@ impl StorePart {
             state,
             log: LogLink::default(),
             told_awaited: Frontier::default(),
-            root_leader: None,
             pressure: Pressure::default(),
             sessions: Sessions::new(lane, &tuning),
             seams,
@@ -239,7 +237,9 @@ impl StorePart {
         self.collect();
         self.post.probe.enter(Phase::Seams);
         let is_fit = self.unfitness().is_none();
-        let seams_at = self.seams.poll(is_fit, |id| self.sessions.contains(id), &current!(self, now))?;
+        let has_sales = stepped || self.has_parcel();
+        let seams_at =
+            self.seams.poll(is_fit, has_sales, |id| self.sessions.contains(id), &current!(self, now))?;
         self.collect();
         self.post.probe.enter(Phase::Cuts);
         let cuts_at = self.sessions.poll(|peer| self.log.is_present(peer, now), &current!(self, now))?;
@@ -401,7 +401,6 @@ impl StorePart {
     fn summary(&self) -> StoreSummary {
         let (floor, checkpoint) = (self.retention.floor(), self.retention.checkpoint());
         let mut summary = StoreSummary::new(&self.state, self.cluster_map.clone(), floor, checkpoint);
-        summary.root_leader = self.root_leader;
         summary.pressure = self.pressure;
         summary.awaited.clone_from(&self.post.awaited);
         summary
@@ -431,7 +430,6 @@ impl StorePart {
         let (root, is_serving) = (self.topology().root, self.unfitness().is_none());
         let unsound = self.unsoundness();
         let overview = self.placing.tick(is_serving, unsound, &mut self.seams, &current!(self, now))?;
-        self.root_leader = overview.leader(root);
         if self.seams.leads(root) {
             let checkpoints = self.retention.checkpoints(&self.log, &current!(self, now));
             let step = self.placing.next_step(

@@ -16,6 +16,7 @@ use seamline_store::disk::{Disk, DiskError, Result};
 use seamline_sync::{DeviceAnswer, DeviceCall};
 
 use crate::event::Routed;
+use crate::riders::Riders;
 use crate::store_part::StorePart;
 use crate::{Action, Event, Finding, Inquiry, Part, Status};
 
@@ -30,6 +31,7 @@ pub struct Server {
     for_store: Vec<FromLog>,
     jobs: Vec<BulkJob>,
     results: Vec<BulkResult>,
+    riders: Riders,
     log_wakes_at: Moment,
     store_wakes_at: Moment,
 }
@@ -38,8 +40,18 @@ impl Server {
     /// Recovers whatever the disk holds, and opens a new lane.
     pub fn start(settings: Settings, disk: Disk, now: Moment) -> Result<Self> {
         let (store, log) = StorePart::start(settings, disk, now)?;
-        let (for_log, for_store, jobs, results) = Default::default();
-        Ok(Self { log, store, for_log, for_store, jobs, results, log_wakes_at: now, store_wakes_at: now })
+        let (for_log, for_store, jobs, results, riders) = Default::default();
+        Ok(Self {
+            log,
+            store,
+            for_log,
+            for_store,
+            jobs,
+            results,
+            riders,
+            log_wakes_at: now,
+            store_wakes_at: now,
+        })
     }
 
     /// Gives an event to the part that it is for, which first reads the mail that was sent to it before.
@@ -77,14 +89,14 @@ impl Server {
                 let turn = self.log.poll(now)?;
                 self.for_store.extend(turn.mail);
                 self.log_wakes_at = turn.wake_at;
-                Ok(turn.actions.into_iter().map(|action| action.widen()).collect())
+                Ok(self.with_riders(turn.actions.into_iter().map(|action| action.widen())))
             }
             Part::Store => {
                 let turn = self.store.poll(now)?;
                 self.for_log.extend(turn.mail);
                 self.jobs.extend(turn.jobs);
                 self.store_wakes_at = turn.wake_at;
-                Ok(turn.actions)
+                Ok(self.with_riders(turn.actions))
             }
             Part::Bulk => Ok(Vec::new()),
         }
@@ -93,6 +105,20 @@ impl Server {
     /// Notes how long the store's last turn took. Without that, it lets in bulk as if it had time to spare.
     pub fn note_store_turn(&mut self, took: Duration) {
         self.store.note_turn(took);
+    }
+
+    fn with_riders(&mut self, actions: impl IntoIterator<Item = Action>) -> Vec<Action> {
+        let mut leaving = Vec::new();
+        for action in actions {
+            match action {
+                Action::Peer(peer, message) => {
+                    let messages = self.riders.board(peer, vec![message]);
+                    leaving.extend(messages.into_iter().map(|message| Action::Peer(peer, message)));
+                }
+                other => leaving.push(other),
+            }
+        }
+        leaving
     }
 
     /// When a part next wants a turn, if it does. That may be long past.

@@ -66,7 +66,7 @@ impl PeerEncoder {
             Topic::Lanes(LaneMessage::Batch { batch, wants_ack }) => self.encode_batch(batch, *wants_ack),
             other => codec::encode_onto(vec![TAG_PLAIN], other),
         };
-        if matches!(message.0, Topic::Lanes(LaneMessage::Gossip(_) | LaneMessage::Ack { .. })) {
+        if matches!(message.0, Topic::Lanes(LaneMessage::Gossip(_) | LaneMessage::Ack(_))) {
             self.traffic.gossip_bytes += frame.len() as u64;
         }
         self.traffic.total_bytes += frame.len() as u64;

@@ -6,6 +6,10 @@
 //! The server's health says when a leader has failed, and the voter then [deserts](Node::judge_leader) it. To Raft that
 //! is only a fast clock and some lost messages, so it cannot be unsafe. Raft's own timeout is left for what health does
 //! not see, such as a voter that has restarted or a store that is stuck.
+//!
+//! Two voters commit an entry, so a leader hurries only its *heir*, the voter that would lead after it. The third is a
+//! *spare*: its entries and answers ride with other messages, and it syncs them with other writes. To Raft that is only a
+//! slow voter. As soon as it is ahead of the heir, it is hurried too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -48,6 +52,10 @@ pub struct Node {
     offered: Option<(u64, u64)>,
     /// The last leader that it knew of, if that was another voter, and for how many ticks that one has been out of service.
     followed: Option<(ServerId, u64)>,
+    /// If it leads, and has a voter that it can rely on to answer at once.
+    pub heir: Option<ServerId>,
+    /// Whether the last entries that it was sent could wait.
+    is_spare: bool,
 }
 
 /// What waits for the disk.
@@ -104,6 +112,8 @@ impl Node {
             ticks: 0,
             offered: None,
             followed: None,
+            heir: None,
+            is_spare: false,
         }
     }
 
@@ -247,8 +257,11 @@ impl Node {
     /// Takes a message from another voter.
     pub fn receive(&mut self, from: ServerId, message: RaftMessage) {
         self.covered_sequence = self.covered_sequence.max(message.base.sequence);
-        let (store, candidacy) = (self.raw.store(), message.candidacy);
+        let (store, candidacy, can_wait) = (self.raw.store(), message.candidacy, message.can_wait);
         let message = message.into_library(library_id(from), store.me, &store.voters);
+        if message.msg_type == MessageType::MsgAppend {
+            self.is_spare = can_wait;
+        }
         let raft = &self.raw.raft;
         let is_void = match message.msg_type {
             MessageType::MsgRequestVoteResponse => candidacy != Some(self.start),
@@ -269,6 +282,13 @@ impl Node {
                 reply.context = codec::encode(&start).into();
             }
         }
+    }
+
+    /// Whether anyone is held up until its writes are synced.
+    pub fn awaits_sync(&self) -> bool {
+        let can_wait = |unsynced: &Unsynced| unsynced.messages.iter().all(|(_, message)| message.can_wait);
+        let is_spare = self.is_spare && self.raw.raft.state == StateRole::Follower;
+        self.unsynced.iter().any(|unsynced| !is_spare || !can_wait(unsynced))
     }
 
     /// Says that every write up to this one is on disk, and collects the messages that waited for that.
@@ -349,8 +369,31 @@ impl Node {
             MessageType::MsgRequestPreVote if !self.may_lead => return None,
             _ => {}
         }
-        let to = server_id(message.to);
-        Some((to, RaftMessage::from_library(message, self.start, self.memory().log.base)?))
+        let (to, can_wait) = (server_id(message.to), self.can_wait(&message));
+        let mut message = RaftMessage::from_library(message, self.start, self.memory().log.base)?;
+        message.can_wait = can_wait;
+        Some((to, message))
+    }
+
+    fn can_wait(&self, message: &eraftpb::Message) -> bool {
+        let matched = |voter| {
+            let progress = self.raw.raft.prs().get(voter)?;
+            (progress.state == ProgressState::Replicate).then_some(progress.matched)
+        };
+        match message.msg_type {
+            MessageType::MsgAppend => {
+                let heir = self.heir.map(library_id).filter(|&heir| heir != message.to);
+                let is_quorum = self.raw.store().voters.voters.len() <= 3;
+                is_quorum
+                    && heir
+                        .and_then(matched)
+                        .zip(matched(message.to))
+                        .is_some_and(|(heir, spare)| heir >= spare)
+            }
+            MessageType::MsgAppendResponse => self.is_spare && !message.reject,
+            MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse => true,
+            _ => false,
+        }
     }
 }
 

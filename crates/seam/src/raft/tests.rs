@@ -239,3 +239,44 @@ fn a_voter_with_no_memory_learns_from_the_others_whether_it_can_have_lost_one() 
     assert_eq!(judge(&[Some(&new), None]), (false, false));
     assert_eq!(judge(&[Some(&used)]), (false, true));
 }
+
+/// Has the leader propose, and delivers all that follows, but none of it to `absent`. Returns who was in no hurry.
+fn replicate(cluster: &mut Cluster, leader: usize, absent: Option<ServerId>) -> Vec<ServerId> {
+    cluster.propose(leader);
+    let mut spares = Vec::new();
+    for (to, message) in cluster.machines[leader].run(false).into_iter().filter(|(to, _)| Some(*to) != absent)
+    {
+        let (can_wait, follower) = (message.can_wait, &mut cluster.machines[usize::from(to.0)]);
+        follower.node.receive(VOTERS[leader], message);
+        assert!(follower.run(false).is_empty(), "an answer waits for the sync, even a spare's");
+        assert_eq!(follower.node.awaits_sync(), !can_wait);
+        spares.extend(can_wait.then_some(to));
+        for (_, answer) in follower.run(true) {
+            assert_eq!(answer.can_wait, can_wait);
+            cluster.machines[leader].node.receive(to, answer);
+        }
+    }
+    assert!(cluster.machines[leader].run(true).is_empty());
+    assert!(cluster.machines[leader].node.is_all_committed());
+    spares
+}
+
+#[test]
+fn only_the_heir_is_hurried_until_it_falls_behind() {
+    let mut cluster = Cluster::new(0);
+    while cluster.machines[0].node.leading_term().is_none() || !cluster.network.is_empty() {
+        match cluster.network.is_empty() {
+            true => cluster.machines[0].node.tick(1),
+            false => cluster.deliver(false),
+        }
+        for (machine, me) in cluster.machines.iter_mut().zip(VOTERS) {
+            let sent = [machine.run(false), machine.run(true)].concat();
+            cluster.network.extend(sent.into_iter().map(|(to, message)| (me, to, message)));
+        }
+    }
+    assert_eq!(replicate(&mut cluster, 0, None), []);
+    cluster.machines[0].node.heir = Some(VOTERS[1]);
+    assert_eq!(replicate(&mut cluster, 0, None), [VOTERS[2]]);
+    assert_eq!(replicate(&mut cluster, 0, Some(VOTERS[1])), [VOTERS[2]]);
+    assert_eq!(replicate(&mut cluster, 0, Some(VOTERS[1])), []);
+}

@@ -28,6 +28,8 @@ pub struct RaftMessage {
     is_transfer: bool,
     /// The sender's base. In a snapshot message, that is the whole snapshot.
     pub(super) base: Base,
+    /// Whether no decision is expected to wait for it.
+    pub can_wait: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl RaftMessage {
             reject_hint: message.reject.then_some(message.reject_hint),
             entries: message.entries.into_iter().map(entry_from_library).collect(),
             base,
+            can_wait: false,
         })
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Waking a thread costs more than most messages do, so each direction is handed over in bulk. The store gives a feed
 //! all that one turn has for it at once. And a feed that has just heard from its devices does not wait on their sockets:
-//! it wakes the store, rests for a moment, and then reads all that has come. An idle one is woken by the first byte.
+//! it wakes the store, rests, and then reads all that has come. An upload would have waited for the log's beat anyway, so the
+//! rest ends just before that. An idle feed is woken by the first byte.
 //!
 //! A device must get every message or lose its connection. So a session whose channel is full is ended.
 
@@ -22,8 +23,11 @@ use super::devices::Renewal;
 use super::encoder::Encoder;
 use crate::shell::{Inbox, RealTime, Urgency};
 
-/// Less than an upload would usually have waited for its batch anyway. The store's next handover ends it.
-const REST: Duration = Duration::from_millis(2);
+/// The longest rest, which the store's next handover ends. Over half a beat, so that a busy feed reads twice in each: once
+/// after the step, in time for a claim's decision to be committed before the next seal, and once just before that seal.
+const REST_MAX: Duration = Duration::from_millis(6);
+/// About what it takes to read a beat's uploads, check them, and hand them to the log.
+const INTAKE_TIME: Duration = Duration::from_millis(1);
 /// The log, the store and RocksDB want about three cores for each that the feeds can keep busy.
 const CORES_PER_FEED: usize = 4;
 /// One store cannot keep more than this busy.
@@ -118,7 +122,7 @@ impl Feed {
         let gathered = inbox.clone();
         let rest_if_busy = move || {
             if gathered.announce() {
-                thread::park_timeout(REST);
+                thread::park_timeout(rest(gathered.time_to_beat()));
             }
         };
         let runtime =
@@ -137,6 +141,11 @@ impl Feed {
         self.handovers.blocking_send(handover).ok();
         self.thread.unpark();
     }
+}
+
+/// With no beat to wait for, the log is sealing what has just been read, and its next beat is further off than any rest.
+fn rest(time_to_beat: Option<Duration>) -> Duration {
+    time_to_beat.and_then(|time| time.checked_sub(INTAKE_TIME)).map_or(REST_MAX, |time| time.min(REST_MAX))
 }
 
 impl Connections {

@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::outlet;
+use crate::riders::Riders;
 use crate::shell::Inbox;
 use crate::store_part::StorePart;
 use crate::{PeerDecoder, PeerEncoder, PeerMessage, Traffic};
@@ -48,6 +49,7 @@ pub(crate) struct PeerLinks {
     dialer: Dialer,
     runtime: Handle,
     links: BTreeMap<ServerId, Links>,
+    riders: Riders,
     traffic: SharedTraffic,
 }
 
@@ -87,7 +89,13 @@ impl SharedTraffic {
 
 impl PeerLinks {
     pub fn new(dialer: Dialer, runtime: Handle) -> Self {
-        Self { dialer, runtime, links: BTreeMap::new(), traffic: SharedTraffic::default() }
+        Self {
+            dialer,
+            runtime,
+            links: BTreeMap::new(),
+            riders: Riders::default(),
+            traffic: SharedTraffic::default(),
+        }
     }
 
     /// Keeps links to each of the server's peers, and to no other.
@@ -115,10 +123,10 @@ impl PeerLinks {
     }
 
     /// What is handed over together leaves in one write.
-    pub fn send(&self, peer: ServerId, messages: Vec<PeerMessage>) {
+    pub fn send(&mut self, peer: ServerId, messages: Vec<PeerMessage>) {
         let Some(links) = self.links.get(&peer) else { return };
         let (bulk, live): (Vec<_>, Vec<_>) = messages.into_iter().partition(PeerMessage::is_bulk);
-        for (link, messages) in [(&links.live, live), (&links.bulk, bulk)] {
+        for (link, messages) in [(&links.live, self.riders.board(peer, live)), (&links.bulk, bulk)] {
             if !messages.is_empty() {
                 link.try_send(messages).ok();
             }

@@ -101,6 +101,11 @@ impl Inbox {
         has_any
     }
 
+    /// How long it is until the log can seal again, unless it could now.
+    pub fn time_to_beat(&self) -> Option<Duration> {
+        self.log.time_to_beat()
+    }
+
     /// For the shell's own inputs, of which only a few can be outstanding.
     pub fn post(&self, input: Input) {
         self.queue.push((input, None, Clock::start()));
@@ -143,8 +148,11 @@ impl Inbox {
         match event.route() {
             Routed::Log(event) => self.log.post(LogInput::Event(event, share)),
             Routed::Store(event) => {
+                let can_wait = matches!(&event, Event::Peer(_, message) if message.can_wait());
                 self.queue.push((Input::Event(event), share, waiting));
-                self.reader.unpark();
+                if !can_wait {
+                    self.reader.unpark();
+                }
             }
         }
     }

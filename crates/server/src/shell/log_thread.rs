@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use seamline_cluster::Action;
 use seamline_control::GroupsPage;
+use seamline_core::Moment;
 use seamline_log::{LogEvent, LogPart, ToLog};
 use seamline_store::disk::Result;
 use tokio::runtime::Handle;
@@ -40,12 +41,13 @@ struct Shared {
 struct Queue {
     /// None between runs, when whatever comes is dropped.
     inputs: Option<Vec<LogInput>>,
-    can_mail_wait: bool,
+    /// See [`seamline_log::LogTurn::beat_at`].
+    beat: Option<(Clock, Moment)>,
 }
 
 impl LogInbox {
     fn open(&self) {
-        *self.queue() = Queue { inputs: Some(Vec::new()), can_mail_wait: false };
+        *self.queue() = Queue { inputs: Some(Vec::new()), beat: None };
     }
 
     fn close(&self) {
@@ -64,7 +66,7 @@ impl LogInbox {
             return;
         }
         let mut queue = self.queue();
-        let can_wait = queue.can_mail_wait && !mail.iter().any(ToLog::is_urgent);
+        let can_wait = queue.beat.is_some() && !mail.iter().any(ToLog::is_urgent);
         if let Some(inputs) = &mut queue.inputs {
             inputs.extend(mail.into_iter().map(|mail| LogInput::Event(LogEvent::Store(mail), None)));
         }
@@ -74,11 +76,15 @@ impl LogInbox {
         }
     }
 
+    pub fn time_to_beat(&self) -> Option<Duration> {
+        self.queue().beat.map(|(clock, at)| at - clock.now())
+    }
+
     /// Waits at most `patience` for any. The sockets' tasks run meanwhile, even if there is none.
-    async fn take(&self, patience: Duration, can_mail_wait: bool) -> Vec<LogInput> {
+    async fn take(&self, patience: Duration, beat: Option<(Clock, Moment)>) -> Vec<LogInput> {
         let is_idle = {
             let mut queue = self.queue();
-            queue.can_mail_wait = can_mail_wait;
+            queue.beat = beat;
             queue.inputs.as_ref().is_none_or(Vec::is_empty) && !patience.is_zero()
         };
         if is_idle {
@@ -158,7 +164,8 @@ impl LogDriver {
                 }
             }
             self.peers.send(to_peers);
-            let inputs = self.inbox.log.take(turn.wake_at - self.clock.now(), turn.can_mail_wait).await;
+            let beat = turn.beat_at.map(|at| (self.clock, at));
+            let inputs = self.inbox.log.take(turn.wake_at - self.clock.now(), beat).await;
             let now = self.clock.now();
             for input in inputs {
                 match input {

@@ -1,8 +1,10 @@
 //! The cuts that go to one device.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use seamline_cluster::{Current, SessionId, TICK_INTERVAL, Wait};
+use seamline_core::limits::HEARTBEAT_INTERVAL;
 use seamline_core::protocol::{Cut, KeyedRow, ShapeId, Stage, ToDevice};
 use seamline_core::{Dot, Moment, Scope, WriterId, codec, fail_point, invariant};
 use seamline_store::disk::Result;
@@ -82,6 +84,16 @@ impl Feed {
     /// Whether it is owed rows at once, or has been within a tick.
     pub fn has_had_news(&self, now: Moment) -> bool {
         self.news_at.is_some() || self.news_sent_at.is_some_and(|at| now - at <= TICK_INTERVAL)
+    }
+
+    /// When to send a cut that only tells the device what it did itself: with this step's receipt, if the last cut is old
+    /// enough. Otherwise it is left for the next receipt or heartbeat to take along.
+    pub fn echo_at(&self, interval: Duration, now: Moment) -> Moment {
+        if self.cut_at + interval <= now {
+            now
+        } else {
+            (self.cut_at + interval).max(now + HEARTBEAT_INTERVAL)
+        }
     }
 
     pub fn has_room(&self) -> bool {

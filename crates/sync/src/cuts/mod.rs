@@ -27,7 +27,7 @@ use foldhash::HashMap;
 pub(crate) use reads::Reads;
 pub use reads::{ReadMessage, read_page};
 use seamline_cluster::{Current, Deferred, Errand, SessionId, Tuning};
-use seamline_core::limits::SHAPES_MAX;
+use seamline_core::limits::{HEARTBEAT_INTERVAL, SHAPES_MAX};
 use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
 use seamline_core::rights::RIGHT_PREFIX;
 use seamline_core::{Moment, OverLimit, Scope, Shape, WriterId, check_nesting};
@@ -46,6 +46,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 /// The same while more of its uploads wait for credit. The server's time is then better spent on those.
 const BACKLOG_ECHO_INTERVAL: Duration = Duration::from_secs(4);
+/// Rights that nobody waits for have mostly been changed by the device's own sales, and so leave with its echo before this.
+const RIGHTS_INTERVAL: Duration = ECHO_INTERVAL.saturating_add(HEARTBEAT_INTERVAL);
 /// How many pages' worth of scanning is done in one poll. Live traffic goes in between.
 const SCAN_PAGES_PER_POLL: usize = 2;
 /// How many feeds that are behind get a further piece from memory in one poll.
@@ -156,7 +158,7 @@ impl Cuts {
             return Err(format!("a device may watch {SHAPES_MAX} shapes, each under its own number"));
         }
         let least =
-            if shape.prefix.starts_with(RIGHT_PREFIX) { ECHO_INTERVAL } else { self.tuning.cut_interval };
+            if shape.prefix.starts_with(RIGHT_PREFIX) { RIGHTS_INTERVAL } else { self.tuning.cut_interval };
         let interval = watched.interval.min(REFRESH_INTERVAL).max(least);
         self.watches.lock().add(shape, (session, id), interval, current.state.stamp());
         let follower =
@@ -252,7 +254,7 @@ impl Cuts {
                     feed.marks.insert(dot.writer, dot.sequence);
                 }
                 let interval = if has_backlog(session) { BACKLOG_ECHO_INTERVAL } else { ECHO_INTERVAL };
-                reschedule(schedule, session, feed, now.max(feed.cut_at + interval));
+                reschedule(schedule, session, feed, feed.echo_at(interval, now));
             }
         }
         let Applied { encoded, unread, mended, .. } = applied;

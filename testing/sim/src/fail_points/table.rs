@@ -41,7 +41,7 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
     // A server that hears from nobody takes no new devices, however patient it is.
     Guard::scene("doubting-server-takes-devices", slowness::a_patient_server_that_is_cut_off_takes_no_new_devices, &[Progress]),
-    // A batch with sales names another lane's batch only once its acknowledger holds that, or has been sent it.
+    // An acknowledger that lacks a batch's causes pulls them at once.
     Guard::scene("sale-waits-for-far-batch", leads::a_local_sale_does_not_wait_for_a_far_batch, &[Progress]),
     // A degraded server hands its seams to a healthy voter.
     Guard::scene("degraded-server-keeps-the-lead", leads::a_leader_that_is_only_degraded_hands_its_site_over, &[Progress]),
