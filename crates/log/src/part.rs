@@ -36,6 +36,7 @@ pub struct LogPart {
     lanes: Lanes,
     store: StoreSummary,
     parcels: VecDeque<Parcel>,
+    last_parcel_at: Moment,
     /// The last parcel that came, the last that was sealed, and that as of each batch that is not yet safe.
     received: ParcelNumber,
     sealed: ParcelNumber,
@@ -99,6 +100,7 @@ impl LogPart {
             stepped: store.frontier().clone(),
             store,
             parcels: VecDeque::new(),
+            last_parcel_at: now,
             received: ParcelNumber::default(),
             sealed: ParcelNumber::default(),
             sealed_by_batch: VecDeque::new(),
@@ -144,6 +146,7 @@ impl LogPart {
                 invariant!(parcel.number.0 == self.received.0 + 1, "parcels come in order, and none is lost");
                 self.received = parcel.number;
                 self.parcels.push_back(parcel);
+                self.last_parcel_at = now;
             }
             ToLog::Summary(summary) => {
                 invariant!(self.stepped.covers(summary.frontier()), "the store merges only what it was sent");
@@ -200,9 +203,9 @@ impl LogPart {
         }
         let (lanes, mut context) = self.lend(now);
         let lanes_at = lanes.poll(&mut context)?;
-        // Looking once more at the next beat spares the store from waking this thread for every parcel until then.
+        // Looking once more after the next beat spares the store from waking this thread for every parcel before it.
         let beat_at = Some(self.lanes.own.beat_at(&self.lanes.tuning)).filter(|&at| at > now);
-        let wishes = [lanes_at, self.seal_at(), beat_at];
+        let wishes = [lanes_at, self.seal_at(), Some(self.intake_by()).filter(|&at| at > now)];
         Ok(LogTurn {
             mail: self.take_mail(),
             actions: std::mem::take(&mut self.actions),
@@ -234,7 +237,15 @@ impl LogPart {
     }
 
     fn seal_at(&self) -> Option<Moment> {
-        self.lanes.seal_at(!self.parcels.is_empty(), &self.output.awaited)
+        let at = self.lanes.seal_at(!self.parcels.is_empty(), &self.output.awaited)?;
+        let awaits_intake = at == self.lanes.own.beat_at(&self.lanes.tuning) && self.last_parcel_at < at;
+        Some(if awaits_intake { self.intake_by() } else { at })
+    }
+
+    /// A busy server reads its devices' sockets at the beat. The parcel that this brings is sealed at once, and is waited for
+    /// until now, which is about what it takes to check a beat's uploads.
+    fn intake_by(&self) -> Moment {
+        self.lanes.own.beat_at(&self.lanes.tuning) + self.lanes.tuning.seal_interval / 10
     }
 
     fn seal(&mut self, now: Moment) -> Result<()> {

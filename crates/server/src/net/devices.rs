@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use seamline_cluster::SessionId;
-use seamline_core::limits::{FRAME_BYTES_MAX, UPLOAD_FRAME_BYTES_MAX};
+use seamline_core::limits::UPLOAD_FRAME_BYTES_MAX;
 use seamline_core::protocol::{Goodbye, ToDevice, ToServer};
 use seamline_link::{
-    Application, DeviceCertificate, EnrolRefusal, Link, LinkError, Receiver, Sender, ServerIdentity,
-    unix_seconds,
+    Application, DeviceCertificate, EnrolRefusal, Link, LinkError, Receiver, ServerIdentity, unix_seconds,
 };
 use seamline_sync::Presented;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::feeds::{Connection, Feed};
@@ -24,8 +23,6 @@ use super::outlet;
 use crate::Event;
 use crate::shell::{Inbox, Input};
 
-/// The state machine keeps only a few messages in flight to a device, so this is a backstop.
-const QUEUED_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// How long a closing connection gets to deliver its last messages.
 const FAREWELL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a seam to elect a leader. After it, the newcomer is told to try another host.
@@ -53,17 +50,18 @@ pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, feed
     let (device, presented) =
         (identity.device, Presented { issuance: *issuance, unix_s: unix_seconds(today()) });
     let event = Event::Connected(session, identity.clone(), presented);
-    let (mut sender, mut receiver) = link.split(UPLOAD_FRAME_BYTES_MAX);
-    let (channel, messages) = outlet::channel();
-    feed.connections.lock().insert(session, Connection { channel, renewal });
+    let (sender, mut receiver) = link.split(UPLOAD_FRAME_BYTES_MAX);
+    let (outlet, drain) = outlet::open(sender);
+    feed.connections.lock().insert(session, Connection { outlet, renewal });
     feed.inbox.post_from_caller(Input::Event(event), 0).await;
     let outcome = tokio::select! {
-        outcome = write(messages, &mut sender) => outcome,
+        outcome = drain.run() => outcome,
         Err(error) = read(session, &mut receiver, &feed.inbox) => Err(error),
     };
     feed.connections.lock().remove(&session);
     feed.inbox.post_from_caller(Input::Ended(session), 0).await;
 
+    let mut sender = drain.into_sender();
     match outcome {
         Ok(()) => {}
         Err(error @ (LinkError::Malformed(_) | LinkError::FrameTooLarge { .. })) => {
@@ -86,19 +84,6 @@ async fn read(
             async { receiver.receive().await.map(|message| Input::Event(Event::Device(session, message))) };
         inbox.post_when_made(bytes, input).await?;
     }
-}
-
-/// Returns once the state machine has closed the session.
-async fn write(mut channel: mpsc::Receiver<Vec<u8>>, sender: &mut Sender<ToDevice>) -> Result<(), LinkError> {
-    while let Some(messages) = outlet::next_messages(&mut channel, sender).await? {
-        for message in messages {
-            if sender.queued_bytes() > QUEUED_BYTES_MAX {
-                return Err(LinkError::TimedOut);
-            }
-            sender.queue_encoded(&message);
-        }
-    }
-    Ok(())
 }
 
 /// A newcomer keeps its place in the lobby throughout, since a token that has been used looks like any other.

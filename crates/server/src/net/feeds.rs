@@ -3,9 +3,7 @@
 //! Waking a thread costs more than most messages do, so each direction is handed over in bulk. The store gives a feed
 //! all that one turn has for it at once. And a feed that has just heard from its devices does not wait on their sockets:
 //! it wakes the store, rests, and then reads all that has come. An upload would have waited for the log's beat anyway, so the
-//! rest ends just before that. An idle feed is woken by the first byte.
-//!
-//! A device must get every message or lose its connection. So a session whose channel is full is ended.
+//! rest ends then, and the log seals what it brings. An idle feed is woken by the first byte.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -21,13 +19,12 @@ use tokio::sync::mpsc;
 
 use super::devices::Renewal;
 use super::encoder::Encoder;
+use super::outlet::Outlet;
 use crate::shell::{Inbox, RealTime, Urgency};
 
 /// The longest rest, which the store's next handover ends. Over half a beat, so that a busy feed reads twice in each: once
-/// after the step, in time for a claim's decision to be committed before the next seal, and once just before that seal.
+/// after the step, in time for a claim's decision to be committed before the next seal, and once at the beat.
 const REST_MAX: Duration = Duration::from_millis(6);
-/// About what it takes to read a beat's uploads, check them, and hand them to the log.
-const INTAKE_TIME: Duration = Duration::from_millis(1);
 /// The log, the store and RocksDB want about three cores for each that the feeds can keep busy.
 const CORES_PER_FEED: usize = 4;
 /// One store cannot keep more than this busy.
@@ -73,7 +70,7 @@ pub(super) struct Feed {
 pub(super) struct Connections(Arc<Mutex<HashMap<SessionId, Connection>>>);
 
 pub(super) struct Connection {
-    pub channel: mpsc::Sender<Vec<u8>>,
+    pub outlet: Outlet,
     pub renewal: Renewal,
 }
 
@@ -145,7 +142,7 @@ impl Feed {
 
 /// With no beat to wait for, the log is sealing what has just been read, and its next beat is further off than any rest.
 fn rest(time_to_beat: Option<Duration>) -> Duration {
-    time_to_beat.and_then(|time| time.checked_sub(INTAKE_TIME)).map_or(REST_MAX, |time| time.min(REST_MAX))
+    time_to_beat.filter(|time| !time.is_zero()).map_or(REST_MAX, |time| time.min(REST_MAX))
 }
 
 impl Connections {
@@ -159,26 +156,27 @@ impl Connections {
                 Some(Handover::Deliveries(deliveries)) => self.deliver(deliveries),
                 Some(Handover::SendAllAway(reason)) => {
                     let goodbye = Encoder::default().encode(ToDevice::Goodbye(reason));
-                    self.lock().drain().for_each(|(_, it)| drop(it.channel.try_send(goodbye.clone())));
+                    self.lock().drain().for_each(|(_, it)| it.outlet.queue(&goodbye));
                 }
                 Some(Handover::Stop) | None => return,
             }
         }
     }
 
+    /// All that is for one device leaves in one write. The latest go first, since a turn makes its cuts after its receipts.
     fn deliver(&self, deliveries: Vec<(SessionId, Delivery)>) {
         let (mut connections, mut encoder) = (self.lock(), Encoder::default());
+        let sessions: Vec<_> = deliveries.iter().map(|(session, _)| *session).collect();
         for (session, delivery) in deliveries {
-            let Some(Connection { channel, renewal }) = connections.get(&session) else { continue };
-            let mut send = |message| channel.try_send(encoder.encode(message)).is_ok();
-            let is_open = match delivery {
-                Delivery::Send(message) => send(message),
-                Delivery::Renew => renewal.sign().is_none_or(send),
-                Delivery::Close => false,
-            };
-            if !is_open {
-                connections.remove(&session);
+            let Some(Connection { outlet, renewal }) = connections.get(&session) else { continue };
+            match delivery {
+                Delivery::Send(message) => outlet.queue(&encoder.encode(message)),
+                Delivery::Renew => {
+                    renewal.sign().into_iter().for_each(|it| outlet.queue(&encoder.encode(it)))
+                }
+                Delivery::Close => drop(connections.remove(&session)),
             }
         }
+        sessions.iter().rev().filter_map(|session| connections.get(session)).for_each(|it| it.outlet.write());
     }
 }

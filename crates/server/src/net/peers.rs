@@ -22,7 +22,6 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::outlet;
 use crate::riders::Riders;
 use crate::shell::Inbox;
 use crate::store_part::StorePart;
@@ -30,6 +29,8 @@ use crate::{PeerDecoder, PeerEncoder, PeerMessage, Traffic};
 
 /// Beyond this, a message would arrive too late to be of use, and would delay those after it.
 const QUEUED_BYTES_MAX: usize = 4 << 20;
+/// Messages are taken from a link's channel even while its socket is blocked, so this many wait only for a processor.
+const CHANNEL_MESSAGES_MAX: usize = 4096;
 /// Several pulses can be held up by lost packets before a link is given up.
 const PULSE_INTERVAL: Duration = Duration::from_millis(250);
 /// Dialling afresh drops what was queued, so it waits until the peer counts as absent in any case.
@@ -109,7 +110,7 @@ impl PeerLinks {
         for (peer, address) in peers {
             self.links.entry(peer).or_insert_with(|| {
                 let open = || {
-                    let (link, channel) = outlet::channel();
+                    let (link, channel) = mpsc::channel(CHANNEL_MESSAGES_MAX);
                     let (address, dialer, traffic) =
                         (address.to_owned(), self.dialer.clone(), self.traffic.clone());
                     (link, Outgoing { peer, address, dialer, channel, traffic, last_failure: None })
@@ -224,7 +225,7 @@ impl Outgoing {
                 }
             }
             *self.traffic.lock() += encoder.take_traffic();
-            let waiting = outlet::next_messages(&mut self.channel, sender);
+            let waiting = next_messages(&mut self.channel, sender);
             next = match idle_max {
                 Some(idle_max) => timeout(idle_max, waiting).await??,
                 None => waiting.await?,
@@ -239,6 +240,23 @@ impl Outgoing {
         if self.last_failure != failure {
             tracing::info!(peer = %self.peer, address = self.address, %error, "no link to a peer; still dialling");
             self.last_failure = failure;
+        }
+    }
+}
+
+/// Keeps writing while it waits for more messages. Returns none once the state machine has let go.
+async fn next_messages<T>(
+    channel: &mut mpsc::Receiver<T>,
+    sender: &mut Sender<Bytes>,
+) -> Result<Option<Vec<T>>, LinkError> {
+    let mut messages = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            flushed = sender.flush(), if !sender.is_flushed() => flushed?,
+            count = channel.recv_many(&mut messages, CHANNEL_MESSAGES_MAX) => {
+                return Ok((count > 0).then_some(messages));
+            }
         }
     }
 }

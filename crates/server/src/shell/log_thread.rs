@@ -66,7 +66,8 @@ impl LogInbox {
             return;
         }
         let mut queue = self.queue();
-        let can_wait = queue.beat.is_some() && !mail.iter().any(ToLog::is_urgent);
+        let can_wait =
+            queue.beat.is_some_and(|(clock, at)| clock.now() < at) && !mail.iter().any(ToLog::is_urgent);
         if let Some(inputs) = &mut queue.inputs {
             inputs.extend(mail.into_iter().map(|mail| LogInput::Event(LogEvent::Store(mail), None)));
         }
