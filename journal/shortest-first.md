@@ -25,7 +25,20 @@ All runs are single, with disks in memory, on 16 cores of a machine that was bus
 **The choice** is [one queue and one credit](../docs/tour/credit.md) for all that ends in a lane. The head start, the weight, the requests' limit and the followers' pace are gone.
 So is the store's trick of timing a turn by asking for another at once: the shell now tells it.
 
-RESULTS
+| | before (`813822c`) | after (a draft of `89b69ef`) |
+| --- | ---: | ---: |
+| *backlog*: safe in | 31.6 s | 20.6 s |
+| tap to gate; scan to gate, p99 | 2,630; 208 ms | 158; 168 ms |
+| gates' catch-up, p99 | 11.5 s | 1.0 s |
+| *a third*: safe in | 54 s | 53 s |
+| tap to gate, p99, at the site that had stayed | 2,093 ms | 360 ms |
+| at the returning site, leaving out tills for as long as they drain | 8,968 ms | 382 ms |
+| the same **as the lab counts it** | 24 s | **20 s** |
+
+In *backlog*, the later run also had real-time threads, which came in between. In *a third* neither had.
+
+**The lab's figure for a third of a core is still missed,** and no order of admission can meet it. The core is full, live trade takes half of it, and the backlog needs more than the 30 s for which a till is excused.
+A till's new sales cannot pass its own backlog, since they depend on it. The row above it comes from the same records, with that limit lifted.
 
 ## Which gates to go by
 

@@ -30,6 +30,10 @@ pub struct Status {
     pub lanes: usize,
     /// How many devices are connected.
     pub sessions: usize,
+    /// How many of their groups wait for credit, here or in their outboxes.
+    pub backlog_groups: u64,
+    /// How late live work is here, as a percentage of what it may be. Over 100, the region's bulk gives way.
+    pub pressure_percent: u32,
     /// The devices that it has lately slowed for passing their budgets.
     pub slowed: Vec<SlowedDevice>,
     /// The size of its lane log.
@@ -57,6 +61,8 @@ impl Status {
             floor: 0,
             lanes: 0,
             sessions: 0,
+            backlog_groups: 0,
+            pressure_percent: 0,
             slowed: Vec::new(),
             log_bytes: 0,
             peers: Vec::new(),

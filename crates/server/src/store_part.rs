@@ -501,6 +501,8 @@ impl StorePart {
             floor: self.retention.floor().edition.number,
             lanes: self.state.frontier().positions().count(),
             sessions: self.sessions.count(),
+            backlog_groups: self.sessions.backlog_groups(),
+            pressure_percent: self.pressure.percent(),
             slowed: self.sessions.slowed(),
             log_bytes: self.log.log_bytes(),
             peers: peers().map(|peer| self.log.peer_status(peer, now)).collect(),

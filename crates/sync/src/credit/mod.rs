@@ -282,8 +282,9 @@ impl Credit {
         self.uploads(session).is_some_and(|line| line.backlog > 0 || !line.is_empty())
     }
 
+    /// How many those are, by the device's word.
     pub fn waiting_groups(&self, session: SessionId) -> usize {
-        self.uploads(session).map_or(0, Line::groups)
+        self.uploads(session).map_or(0, |line| line.groups().saturating_add(line.backlog as usize))
     }
 
     /// Whether a session's messages wait because its device is over its budget.

@@ -132,6 +132,7 @@ fn a_few_groups_with_a_backlog_behind_them_are_not_live() {
     let mut credit = Credit::new(&Tuning::default());
     assert!(is_live(&mut credit, 1, ToServer::Backlog(100)));
     assert!(!is_live(&mut credit, 1, sales(1)));
+    assert_eq!(credit.waiting_groups(SessionId(1)), 101);
 }
 
 #[test]

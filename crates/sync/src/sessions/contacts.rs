@@ -35,7 +35,7 @@ pub struct Presence {
     pub is_catching_up: bool,
     /// Whether its messages are being held, because it is over its budget.
     pub is_slowed: bool,
-    /// The groups that it has uploaded, and has no receipt for.
+    /// The groups that it has uploaded or says that it has yet to, and has no receipt for.
     pub unreceived_groups: usize,
     /// Its claims that no seam has answered.
     pub claims: usize,
@@ -78,7 +78,10 @@ impl Sessions {
             is_ahead: matches!(session.phase, Phase::Waiting(_)),
             is_catching_up: self.cuts.is_catching_up(id),
             is_slowed: self.credit.is_slowed((id, session.identity.device), now),
-            unreceived_groups: self.uploads.unreceived_groups(id) + self.credit.waiting_groups(id),
+            unreceived_groups: self
+                .uploads
+                .unreceived_groups(id)
+                .saturating_add(self.credit.waiting_groups(id)),
             claims: holder.map_or(0, |holder| seams.open_claims(holder)),
             reads: self.reads.under_way(id) + self.cuts.waiting_answers(id),
         }

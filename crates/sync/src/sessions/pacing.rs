@@ -114,6 +114,11 @@ impl Sessions {
         self.reassured_at = current.now;
     }
 
+    /// How many groups wait for credit, here or in the outboxes of the devices that are connected.
+    pub fn backlog_groups(&self) -> u64 {
+        self.sessions.keys().map(|&id| self.credit.waiting_groups(id) as u64).sum()
+    }
+
     pub fn slowed(&self) -> Vec<SlowedDevice> {
         self.credit.budgets.slowed()
     }
