@@ -87,6 +87,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)
 - [Bulk work only by credit](bulk-by-credit.md)
 - [Shortest first, by the pressure on live work](shortest-first.md)
+- [A server must catch up faster than the fleet writes](catching-up-with-the-flood.md)
 - [The first run at full size](full-size.md)
 - [Full size, to a verdict](full-size-again.md)
 

@@ -26,11 +26,31 @@ pub struct Batch {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
     /// The scopes that they touch. A server that hosts none of them keeps the batch without opening it.
-    pub scopes: Vec<Scope>,
+    pub shares: Vec<Share>,
     pub groups: u32,
     /// The size of `body` once decompressed.
     pub bytes: u32,
     pub body: Bytes,
+}
+
+/// A scope, and how many of a batch's bytes are in groups that touch it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Share {
+    pub scope: Scope,
+    pub bytes: u32,
+}
+
+impl Contents {
+    /// Whether any group touches a chosen scope.
+    pub fn touches(&self, is_chosen: impl Fn(Scope) -> bool) -> bool {
+        self.shares.iter().any(|share| is_chosen(share.scope))
+    }
+
+    /// How many bytes of groups a host of the chosen scopes has to merge, at most.
+    pub fn bytes_for(&self, is_chosen: impl Fn(Scope) -> bool) -> usize {
+        let chosen = self.shares.iter().filter(|share| is_chosen(share.scope));
+        chosen.map(|share| share.bytes as usize).sum::<usize>().min(self.bytes as usize)
+    }
 }
 
 /// A group within a body. A busy batch nearly always has some group for the root, and so is opened by every
@@ -42,11 +62,11 @@ struct Parcel<'a> {
     group: &'a [u8],
 }
 
-/// A bit for each of [`Contents::scopes`]. Beyond 64 they share bits, which only costs some needless decoding.
+/// A bit for each of [`Contents::shares`]. Beyond 64 they share bits, which only costs some needless decoding.
 type ScopeMask = u64;
 
-fn mask_of(scopes: &[Scope], is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
-    let chosen = scopes.iter().enumerate().filter(|(_, scope)| is_chosen(**scope));
+fn mask_of(shares: &[Share], is_chosen: impl Fn(Scope) -> bool) -> ScopeMask {
+    let chosen = shares.iter().enumerate().filter(|(_, share)| is_chosen(share.scope));
     chosen.fold(0, |mask, (index, _)| mask | 1 << (index % ScopeMask::BITS as usize))
 }
 
@@ -99,19 +119,23 @@ impl Packer {
         if groups.is_empty() {
             return Contents::default();
         }
-        let scopes = Vec::from_iter(groups.iter().flat_map(Group::scopes).collect::<BTreeSet<_>>());
+        let scopes: BTreeSet<_> = groups.iter().flat_map(Group::scopes).collect();
+        let mut shares: Vec<_> = scopes.into_iter().map(|scope| Share { scope, bytes: 0 }).collect();
         let (mut plain, mut encoded) = (Vec::new(), Vec::new());
         for group in groups {
             encoded.clear();
             encoded = codec::encode_onto(encoded, group);
             let touched = group.scopes();
+            for share in shares.iter_mut().filter(|share| touched.contains(&share.scope)) {
+                share.bytes += encoded.len() as u32;
+            }
             let parcel =
-                Parcel { scopes: mask_of(&scopes, |scope| touched.contains(&scope)), group: &encoded };
+                Parcel { scopes: mask_of(&shares, |scope| touched.contains(&scope)), group: &encoded };
             plain = codec::encode_onto(plain, &parcel);
         }
         assert!(plain.len() <= FRAME_BYTES_MAX, "a batch must fit a frame");
         Contents {
-            scopes,
+            shares,
             groups: groups.len() as u32,
             bytes: plain.len() as u32,
             body: self.compressor.compress(&plain).expect("compressing into memory cannot fail").into(),
@@ -127,7 +151,7 @@ impl Packer {
         let capacity = (contents.bytes as usize).min(FRAME_BYTES_MAX);
         let plain = self.decompressor.decompress(&contents.body, capacity);
         let plain = plain.map_err(|error| Malformed(error.to_string()))?;
-        let (wanted, mut rest, mut groups) = (mask_of(&contents.scopes, is_wanted), &plain[..], Vec::new());
+        let (wanted, mut rest, mut groups) = (mask_of(&contents.shares, is_wanted), &plain[..], Vec::new());
         for _ in 0..contents.groups {
             let parcel: Parcel;
             (parcel, rest) = codec::decode_front(rest)?;

@@ -9,10 +9,12 @@ use std::collections::VecDeque;
 use seamline_core::{Position, fail_point};
 use seamline_store::Frontier;
 
-use super::Batch;
+use super::{Batch, StoreSummary};
 
 /// What a batch counts for besides its groups, so that empty ones are bounded too.
 const OVERHEAD_BYTES: usize = 64;
+/// Reading and decompressing a byte costs about this many times less than merging it.
+const UNPACKING_DISCOUNT: usize = 16;
 /// The most that one batch names. A larger burst of live batches is bulk.
 const BATCH_BYTES_MAX: usize = 1 << 20;
 /// A server that is not serving has no live sales to look after, and this many times the credit.
@@ -27,8 +29,10 @@ pub(super) struct CauseCredit {
     under_way: VecDeque<(Position, usize)>,
 }
 
-pub(super) fn weight(batch: &Batch) -> usize {
-    OVERHEAD_BYTES + batch.contents.bytes as usize
+/// The work that a batch makes for this server's store. In a large cluster, most of most batches is for other hosts.
+pub(super) fn weight(batch: &Batch, state: &StoreSummary) -> usize {
+    let is_merged = |scope| state.hosts(scope) || fail_point!("others-groups-need-credit");
+    OVERHEAD_BYTES + batch.contents.bytes as usize / UNPACKING_DISCOUNT + batch.contents.bytes_for(is_merged)
 }
 
 impl CauseCredit {
@@ -36,9 +40,9 @@ impl CauseCredit {
         Self { is_serving: false, bulk_bytes_max, live_bytes: 0, under_way: VecDeque::new() }
     }
 
-    pub fn note_live(&mut self, batch: &Batch) {
+    pub fn note_live(&mut self, weight: usize) {
         if !fail_point!("live-batches-need-credit") {
-            self.live_bytes = BATCH_BYTES_MAX.min(self.live_bytes + weight(batch));
+            self.live_bytes = BATCH_BYTES_MAX.min(self.live_bytes + weight);
         }
     }
 
@@ -71,7 +75,6 @@ mod tests {
     use seamline_core::{LaneId, ServerId};
 
     use super::*;
-    use crate::Contents;
 
     #[test]
     fn missed_batches_wait_for_the_store_and_live_ones_do_not() {
@@ -80,11 +83,9 @@ mod tests {
         credit.on_sealed(at(1), credit.bytes_max(), false);
         assert_eq!(credit.bytes_max(), 0);
 
-        let contents = Contents { bytes: 5000, ..Contents::default() };
-        let live = Batch { position: at(9), after: Vec::new(), contents };
-        credit.note_live(&live);
-        assert_eq!(credit.bytes_max(), weight(&live));
-        credit.on_sealed(at(2), weight(&live), false);
+        credit.note_live(5000);
+        assert_eq!(credit.bytes_max(), 5000);
+        credit.on_sealed(at(2), 5000, false);
         credit.on_merged(&[at(1)].into_iter().collect());
         assert_eq!(credit.bytes_max(), 1000);
     }

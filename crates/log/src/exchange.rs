@@ -11,15 +11,18 @@ use seamline_store::Frontier;
 use seamline_store::disk::Result;
 use serde::{Deserialize, Serialize};
 
+use super::cause_credit::weight;
 use super::gossip::Gossip;
 use super::peers::PullId;
-use super::{Batch, Lanes, NEAR_ACK_PATIENCE, is_news};
+use super::{Batch, Lanes, NEAR_ACK_PATIENCE};
 use crate::Context;
 use crate::status::Condition;
 
 /// The first reply to a pull is a page, since several peers may have been asked. The later ones are this large, since
-/// there is only one to a round trip, and they must bring more than the cluster writes meanwhile.
-const SEQUEL_BYTES_MAX: usize = 1 << 20;
+/// there is only one to a round trip, and they must bring more than the cluster writes meanwhile. The whole festival
+/// writes over a megabyte in one round trip of the backbone.
+const NEAR_SEQUEL_BYTES_MAX: usize = 1 << 20;
+const FAR_SEQUEL_BYTES_MAX: usize = 4 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LaneMessage {
@@ -171,7 +174,7 @@ impl Lanes {
         context: &mut Context,
     ) -> Result<()> {
         if is_live && !self.log.held().includes(batch.position) {
-            self.own.credit.note_live(&batch);
+            self.own.credit.note_live(weight(&batch, context.state));
         }
         if batch.follows(self.log.held()) {
             self.append(&batch, context)?;
@@ -184,7 +187,7 @@ impl Lanes {
 
     pub(super) fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
         self.log.append(batch)?;
-        self.own.add_cause(batch, is_news(batch, context.state));
+        self.own.add_cause(batch, context.state);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
         Ok(())
     }
@@ -216,10 +219,12 @@ impl Lanes {
             return Ok(());
         };
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        let bytes_max = if pull.is_sequel && !fail_point!("sequels-are-single-pages") {
-            SEQUEL_BYTES_MAX
-        } else {
+        let bytes_max = if !pull.is_sequel || fail_point!("sequels-are-single-pages") {
             self.tuning.page_bytes
+        } else if context.topology.are_near(context.me, to) {
+            NEAR_SEQUEL_BYTES_MAX
+        } else {
+            FAR_SEQUEL_BYTES_MAX
         };
         let mut unsupplied: Vec<_> = lacking.meet(self.log.held()).beyond(have).collect();
         while bytes < bytes_max

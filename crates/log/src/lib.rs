@@ -120,7 +120,7 @@ impl Lanes {
         let log = LaneLog::open(files, tuning.segment_bytes, |entry| match entry {
             Entry::Batch(batch) => {
                 held.advance(batch.position);
-                own.add_cause(batch, is_news(batch, state));
+                own.add_cause(batch, state);
             }
             Entry::Noted(_) => {}
             Entry::Base(base) | Entry::Skip(base) => {
@@ -252,11 +252,12 @@ impl Lanes {
                 wake_at = wake_at.into_iter().chain([since + grace]).min();
                 continue;
             }
-            let lacking = self.early.causes_from(sender, Moment(context.now.0.saturating_sub(grace)));
+            let sent_by = Moment(context.now.0.saturating_sub(grace));
+            let lacking = || self.early.causes_from(sender, sent_by);
             if is_awaited {
-                self.peers.pull_on(sender, false, self.log.held(), &lacking, context);
+                self.peers.pull_at_once(sender, self.log.held(), lacking, context);
             } else {
-                self.peers.pull(sender, self.log.held(), &lacking, context);
+                self.peers.pull(sender, self.log.held(), lacking, context);
             }
         }
         wake_at
@@ -395,8 +396,4 @@ impl Lanes {
     pub fn has_caught_up_with(&self, peer: ServerId) -> bool {
         self.repair.is_done_with(peer, self.log.durable()) || fail_point!("repaired-without-asking")
     }
-}
-
-fn is_news(batch: &Batch, state: &StoreSummary) -> bool {
-    batch.contents.scopes.iter().any(|&scope| state.hosts(scope))
 }

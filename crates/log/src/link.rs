@@ -114,7 +114,7 @@ impl LogLink {
             && let Some(FromLog::Safe(safe)) = self.unread.pop_front()
         {
             let is_hosted = |scope| state.hosts(scope);
-            for batch in safe.batches.iter().filter(|it| it.contents.scopes.iter().copied().any(is_hosted)) {
+            for batch in safe.batches.iter().filter(|it| it.contents.touches(is_hosted)) {
                 groups
                     .extend(self.packer.unpack(&batch.contents, is_hosted).map_err(Volume::Lanes.damaged())?);
             }

@@ -16,8 +16,8 @@ use seamline_cluster::Tuning;
 use seamline_core::{Group, LaneId, Moment, Position, fail_point};
 use seamline_store::Frontier;
 
-use super::Batch;
 use super::cause_credit::{CauseCredit, weight};
+use super::{Batch, StoreSummary};
 
 /// How much a server seals that no peer has acknowledged, or its store has yet to merge. Beyond it, groups stay in their devices' outboxes.
 const UNACKNOWLEDGED_BATCHES_MAX: usize = 64;
@@ -94,18 +94,19 @@ impl OwnLane {
     }
 
     /// Notes a batch that has been appended to the log. It is news if it touches a scope that is hosted here.
-    pub fn add_cause(&mut self, batch: &Arc<Batch>, is_news: bool) {
+    pub fn add_cause(&mut self, batch: &Arc<Batch>, state: &StoreSummary) {
         let Batch { position, contents, .. } = &**batch;
         if self.named.includes(*position) {
             return;
         }
         let cause = Cause {
             position: *position,
-            bytes: weight(batch),
+            bytes: weight(batch, state),
             has_groups: contents.groups > 0,
             is_skipped: false,
             batch: (contents.groups > 0 && self.unnamed.len() < CAUSES_IN_MEMORY_MAX).then(|| batch.clone()),
         };
+        let is_news = contents.touches(|scope| state.hosts(scope));
         self.last_news = is_news.then_some(*position).or(self.last_news);
         self.last_groups = cause.has_groups.then_some(*position).or(self.last_groups);
         self.unnamed.push_back(cause);

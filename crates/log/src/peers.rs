@@ -113,42 +113,64 @@ impl Peers {
         if let Some(lacking) = lacking
             && !(fail_point!("no-pull-after-gossip") && self.has_caught_up_with(from, held))
         {
-            self.pull(from, held, &lacking, context);
+            self.pull(from, held, || lacking, context);
         }
     }
 
     /// Asks a peer for what it has beyond `held` as far as `lacking`, unless an answer that may do is being waited for.
-    pub fn pull(&mut self, from: ServerId, held: &Frontier, lacking: &Frontier, context: &mut Context) {
+    pub fn pull(
+        &mut self,
+        from: ServerId,
+        held: &Frontier,
+        lacking: impl FnOnce() -> Frontier,
+        context: &mut Context,
+    ) {
         let kind = usize::from(context.topology.are_near(context.me, from));
-        if self.may_pull_at[kind] <= context.now && self.pull_on(from, false, held, lacking, context) {
+        if self.may_pull_at[kind] <= context.now && self.may_ask(from, context) {
             self.may_pull_at[kind] = context.now + PULL_SPACING;
+            self.ask(from, false, held, &lacking(), context);
         }
     }
 
-    /// Returns whether it asked. It does not while that peer owes it an answer, or any peer is supplying a long catch-up.
-    pub fn pull_on(
+    /// Asks as [`Self::pull`] does, however lately another peer was asked.
+    pub fn pull_at_once(
+        &mut self,
+        from: ServerId,
+        held: &Frontier,
+        lacking: impl FnOnce() -> Frontier,
+        context: &mut Context,
+    ) {
+        if self.may_ask(from, context) {
+            self.ask(from, false, held, &lacking(), context);
+        }
+    }
+
+    /// Not while that peer owes an answer, nor while one that is as near is supplying a long catch-up.
+    fn may_ask(&self, from: ServerId, context: &Context) -> bool {
+        let is_near = |peer| context.topology.are_near(context.me, peer);
+        let is_as_near = |peer| is_near(peer) || !is_near(from) || fail_point!("far-supplier-keeps-the-job");
+        let mut asked =
+            self.known.iter().filter(|(_, peer)| peer.pull_ends_at.is_some_and(|end| context.now < end));
+        !asked.any(|(&id, peer)| id == from || (peer.pull.is_sequel && is_as_near(id)))
+    }
+
+    fn ask(
         &mut self,
         from: ServerId,
         is_sequel: bool,
         held: &Frontier,
         lacking: &Frontier,
         context: &mut Context,
-    ) -> bool {
-        let is_pulling = |peer: &Peer| peer.pull_ends_at.is_some_and(|end| context.now < end);
-        if self.known.iter().any(|(&id, peer)| is_pulling(peer) && (id == from || peer.pull.is_sequel)) {
-            return false;
-        }
+    ) {
         let peer = self.known.entry(from).or_default();
         peer.pull_ends_at = Some(context.now + self.timeout);
         peer.pull = PullId { number: peer.pull.number + 1, is_sequel };
         context.output.counters.pulls += 1;
         let lacking = lacking.beyond(held).collect();
         context.tell_peer(from, LaneMessage::Pull { pull: peer.pull, held: held.clone(), lacking });
-
-        true
     }
 
-    /// Ends a pull. The first peer to answer that it has more, usually the nearest, supplies the rest alone.
+    /// Ends a pull. The first peer to answer that it has more supplies the rest alone, unless a nearer one takes over.
     ///
     /// A late or repeated answer ends nothing. If each led to another pull, they would multiply.
     pub fn on_supplied(
@@ -161,9 +183,9 @@ impl Peers {
     ) {
         let Some(peer) = self.known.get_mut(&from).filter(|peer| peer.pull == pull) else { return };
         peer.pull_ends_at = None;
-        if more {
-            let lacking = peer.held.clone();
-            self.pull_on(from, true, held, &lacking, context);
+        let lacking = peer.held.clone();
+        if more && self.may_ask(from, context) {
+            self.ask(from, true, held, &lacking, context);
         }
     }
 

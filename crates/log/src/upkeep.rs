@@ -25,7 +25,7 @@ impl Lanes {
         {
             let batch = self.log.read(position)?;
             bytes += codec::encoded_len(&batch);
-            if batch.contents.scopes.contains(&scope) {
+            if batch.contents.touches(|other| other == scope) {
                 bytes += batch.contents.bytes as usize;
                 let unpacked = self.packer.unpack(&batch.contents, |other| other == scope);
                 groups.extend(unpacked.map_err(Volume::Lanes.damaged())?);

@@ -20,6 +20,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("no-pull-after-gossip", catching_up::a_server_that_missed_the_last_batches_gets_them, &[Progress]),
     // After the first, replies to a pull are large.
     Guard::scene("sequels-are-single-pages", catching_up::a_far_server_with_small_pages_catches_up_under_load, &[Progress]),
+    // A neighbour takes over a long catch-up from a far peer.
+    Guard::scene("far-supplier-keeps-the-job", catching_up::a_neighbour_takes_over_a_catch_up_from_a_far_server, &[Progress]),
+    // A missed batch needs credit only for what the store has to merge of it.
+    Guard::scene("others-groups-need-credit", catching_up::groups_for_other_hosts_do_not_slow_a_catch_up, &[Progress]),
     // A server seals a batch when something waits for a position that it holds.
     Guard::seeds("no-seal-for-a-waiter", General, &[Progress]),
     // An empty batch of another lane is no reason to seal.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use seamline_core::ServerId;
 use seamline_server::Tuning;
 
-use super::{all_but, edit, ms, one_site, put, server_of, stage};
+use super::{all_but, edit, ids, ms, one_site, put, put_value, server_of, stage};
+use crate::dice::Dice;
 use crate::plan::Plan;
 use crate::steps::{audit, heal};
 use crate::violation::{Rule, Verdict};
@@ -66,4 +67,39 @@ pub(crate) fn servers_that_start_together_do_not_keep_each_other_behind() -> Ver
     let are_back = |world: &World| world.hosts.values().all(|host| host.is_fit(world.now));
     let are_back = write_until(&mut world, ms(60_000), are_back)?;
     Rule::Progress.require(are_back, || "the servers never catch up with each other".into())
+}
+
+/// The far server hosts only the root, so it has to log what it missed, but hardly to merge any of it.
+#[cfg_attr(test, test)]
+pub(crate) fn groups_for_other_hosts_do_not_slow_a_catch_up() -> Verdict {
+    let tuning = Tuning { causes_bytes: 4096, ..Tuning::default() };
+    let mut world = stage(Plan { far_delay: ms(100), tuning, ..one_site(4, 1) }, 0)?;
+    world.cut_server_power(FAR, ms(20_000));
+    for _ in 0..2000 {
+        put(&mut world, 0, "row", 2000)?;
+        world.run_for(ms(10))?;
+    }
+    let is_back = write_until(&mut world, ms(6000), |world| world.hosts[&FAR].is_fit(world.now))?;
+    Rule::Progress.require(is_back, || "the far server is slow to catch up".into())
+}
+
+/// The link to the far server heals first, and there are several of its round trips' worth to fetch.
+#[cfg_attr(test, test)]
+pub(crate) fn a_neighbour_takes_over_a_catch_up_from_a_far_server() -> Verdict {
+    let mut world = stage(Plan { far_delay: ms(400), ..one_site(4, 1) }, 0)?;
+    let absent = ServerId(3);
+    let far_heals_at = world.now + ms(20_000);
+    let near_heals_at = far_heals_at + ms(1600);
+    world.links.divide(&ids(&[1, 2]), &[absent], false, near_heals_at);
+    world.links.divide(&[FAR], &[absent], false, far_heals_at);
+    let mut dice = Dice::new(0);
+    for _ in 0..300 {
+        let noise: Vec<u8> = (0..50_000).map(|_| dice.within(0..=255) as u8).collect();
+        put_value(&mut world, 0, "row", noise)?;
+        world.run_for(ms(50))?;
+    }
+    world.run_for(near_heals_at + ms(700) - world.now)?;
+    let status = world.hosts[&absent].status(world.now).expect("the server is running");
+    let has_all = status.peers.iter().all(|peer| peer.batches_missing == 0);
+    Rule::Progress.require(has_all, || format!("server {absent} goes on fetching from afar"))
 }

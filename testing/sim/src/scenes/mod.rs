@@ -90,11 +90,13 @@ fn edit(world: &mut World, device: usize) -> Verdict {
 
 /// Writes a row that the oracle does not know of.
 pub(crate) fn put(world: &mut World, device: usize, key: &str, bytes: usize) -> Verdict {
+    put_value(world, device, key, vec![7; bytes])
+}
+
+fn put_value(world: &mut World, device: usize, key: &str, value: Vec<u8>) -> Verdict {
     world.with_app(device, |app| {
-        let outcome = app
-            .run
-            .replica
-            .commit::<_, Error>(app.now, |tx| tx.put_greatest(scope("north"), key, vec![7; bytes]));
+        let outcome =
+            app.run.replica.commit::<_, Error>(app.now, |tx| tx.put_greatest(scope("north"), key, value));
         outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
     })
 }
