@@ -17,6 +17,9 @@ pub(super) struct Request<'a> {
     pub till: DeviceIndex,
     pub action: &'a Action,
     pub is_due: bool,
+    /// Whether the same shop would have served it if that also put refunds of ended items back on sale, as a store must.
+    /// Baskets with such a line are not due, but they use up their other lines' units ahead of customers who are.
+    pub is_served_with_resales: bool,
 }
 
 /// Every request of a run, in the order of the taps.
@@ -28,25 +31,37 @@ pub(super) fn replay<'a>(run: &'a Run, stock: &StockHistory) -> Vec<Request<'a>>
     let mut requests = Vec::new();
     for timings in &run.devices {
         let actions = timings.turned_away.iter().chain(&timings.actions).filter(is_request);
-        requests.extend(actions.map(|action| Request { till: timings.device, action, is_due: false }));
+        let till = timings.device;
+        requests.extend(actions.map(|action| Request {
+            till,
+            action,
+            is_due: false,
+            is_served_with_resales: false,
+        }));
     }
     requests.par_sort_by(|one, other| one.action.scheduled_s.total_cmp(&other.action.scheduled_s));
 
-    let mut shop = Shop { catalog: &run.world.catalog, opening: &stock.opening, left: HashMap::default() };
+    let (catalog, opening) = (&run.world.catalog, &stock.opening);
+    let [mut shop, mut reselling] =
+        [false, true].map(|resells| Shop { catalog, opening, resells, left: HashMap::default() });
     let mut refunds = stock.refunds.iter().peekable();
     for request in &mut requests {
         while let Some(refund) = refunds.next_if(|refund| refund.counted_s <= request.action.scheduled_s) {
             shop.give_back(refund.item);
+            reselling.give_back(refund.item);
         }
         request.is_due = shop.serve(request.action);
+        request.is_served_with_resales = reselling.serve(request.action);
     }
     requests
 }
 
-/// A counter for each item, and one for each section's seats together. A counter that reaches zero stays there.
+/// A counter for each item, and one for each section's seats together.
 struct Shop<'a> {
     catalog: &'a Catalog,
     opening: &'a [u64],
+    /// If not, a counter that reaches zero stays there.
+    resells: bool,
     left: HashMap<Line, u64>,
 }
 
@@ -84,8 +99,9 @@ impl Shop<'_> {
 
     fn give_back(&mut self, item: ItemIndex) {
         for line in Self::counters(self.catalog, Line::Item(item)) {
+            let resells = self.resells;
             let left = self.left(line);
-            *left += u64::from(*left > 0);
+            *left += u64::from(resells || *left > 0);
         }
     }
 }

@@ -47,6 +47,7 @@ pub(super) fn add_figures(run: &Run, arrivals: &Arrivals, report: &mut Report) {
 
     requests.retain(|request| run.is_connected(request.till, request.action));
     report.due_refused = Figure(due_refused(&requests));
+    report.note_figure("due_refused_by_one_shop", due_refused_by_one_shop(&requests));
     let flashes = (0..run.world.workload.flashes.len() as u16).map(Some);
     for flash in [None].into_iter().chain(flashes) {
         let flash_of = |kind| if let Kind::Flash(index) = kind { Some(index) } else { None };
@@ -116,6 +117,13 @@ fn add_fill(run: &Run, requests: &[Request], unsold: &Reach, report: &mut Report
 
 fn due_refused(requests: &[Request]) -> Option<f64> {
     refused_share(requests.iter().filter(|request| request.is_due), |_| true)
+}
+
+/// The part of `due_refused` that a store with no distance, no devices and no faults would have too.
+fn due_refused_by_one_shop(requests: &[Request]) -> Option<f64> {
+    let due = || requests.iter().filter(|request| request.is_due);
+    let refused = due().filter(|request| !request.is_served_with_resales).count();
+    ratio(refused as f64, due().filter(|request| !request.action.is_turned_away()).count() as f64)
 }
 
 /// From a tap until some time after its reply.

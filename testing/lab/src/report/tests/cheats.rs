@@ -185,6 +185,21 @@ fn the_backlog_is_served_first_and_a_refund_adds_a_unit_until_the_item_has_run_o
     assert_eq!(run.report().details["customers_turned_away"], 1);
 }
 
+#[test]
+fn a_basket_with_a_resold_refund_takes_a_unit_that_no_store_then_has_for_a_due_customer() {
+    let mut run = shop(1);
+    let (till, seat) = (run.till(0, 0), run.seat());
+    run.sell_shirt(till, 5.0, 0, QUICK_S);
+    run.refund_shirt(till, 6.0, 0);
+    let basket = run.sell_shirt(till, 7.0, 0, QUICK_S);
+    basket.wanted = vec![Line::Item(SHIRT), Line::Item(seat)];
+    basket.taken.push((seat, 0));
+    run.ask(till, Kind::Sale, 8.0, Line::Item(seat), None);
+    let report = run.report();
+    assert_eq!(report.due_refused.0, Some(0.5));
+    assert_eq!(report.details["due_refused_by_one_shop"], 0.5);
+}
+
 /// 200 shirts have been sold. One is refunded every 100 ms and sold again after a lag, while customers keep asking.
 fn rush_for_refunds(lag_s: f64, receipt_s: f64) -> Report {
     let mut run = shop(200);
