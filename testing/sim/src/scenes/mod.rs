@@ -14,6 +14,8 @@ pub(crate) mod leads;
 pub(crate) mod orders;
 pub(crate) mod schisms;
 pub(crate) mod slowness;
+#[cfg(test)]
+mod stock_scopes;
 
 use std::collections::VecDeque;
 use std::time::Duration;
