@@ -23,6 +23,24 @@ Six sites, six servers of one core, 900 devices, 1,200 actions a second, disks i
 
 Before, the 120 ms link cost 1.4 to 1.8 s in every second that it lasted. Some devices had moved so often in the earlier faults that their pause between moves kept them there (inferred from when they moved). That pause is now kept for each host.
 
+## Larger runs
+
+One run each, with disks in memory and the servers starved under 5% of the time. Times are the p99 of the worst 5 s, in ms.
+
+| | kill | pause | split | slow link | wipe | rollback | disk full |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `faults.toml`, seed 77, which met every `[expect]` line | 483 | 1,207 | 850 | | 487 | 448 | 485 |
+| one site of 2,000 on three servers of two cores, 1,200 actions a second | 915 | 1,538 | 1,447 | 1,287 | | | |
+| 1,200 devices, and the seam's leader fails 0.2 s into a rush of 10,000 requests a second | | 1,471 | 1,004 | 1,143 | | | |
+| that rush's winners | | 1,377 | 899 | 1,020 | | | |
+
+The site of 2,000 gathers and comes back at 400 devices a second, which takes until 9 s after the fault's end. The p99 of each of those seconds was 106 to 172 ms, but for one of 251.
+A rush of 20,000 requests a second with no fault changed no lead and moved no device.
+
+A pause is now the worst kind. A paused server tells nobody to go, so each device waits out its own second, and only then begins a handshake. Dialling during that second would hide the handshakes. It was not built.
+
+In all of these but the rush, `served_fault_window_p99_ms` was infinite: over 1% of the due customers in some 5 s got no sale. We have not looked at why.
+
 ## A device that was offline during a split
 
 It dials the usual leader first. If that is on the side with no quorum, and has far servers for its second disk, the device is shown a cut that the other hosts lack, and is stuck there.
@@ -36,6 +54,15 @@ The price is up to 3 s more for each connection to the last host of a site, if t
 ## A server that is behind
 
 At full size, a server that had been split off for 30 s was handed its leads back while it was still 30 s behind. It had been serving all along, and its own batches were quick. Healthy now also means having all that the neighbours held a second ago.
+
+## Durations
+
+The constants of type `Duration` in the crates of the server, the device and `core` were 107 at `d7c938a`, 117 at `813822c`, and 107 after this. `Tuning` had 4, 12 and 14, all of which the simulator varies. Other work of the same day is in those counts.
+
+Four rules went: the stay before a device is told of the lead, the pause between a device's moves with its forgetting, the sessions' count of Raft's heartbeats, and the lapse of a peer's word that it is healthy.
+The roll call, pulls, placement's reports, detached reads, copies and the wait for a lost batch now follow from `peer_timeout`.
+
+**Not done.** A device has no gossip, so it keeps its own timeout. Placement still hears of servers by reports of its own, since those also show a store that is stuck. Links keep their pulses. The simulator varies none of the constants.
 
 ## What we got wrong
 

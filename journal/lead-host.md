@@ -50,4 +50,4 @@ And a device that was offline when the split began may still dial the old leader
 - *Gathered devices blinded the simulator.* A forced rebel voter had nobody to sell to, and a forger's odd host nobody to mislead. Those scripts now confine some devices to one host.
 - *The store heard of isolation a tick late,* and showed a far-acknowledged cut meanwhile. It now sends its devices away before each step.
 
-**What is left of the other rules.** The timeouts of links, of placement and of devices are still their own, and timeouts still stretch with the neighbours' lag. Leads are balanced by their number, not by their sites' sizes.
+**What was left of the other rules,** [until later](late-leaders.md#durations). The timeouts of links, of placement and of devices are still their own, and timeouts still stretch with the neighbours' lag. Leads are balanced by their number, not by their sites' sizes.

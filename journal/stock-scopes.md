@@ -31,6 +31,7 @@ depend on one region. Stock scopes have none of that by construction. What sprea
 
 Of the pending and refused sales in the first row, 115 could be put down to one line, and those came from just two pairs of site and item. Neither site was granted that item for a later one-line sale before the split ended.
 The record does not show a site's free units, so that is only consistent with "no site refuses what it has". A test on real processes sells 240 units of a slice of about 250 through such a cut, with no refusal.
+A [scene](../testing/sim/src/scenes/stock_scopes.rs) reads the site's books at each refusal of a 40 s cut. Its tills sold 95 units of two items, and were refused four times, as `unavailable`, each time with no unit free at the site.
 We infer that the 102 are of items whose last units lay in the cut-off site's slice, and did not check it.
 
 **Which scope keeps an item.** It must not change when a stock scope is added.
