@@ -107,6 +107,8 @@ pub trait Store: Snapshot {
     fn clear(&mut self, from: &[u8], to: &[u8]) -> Result<()>;
     /// The map as it is now, unaffected by later changes.
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
+    /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.
+    fn prefetch(&self, _keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {}
     /// How many deleted keys its scans have stepped over in all. No visitor sees that work.
     fn skipped_keys(&self) -> usize {
         0

@@ -64,6 +64,8 @@ impl State {
     pub(super) fn merge(&mut self, groups: Vec<Group>, scopes: &[Scope]) -> Result<(Applied, Changes)> {
         let (mut applied, mut rows, mut marks) = (Applied::default(), Rows::default(), Marks::new());
         rows.all.reserve(groups.iter().map(|group| group.edits.len()).sum());
+        let mut edits = groups.iter().flat_map(|group| &group.edits).filter(|it| scopes.contains(&it.scope));
+        self.store.prefetch(&mut |key| edits.next().map(|edit| layout::put_row(key, edit.scope, &edit.key)));
         for mut group in groups {
             let (dot, is_late) = (group.dot, late::is_late(&group));
             let fresh = self.note_group(&group, scopes, &mut marks, &mut applied)?;

@@ -8,14 +8,12 @@
 //! Keys are never removed. A filter that has filled up is replaced by a larger one, which a [`Census`] fills a page at
 //! each filing. That is also how a server that has just started comes by its first.
 
-use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use foldhash::quality::RandomState;
-
+use super::hash::KeyHash;
 use super::rocks::Rocks;
 use crate::disk::Result;
 
@@ -30,21 +28,20 @@ pub(super) struct Filter {
     words: Box<[AtomicU64]>,
     /// About how many different keys were added.
     keys: AtomicUsize,
-    hasher: RandomState,
 }
 
 impl Filter {
     fn with_room_for(keys: usize) -> Self {
         let words = (0..keys.div_ceil(KEYS_PER_WORD_MAX)).map(|_| AtomicU64::default()).collect();
-        Self { words, keys: AtomicUsize::default(), hasher: RandomState::default() }
+        Self { words, keys: AtomicUsize::default() }
     }
 
-    pub fn may_have(&self, key: &[u8]) -> bool {
+    pub fn may_have(&self, key: KeyHash) -> bool {
         let (word, bits) = self.place_of(key);
         word.load(Relaxed) & bits == bits
     }
 
-    fn add(&self, key: &[u8]) {
+    fn add(&self, key: KeyHash) {
         let (word, bits) = self.place_of(key);
         let before = word.load(Relaxed);
         word.store(before | bits, Relaxed);
@@ -56,8 +53,7 @@ impl Filter {
     }
 
     /// The hash's high bits choose the word, and its low bits choose bits of that word.
-    fn place_of(&self, key: &[u8]) -> (&AtomicU64, u64) {
-        let hash = self.hasher.hash_one(key);
+    fn place_of(&self, KeyHash(hash): KeyHash) -> (&AtomicU64, u64) {
         let index = (u128::from(hash) * self.words.len() as u128) >> u64::BITS;
         let bits = (0..BITS_PER_KEY).fold(0, |bits, place| bits | 1 << ((hash >> (6 * place)) % 64));
         (&self.words[index as usize], bits)
@@ -85,14 +81,15 @@ impl Filters {
     }
 
     /// Whether RocksDB may have a key.
-    pub fn may_have(&self, key: &[u8]) -> bool {
+    pub fn may_have(&self, key: KeyHash) -> bool {
         self.whole.as_ref().is_none_or(|filter| filter.may_have(key))
     }
 
-    /// Must be called for every key that is written to RocksDB.
-    pub fn add(&mut self, key: &[u8]) {
-        self.whole.iter().for_each(|filter| filter.add(key));
-        self.census.iter().for_each(|census| census.filter.add(key));
+    /// Must be given every key that is written to RocksDB. With many at once, their cache misses overlap.
+    pub fn add(&mut self, keys: &[KeyHash]) {
+        for filter in self.whole.as_deref().into_iter().chain(self.census.as_ref().map(|it| &it.filter)) {
+            keys.iter().for_each(|&key| filter.add(key));
+        }
     }
 
     /// Goes up to `page_keys` further towards a new filter, if one is needed.
@@ -108,7 +105,7 @@ impl Filters {
                 next = Some(key.to_vec());
                 return ControlFlow::Break(());
             }
-            census.filter.add(key);
+            census.filter.add(KeyHash::of(key));
             page_keys -= 1;
             ControlFlow::Continue(())
         })?;
@@ -147,7 +144,7 @@ mod tests {
                 rocks.write(&layer, &mut filters)?;
                 filed.extend(keys);
                 filters.renew(&rocks, page_keys)?;
-                prop_assert!(filed.iter().all(|key| filters.may_have(&key.to_be_bytes())));
+                prop_assert!(filed.iter().all(|key| filters.may_have(KeyHash::of(&key.to_be_bytes()))));
                 if restarts {
                     filters = Filters::new(64);
                 }
@@ -155,7 +152,7 @@ mod tests {
             for _ in 0..2 {
                 filters.renew(&rocks, usize::MAX)?;
             }
-            let passed = (0..10_000u32).filter(|key| filters.may_have(&key.to_be_bytes())).count();
+            let passed = (0..10_000u32).filter(|key| filters.may_have(KeyHash::of(&key.to_be_bytes()))).count();
             prop_assert!(passed < 1500, "it still tells most new keys: {passed} passed");
         }
     }

@@ -4,14 +4,14 @@
 //! once however often it changes, and RocksDB later gets only its last value, in key order.
 
 use std::cell::Cell;
-use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
+use super::hash::KeyHash;
 use super::order::{Order, Span};
 use crate::disk::{Result, Snapshot, Visit};
 
@@ -34,7 +34,6 @@ pub(super) struct Layer {
     /// With the low half of each key's hash, so that the table can grow without reading the heap.
     keys: HashTable<(u32, Span)>,
     order: Order,
-    hasher: RandomState,
 }
 
 /// Where a key's latest value is in the heap. Another that fits takes its place, so a hot row does not fill the layer.
@@ -63,14 +62,13 @@ impl Slot {
 
 impl Default for Layer {
     fn default() -> Self {
-        let (keys, order, hasher) = Default::default();
-        Self { heap: Vec::with_capacity(HEAP_BYTES), keys, order, hasher }
+        Self { heap: Vec::with_capacity(HEAP_BYTES), keys: HashTable::new(), order: Order::default() }
     }
 }
 
 impl Layer {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let (hash, heap) = (self.hasher.hash_one(key) as u32, &mut self.heap);
+        let (hash, heap) = (KeyHash::of(key).0 as u32, &mut self.heap);
         let is_it = |&(other, span): &(u32, Span)| other == hash && span.of(heap) == key;
         let (span, mut slot) = match self.keys.entry(widen(hash), is_it, |&(hash, _)| widen(hash)) {
             Entry::Occupied(entry) => (entry.get().1, Slot::read(entry.get().1, heap)),
@@ -115,8 +113,17 @@ impl Layer {
         self.order.range(from, to, &self.heap).map(|key| (key.of(&self.heap), self.value_of(key)))
     }
 
-    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let hash = self.hasher.hash_one(key) as u32;
+    /// Brings what is here of some keys into the cache. Each loop is short, so that its misses overlap.
+    pub fn prefetch(&self, keys: &[KeyHash]) {
+        let find = |hash: u32| self.keys.find(widen(hash), |&(other, _)| other == hash);
+        let found: Vec<Span> = keys.iter().filter_map(|key| Some(find(key.0 as u32)?.1)).collect();
+        let values: Vec<u32> = found.iter().map(|&key| Slot::read(key, &self.heap).start).collect();
+        let starts = found.iter().map(|key| key.start).chain(values);
+        black_box(starts.fold(0, |all, start| all ^ self.heap[start as usize]));
+    }
+
+    fn get(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
+        let hash = hash.0 as u32;
         let is_it = |&(other, span): &(u32, Span)| other == hash && span.of(&self.heap) == key;
         self.keys.find(widen(hash), is_it).map(|&(_, span)| self.value_of(span))
     }
@@ -145,13 +152,13 @@ pub(super) struct Layered<'a> {
 }
 
 /// The latest change to a key, if any of the layers has one.
-pub(super) fn latest(layers: &[Arc<Layer>], key: &[u8]) -> Option<Option<Vec<u8>>> {
-    layers.iter().rev().find_map(|layer| Some(layer.get(key)?.map(Vec::from)))
+pub(super) fn latest(layers: &[Arc<Layer>], key: &[u8], hash: KeyHash) -> Option<Option<Vec<u8>>> {
+    layers.iter().rev().find_map(|layer| Some(layer.get(key, hash)?.map(Vec::from)))
 }
 
 impl Snapshot for Layered<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        latest(self.layers, key).map_or_else(|| self.base.get(key), Ok)
+        latest(self.layers, key, KeyHash::of(key)).map_or_else(|| self.base.get(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {

@@ -10,6 +10,7 @@
 
 mod files;
 mod filter;
+mod hash;
 mod layer;
 mod order;
 mod rocks;

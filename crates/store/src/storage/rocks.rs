@@ -12,6 +12,7 @@ use rocksdb::{
 };
 
 use super::filter::Filters;
+use super::hash::KeyHash;
 use super::layer::Layer;
 use crate::disk::{DiskError, Result, Snapshot, Visit, Volume};
 
@@ -50,17 +51,18 @@ impl Rocks {
 
     /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
     pub fn write(&self, layer: &Layer, filters: &mut Filters) -> Result<()> {
-        let mut batch = WriteBatch::with_capacity_bytes(layer.bytes());
+        let (mut batch, mut added) = (WriteBatch::with_capacity_bytes(layer.bytes()), Vec::new());
         for (key, value) in layer.changes(&[], None) {
             match value {
                 Some(value) => {
-                    filters.add(key);
+                    added.push(KeyHash::of(key));
                     batch.put(key, value);
                 }
-                None if filters.may_have(key) => batch.delete(key),
+                None if filters.may_have(KeyHash::of(key)) => batch.delete(key),
                 None => {}
             }
         }
+        filters.add(&added);
         self.write_unlogged(batch)
     }
 

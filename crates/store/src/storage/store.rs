@@ -7,12 +7,14 @@
 //! A layer that a snapshot or the filing thread holds is never changed. The next write starts a new one.
 
 use std::cell::Cell;
+use std::hint::black_box;
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 
 use super::filter::{Filter, Filters};
+use super::hash::KeyHash;
 use super::layer::{self, Layer, Layered};
 use super::rocks::{self, Frozen, Rocks};
 use super::{Syncer, create_private_directory, failed_at};
@@ -45,6 +47,8 @@ struct Memory {
     layers: Vec<Arc<Layer>>,
     /// It has every key that has left the layers.
     filter: Option<Arc<Filter>>,
+    /// The last layer to be filed. RocksDB says the same, but far more slowly, and the rows in use are mostly here.
+    filed: Option<Arc<Layer>>,
 }
 
 struct DatabaseSnapshot {
@@ -57,7 +61,7 @@ impl Database {
         create_private_directory(path).map_err(failed_at(path))?;
         let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
         filters.renew(&rocks, CENSUS_KEYS_AT_START)?;
-        let memory = Memory { layers: Vec::new(), filter: filters.whole.clone() };
+        let memory = Memory { layers: Vec::new(), filter: filters.whole.clone(), filed: None };
         let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
@@ -99,7 +103,11 @@ impl Shared {
         let layers = self.memory().layers.clone();
         for layer in layers {
             self.rocks.write(&layer, &mut filters)?;
-            self.memory().layers.remove(0);
+            let mut memory = self.memory();
+            memory.layers.remove(0);
+            let earlier = memory.filed.replace(layer);
+            // Freeing a layer takes milliseconds, for which no reader should wait.
+            drop((memory, earlier));
         }
         Ok(())
     }
@@ -111,6 +119,17 @@ impl Shared {
         filters.renew(&self.rocks, CENSUS_KEYS_PER_FILING)?;
         self.memory().filter.clone_from(&filters.whole);
         Ok(())
+    }
+}
+
+impl Memory {
+    /// A key's value, if that can be told without RocksDB.
+    fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
+        let hash = KeyHash::of(key);
+        let is_absent = || self.filter.as_ref().is_some_and(|filter| !filter.may_have(hash));
+        layer::latest(&self.layers, key, hash)
+            .or_else(|| is_absent().then_some(None))
+            .or_else(|| layer::latest(self.filed.as_slice(), key, hash))
     }
 }
 
@@ -139,12 +158,23 @@ impl Store for Database {
             return Ok(());
         }
         self.shared.file()?;
+        self.shared.memory().filed = None;
         self.shared.rocks.clear(from, to)
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync> {
         let layers = self.shared.memory().layers.clone();
         Box::new(DatabaseSnapshot { layers, base: self.shared.rocks.snapshot() })
+    }
+
+    fn prefetch(&self, keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {
+        let mut key = Vec::new();
+        let hashes: Vec<_> = std::iter::from_fn(|| keys(&mut key).map(|()| KeyHash::of(&key))).collect();
+        let memory = self.shared.memory();
+        memory.layers.last().into_iter().for_each(|top| top.prefetch(&hashes));
+        black_box(
+            memory.filter.as_ref().map(|filter| hashes.iter().filter(|&&key| filter.may_have(key)).count()),
+        );
     }
 
     fn skipped_keys(&self) -> usize {
@@ -154,10 +184,7 @@ impl Store for Database {
 
 impl Snapshot for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        let memory = self.shared.memory();
-        let is_absent = || memory.filter.as_ref().is_some_and(|filter| !filter.may_have(key));
-        let latest = layer::latest(&memory.layers, key).or_else(|| is_absent().then_some(None));
-        drop(memory);
+        let latest = self.shared.memory().get(key);
         latest.map_or_else(|| self.shared.rocks.get(key), Ok)
     }
 
@@ -170,7 +197,7 @@ impl Snapshot for Database {
 
 impl Snapshot for DatabaseSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        layer::latest(&self.layers, key).map_or_else(|| self.base.get(key), Ok)
+        layer::latest(&self.layers, key, KeyHash::of(key)).map_or_else(|| self.base.get(key), Ok)
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<()> {
