@@ -366,7 +366,9 @@ impl StorePart {
         let Some(step) = self.log.take_step(&self.state, STEP_CREDITS * self.tuning.causes_bytes)? else {
             return Ok(false);
         };
-        let applied = self.state.apply(step)?;
+        let applied = self.state.apply_showing(step, |stamp, applied| {
+            self.sessions.take_rows(stamp, applied).into_iter().for_each(&self.helper);
+        })?;
         self.counters.applied_groups += applied.groups;
         self.counters.double_spends += applied.double_spends;
         if let Some((scope, dot)) = applied.forged.first() {
@@ -375,12 +377,10 @@ impl StorePart {
         }
         self.retention.on_cut(&applied, self.cluster_map.topology().root)?;
         self.seams.on_cut(&applied, now);
-        let has_news = has_news(&applied);
         self.post.probe.enter(Phase::Cuts);
-        let errand = self.sessions.on_cut(applied, self.log.merged_parcel(), &current!(self, now))?;
-        errand.into_iter().for_each(&self.helper);
+        self.sessions.on_cut(&applied, self.log.merged_parcel(), &current!(self, now))?;
         self.collect();
-        if has_news {
+        if has_news(&applied) {
             self.learn(None, now)?;
         }
         Ok(true)

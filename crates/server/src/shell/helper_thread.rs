@@ -1,4 +1,4 @@
-//! The thread that files a large step's rows under their shapes, while the store's thread has the seams decide.
+//! The thread that files a large step's rows under their shapes, while the store's thread writes them and gives receipts.
 
 use std::io;
 use std::num::NonZeroUsize;

@@ -137,6 +137,11 @@ impl State {
 
     /// Moves to the next cut.
     pub fn apply(&mut self, step: Step) -> Result<Applied> {
+        self.apply_showing(step, |_, _| {})
+    }
+
+    /// The same, and shows what it changes as soon as all of that is known, which is usually before it is written.
+    pub fn apply_showing(&mut self, step: Step, show: impl FnOnce(Stamp, &mut Applied)) -> Result<Applied> {
         let follows = |last: Position| last.lane == step.position.lane && last.number < step.position.number;
         invariant!(self.position.is_none_or(follows), "cuts follow this server's own lane, in order");
         self.history.step(step.position, &step.causes);
@@ -145,8 +150,14 @@ impl State {
         let hosted: Vec<Scope> = self.scopes().collect();
         let (mut applied, mut changes) = self.merge(step.groups, &hosted)?;
         changes.push((layout::CUT.into(), Some(codec::encode(&self.history))));
-        self.store.write(changes)?;
-        self.read_large_rows(&mut applied)?;
+        if applied.unread.is_empty() {
+            show(self.stamp(), &mut applied);
+            self.store.write(changes)?;
+        } else {
+            self.store.write(changes)?;
+            self.read_large_rows(&mut applied)?;
+            show(self.stamp(), &mut applied);
+        }
         Ok(applied)
     }
 

@@ -19,6 +19,7 @@ mod watches;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,7 +33,7 @@ use seamline_core::protocol::{Bookmark, ShapeId, ToDevice, Watched};
 use seamline_core::rights::RIGHT_PREFIX;
 use seamline_core::{Moment, OverLimit, Scope, Shape, WriterId, check_nesting};
 use seamline_store::disk::Result;
-use seamline_store::{Applied, UNWATCHABLE_PREFIXES};
+use seamline_store::{Applied, Stamp, UNWATCHABLE_PREFIXES};
 
 use self::feed::Feed;
 use self::follower::{Age, Follower, STAGED_PAGE_DIVISOR};
@@ -234,18 +235,20 @@ impl Cuts {
         self.feeds.get(&session).is_some_and(|feed| feed.followers.values().any(is_behind))
     }
 
-    /// Notes a new cut. Devices whose shapes didn't change cost nothing here.
-    ///
-    /// Its rows are filed by the next poll at the latest. If they are many, it returns that work for another thread.
-    pub fn on_cut(
-        &mut self,
-        applied: Applied,
-        has_backlog: impl Fn(SessionId) -> bool,
-        current: &Current,
-    ) -> Option<Errand> {
+    /// Takes a cut's encoded and unread rows, to be filed by the next poll. If they are many, it returns that work for another thread.
+    pub fn take_rows(&mut self, stamp: Stamp, applied: &mut Applied) -> Option<Errand> {
+        let (rows, unread, mended) =
+            (take(&mut applied.encoded), take(&mut applied.unread), applied.mended.clone());
+        let is_worth_a_wake = rows.count() >= ERRAND_ROWS_MIN && !self.feeds.is_empty();
+        let errand = self.watches.defer(move |watches| watches.file(stamp, rows, &unread, &mended));
+        is_worth_a_wake.then_some(errand)
+    }
+
+    /// Notes a new cut, whose rows have been taken. Devices that have no news in it cost nothing here.
+    pub fn on_cut(&mut self, applied: &Applied, has_backlog: impl Fn(SessionId) -> bool, current: &Current) {
         self.latest.clear();
         self.has_stepped = true;
-        let (now, stamp) = (current.now, current.state.stamp());
+        let now = current.now;
         let Self { feeds, schedule, .. } = self;
         for dot in &applied.marks {
             for &session in self.listeners.get(&dot.writer).into_iter().flatten() {
@@ -257,10 +260,6 @@ impl Cuts {
                 reschedule(schedule, session, feed, feed.echo_at(interval, now));
             }
         }
-        let Applied { encoded, unread, mended, .. } = applied;
-        let is_worth_a_wake = encoded.count() >= ERRAND_ROWS_MIN && !feeds.is_empty();
-        let errand = self.watches.defer(move |watches| watches.file(stamp, encoded, &unread, &mended));
-        is_worth_a_wake.then_some(errand)
     }
 
     /// Schedules the feeds for which rows have been filed.
@@ -289,7 +288,7 @@ impl Cuts {
     pub fn poll(&mut self, current: &Current, outbox: &mut Outbox) -> Result<Option<Moment>> {
         let (now, page_bytes) = (current.now, self.tuning.page_bytes);
         self.take_news(now);
-        if std::mem::take(&mut self.has_ticked) {
+        if take(&mut self.has_ticked) {
             self.watches.lock().tick(current.state.stamp());
         }
         self.scan(current, outbox)?;
@@ -299,8 +298,7 @@ impl Cuts {
                 reschedule(&mut self.schedule, session, feed, now);
             }
         }
-        let due_by =
-            if std::mem::take(&mut self.has_stepped) { now + self.tuning.seal_interval } else { now };
+        let due_by = if take(&mut self.has_stepped) { now + self.tuning.seal_interval } else { now };
         while let Some(&(at, session)) = self.schedule.first()
             && at <= due_by
         {

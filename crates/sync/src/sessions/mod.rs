@@ -26,8 +26,8 @@ use seamline_core::{
 use seamline_escrow::Claimant;
 use seamline_log::{Health, ParcelNumber};
 use seamline_seam::Seams;
-use seamline_store::Applied;
 use seamline_store::disk::{self, DiskError};
+use seamline_store::{Applied, Stamp};
 
 use self::contacts::Departures;
 use self::lead::is_last_resort;
@@ -376,20 +376,18 @@ impl Sessions {
         self.uploads.on_handed_over(parcel);
     }
 
-    /// Returns work that another thread may do before the next poll.
-    pub fn on_cut(
-        &mut self,
-        applied: Applied,
-        merged: ParcelNumber,
-        current: &Current,
-    ) -> disk::Result<Option<Errand>> {
+    /// Must come before each [`Self::on_cut`]. Returns work that another thread may do before the next poll.
+    pub fn take_rows(&mut self, stamp: Stamp, applied: &mut Applied) -> Option<Errand> {
+        self.cuts.take_rows(stamp, applied)
+    }
+
+    pub fn on_cut(&mut self, applied: &Applied, merged: ParcelNumber, current: &Current) -> disk::Result<()> {
         self.uploads.on_cut(merged, &mut self.credit, current, &mut self.outbox);
-        self.uploads.forgers.on_cut(&applied, &mut self.outbox);
-        self.allowances.on_cut(&applied);
+        self.uploads.forgers.on_cut(applied, &mut self.outbox);
+        self.allowances.on_cut(applied);
         self.credit.budgets.surcharge(&applied.surcharges, current.now);
-        let errand = self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
-        self.open_waiting(current)?;
-        Ok(errand)
+        self.cuts.on_cut(applied, |id| self.credit.has_uploads(id), current);
+        self.open_waiting(current)
     }
 
     fn open_waiting(&mut self, current: &Current) -> disk::Result<()> {

@@ -90,9 +90,6 @@ impl State {
 
     /// Adds as many large rows to a step's as it can afford, once the step is written. A seam must see every return.
     pub(super) fn read_large_rows(&self, applied: &mut Applied) -> Result<()> {
-        if applied.unread.is_empty() {
-            return Ok(());
-        }
         let mut left_bytes = STEP_READ_BYTES_MAX;
         for large in std::mem::take(&mut applied.unread) {
             if large.bytes <= left_bytes || key::is_system(&large.key) {
