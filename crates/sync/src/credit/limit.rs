@@ -21,6 +21,10 @@ const PRICE_MAX: Duration = Duration::from_millis(48);
 /// How far one tick raises it with no pressure, and lowers it with twice too much. A neighbour's answer takes three.
 const RISE_PERCENT: u32 = 35;
 const FALL_PERCENT: u32 = 40;
+/// About twice as long as a busy server takes from an upload to its receipt.
+const LIVE_STAY: Duration = Duration::from_millis(50);
+/// What an idle server has room for: about 300 sales.
+pub(super) const LIVE_PRICE_MIN: Duration = Duration::from_millis(12);
 
 pub(super) struct Limit {
     price: Duration,
@@ -53,6 +57,38 @@ impl Limit {
             high => 100 - FALL_PERCENT * (high.min(200) - 100) / 100,
         };
         *self = Self { price: (self.price * percent / 100).clamp(PRICE_MIN, ceiling), ..Self::default() };
+    }
+}
+
+/// How many live writes may be under way: as many as the server has lately merged in [`LIVE_STAY`].
+///
+/// By Little's law, that is how long they then take in an overload, on any machine. A fixed number would either cap a
+/// fast server's rate, at so many for each round trip to a neighbour's disk, or make a slow one's turns long.
+pub(super) struct LiveLimit {
+    price: Duration,
+    merged: Duration,
+    since: Moment,
+}
+
+impl Default for LiveLimit {
+    fn default() -> Self {
+        Self { price: LIVE_PRICE_MIN, merged: Duration::ZERO, since: Moment::default() }
+    }
+}
+
+impl LiveLimit {
+    pub fn price(&self) -> Duration {
+        self.price
+    }
+
+    pub fn on_merged(&mut self, price: Duration) {
+        self.merged += price;
+    }
+
+    pub fn tick(&mut self, now: Moment) {
+        let elapsed = (now - self.since).max(LIVE_STAY);
+        let price = self.merged.mul_f64(LIVE_STAY.div_duration_f64(elapsed)).max(LIVE_PRICE_MIN);
+        *self = Self { price, merged: Duration::ZERO, since: now };
     }
 }
 

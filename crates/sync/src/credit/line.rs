@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_cluster::SessionId;
 use seamline_core::limits::UPLOAD_GROUPS_UNASKED;
 use seamline_core::protocol::{ToServer, Upload};
-use seamline_core::rights::{Claim, ClaimId, StockChange, Supply, Want};
+use seamline_core::rights::{Claim, ClaimId, StockChange, Supply, TopUp, Want};
 use seamline_core::{DeviceId, Moment};
 
 use super::Cost;
@@ -21,6 +21,8 @@ pub(super) const TURN_GROUPS_MAX: usize = UPLOAD_GROUPS_UNASKED;
 const LINE_BYTES_MAX: usize = 8 << 20;
 /// What a message counts for at least, so that tiny ones are bounded too.
 const MESSAGE_BYTES_MIN: usize = 256;
+/// How many top-ups are looked through for a claim: a large assortment, for less than the claim's own price.
+const SEARCHED_MAX: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LineId {
@@ -171,6 +173,36 @@ impl Line {
                 return Some((message, cost, arrived_at));
             }
         }
+    }
+
+    /// Takes the top-up for a claim's item out of its turn, if there is one near the front.
+    pub fn take_top_up(&mut self, claim: &Claim) -> Option<(ToServer, Cost, Moment)> {
+        let (index, place) = self.find_top_up(claim)?;
+        let Waiting { message: ToServer::TopUps(top_ups), bytes, arrived_at } = &mut self.messages[index]
+        else {
+            unreachable!("that is where it was found")
+        };
+        let (top_up, arrived_at) = (top_ups.remove(place), *arrived_at);
+        if top_ups.is_empty() {
+            self.bytes -= *bytes;
+            self.messages.remove(index);
+        }
+        self.asked.remove(&top_up.id);
+        let price = if self.is_empty() { self.price } else { Cost::price_of_top_up(&top_up) };
+        self.price = self.price.saturating_sub(price);
+        let message = ToServer::TopUps(vec![top_up]);
+        let cost = Cost::of_message(&message);
+        Some((message, cost, arrived_at))
+    }
+
+    /// Which message it is in, and where in that.
+    fn find_top_up(&self, claim: &Claim) -> Option<(usize, usize)> {
+        let places = self.messages.iter().take(SEARCHED_MAX).enumerate().flat_map(|(index, waiting)| {
+            let top_ups = if let ToServer::TopUps(top_ups) = &waiting.message { &top_ups[..] } else { &[] };
+            top_ups.iter().enumerate().map(move |(place, top_up)| ((index, place), top_up))
+        });
+        let is_for_it = |top_up: &TopUp| top_up.scope == claim.scope && top_up.item == claim.item;
+        places.take(SEARCHED_MAX).find(|(_, top_up)| is_for_it(top_up)).map(|(place, _)| place)
     }
 }
 

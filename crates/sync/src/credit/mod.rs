@@ -25,18 +25,21 @@ use std::time::Duration;
 use budgets::Budgets;
 pub use budgets::SlowedDevice;
 pub(crate) use cost::Cost;
-use limit::{Limit, TurnWaits};
+use limit::{Limit, LiveLimit, TurnWaits};
 use line::{Flooded, Line, LineId, Size, Traffic};
 use queue::Queue;
 use seamline_cluster::{Pressure, SessionId, Tuning};
 use seamline_core::limits::{UPLOAD_GROUPS_UNASKED, UPLOAD_WINDOW_GROUPS};
 use seamline_core::protocol::ToServer;
+use seamline_core::rights::Claim;
 use seamline_core::{DeviceId, Moment, fail_point};
 
-/// How much live work may be under way in each pool, by price: about 300 sales.
-const LIVE_PRICE_MAX: Duration = Duration::from_millis(12);
+/// How much live work one turn takes of requests, by price: about 2,000 claims.
+const LIVE_REQUESTS_PRICE_MAX: Duration = Duration::from_millis(12);
 /// How much of the large requests one turn takes: a dozen greetings. Turns follow at once, with live work in between.
 const REQUESTS_PRICE_MAX: Duration = Duration::from_millis(4);
+/// Bulk may always have one part under way for so many of live work.
+const LIVE_PER_BULK_MAX: u32 = 2;
 /// How many groups the devices with a backlog may send ahead between them: a round trip of 200 ms at 20,000 a second.
 const SENT_AHEAD_GROUPS: usize = 4096;
 
@@ -47,10 +50,13 @@ pub(crate) struct Credit {
     /// Uploads and restocking end in the lane, and are under way until they have been merged.
     writes: Pool,
     limit: Limit,
+    live_limit: LiveLimit,
     turn_waits: TurnWaits,
     /// Restocking has no receipt, and may be decided anywhere. It is taken to be under way as long as an upload would be.
     restocking: VecDeque<(Moment, Work)>,
     restocking_time: Duration,
+    /// Top-ups that have been let in with a claim, and must be acted on next.
+    promoted: VecDeque<Admitted>,
     /// The lines that get no turns until their devices have paid, and when that will be.
     slowed: BTreeSet<(Moment, LineId)>,
 }
@@ -94,23 +100,23 @@ impl Work {
 }
 
 impl Pool {
-    fn has_live_room(&self) -> bool {
-        self.under_way.live < LIVE_PRICE_MAX || fail_point!("live-without-bound")
+    fn has_live_room(&self, room: Work) -> bool {
+        self.under_way.live < room.live || fail_point!("live-without-bound")
     }
 
     /// The last piece may overdraw, so one that is dearer than the credit still goes in.
-    fn has_bulk_room(&self, credit: Duration) -> bool {
-        self.under_way.bulk < credit || fail_point!("bulk-without-credit")
+    fn has_bulk_room(&self, room: Work) -> bool {
+        self.under_way.bulk < room.bulk || fail_point!("bulk-without-credit")
     }
 
     /// The line that may go in now, and whether as live work.
-    fn next_turn(&mut self, credit: Duration) -> Option<((LineId, DeviceId), bool)> {
-        if self.has_live_room()
+    fn next_turn(&mut self, room: Work) -> Option<((LineId, DeviceId), bool)> {
+        if self.has_live_room(room)
             && let Some(line) = self.queue.next_live()
         {
             return Some((line, true));
         }
-        self.has_bulk_room(credit).then(|| Some((self.queue.next_turn()?, false)))?
+        self.has_bulk_room(room).then(|| Some((self.queue.next_turn()?, false)))?
     }
 }
 
@@ -121,15 +127,29 @@ impl Credit {
             requests: Pool::default(),
             writes: Pool::default(),
             limit: Limit::default(),
+            live_limit: LiveLimit::default(),
             turn_waits: TurnWaits::new(tuning),
             restocking: VecDeque::new(),
             restocking_time: 2 * tuning.seal_interval,
+            promoted: VecDeque::new(),
             slowed: BTreeSet::new(),
         }
     }
 
     fn pool(&mut self, traffic: Traffic) -> &mut Pool {
         if traffic == Traffic::Requests { &mut self.requests } else { &mut self.writes }
+    }
+
+    /// How much may be under way in the pool for some traffic.
+    ///
+    /// Live work alone can keep a server under pressure. Bulk then still gets a share, or a till that has fallen behind
+    /// once would never catch up.
+    fn room(&self, traffic: Traffic) -> Work {
+        if traffic == Traffic::Requests {
+            return Work { live: LIVE_REQUESTS_PRICE_MAX, bulk: REQUESTS_PRICE_MAX };
+        }
+        let share = self.writes.under_way.live / LIVE_PER_BULK_MAX;
+        Work { live: self.live_limit.price(), bulk: self.limit.price().max(share) }
     }
 
     fn line(&self, id: LineId) -> Option<&Line> {
@@ -157,10 +177,11 @@ impl Credit {
         }
         let id = LineId { session, traffic: Traffic::of(&message) };
         let cost = Cost::of_message(&message);
+        let room = self.room(id.traffic);
         let is_live = Size::of(&message, cost).is_live()
             && self.line(id).is_none_or(|line| line.is_empty() && line.backlog == 0)
             && self.budgets.due_at(device) <= now
-            && self.pool(id.traffic).has_live_room();
+            && self.pool(id.traffic).has_live_room(room);
         if is_live {
             return Ok(Some(self.admit((id, device), (message, cost, now), true, now)));
         }
@@ -169,6 +190,9 @@ impl Credit {
 
     /// The next piece of what has been waiting, if there is credit for it.
     pub fn take_bulk(&mut self, now: Moment) -> Option<Admitted> {
+        if let Some(top_up) = self.promoted.pop_front() {
+            return Some(top_up);
+        }
         while let Some(&(due_at, line)) = self.slowed.first()
             && due_at <= now
         {
@@ -182,8 +206,9 @@ impl Credit {
             self.repay(work);
         }
         loop {
-            let turn = self.requests.next_turn(REQUESTS_PRICE_MAX);
-            let ((id, device), is_live) = turn.or_else(|| self.writes.next_turn(self.limit.price()))?;
+            let turn = self.requests.next_turn(self.room(Traffic::Requests));
+            let ((id, device), is_live) =
+                turn.or_else(|| self.writes.next_turn(self.room(Traffic::Uploads)))?;
             let due_at = self.budgets.due_at(device);
             if due_at > now {
                 self.pool(id.traffic).queue.bench(id);
@@ -211,12 +236,31 @@ impl Credit {
         } else if id.traffic == Traffic::Restocking {
             self.restocking.push_back((now + self.restocking_time, work));
         }
+        if let ToServer::Claims(claims) = &message
+            && id.traffic == Traffic::Requests
+        {
+            claims.iter().for_each(|claim| self.promote_top_up((id.session, device), claim, now));
+        }
         Admitted { session: id.session, message, work, arrived_at }
+    }
+
+    /// Lets in the top-up for want of which a customer's claim was made.
+    ///
+    /// While it waits, every sale of that item is a claim, which costs as much as the top-up and keeps the server under
+    /// pressure. The top-up would then wait for as long as the rush lasted.
+    fn promote_top_up(&mut self, (session, device): (SessionId, DeviceId), claim: &Claim, now: Moment) {
+        let id = LineId { session, traffic: Traffic::Restocking };
+        if self.line(id).is_some_and(|line| !line.is_empty())
+            && let Some(top_up) = self.writes.queue.change(id, device, |line| line.take_top_up(claim))
+        {
+            let admitted = self.admit((id, device), top_up, false, now);
+            self.promoted.push_back(admitted);
+        }
     }
 
     /// Whether uploads are moving, or would be if any were waiting.
     pub fn has_room(&self) -> bool {
-        self.writes.has_bulk_room(self.limit.price())
+        self.writes.has_bulk_room(self.room(Traffic::Uploads))
     }
 
     /// Counts what a request turned out to cost beyond its price, if this turn has had any that were bulk.
@@ -230,6 +274,7 @@ impl Credit {
     pub fn repay(&mut self, work: Work) {
         self.writes.under_way.live -= work.live;
         self.writes.under_way.bulk -= work.bulk;
+        self.live_limit.on_merged(work.live + work.bulk);
         self.limit.has_repaid |= work.is_bulk();
     }
 
@@ -255,6 +300,7 @@ impl Credit {
         let at_gates = if fail_point!("credit-ignores-gates") { Pressure::default() } else { at_gates };
         let own = self.turn_waits.take(now).max(at_gates);
         self.limit.tick(if fail_point!("credit-ignores-neighbours") { own } else { own.max(at_neighbours) });
+        self.live_limit.tick(now);
         self.budgets.tick(now);
         own
     }
@@ -295,6 +341,7 @@ impl Credit {
 
     /// Drops a session's waiting messages. Its device sends them again.
     pub fn close(&mut self, session: SessionId) {
+        self.promoted.retain(|admitted| admitted.session != session);
         self.requests.queue.close(session);
         self.writes.queue.close(session);
     }

@@ -1,6 +1,6 @@
 use seamline_core::limits::{GROUP_EDITS_MAX, SEATS_MAX, VALUE_BYTES_MAX};
 use seamline_core::protocol::{Read, RequestId, ShapeId, Upload};
-use seamline_core::rights::{Claim, ClaimId, Want};
+use seamline_core::rights::{Claim, ClaimId, Demand, TopUp, Want};
 use seamline_core::{Edit, Op, RunId, WriterId};
 use seamline_store::Surcharge;
 
@@ -141,9 +141,53 @@ fn live_work_is_bounded_too_and_then_waits_at_the_head_of_the_queue() {
     take_all(&mut credit, START);
     let offer = |number| credit.offer(till(number), sales(1), START).unwrap();
     let live: Vec<_> = (1000..2000).filter_map(offer).collect();
-    assert_eq!(live.len() as u128, LIVE_PRICE_MAX.as_nanos().div_ceil(live[0].work.live.as_nanos()));
+    assert_eq!(live.len() as u128, limit::LIVE_PRICE_MIN.as_nanos().div_ceil(live[0].work.live.as_nanos()));
+    let share = take_all(&mut credit, START);
+    assert!(share.iter().all(|admitted| admitted.work.is_bulk()));
+    let next = 1000 + live.len() + share.iter().filter(|admitted| admitted.session.0 >= 1000).count();
     credit.repay(live[0].work);
-    assert!(take_all(&mut credit, START).iter().map(|it| it.session.0).eq([1000 + live.len() as u64]));
+    assert!(take_all(&mut credit, START).iter().map(|it| it.session.0).eq([next as u64]));
+}
+
+#[test]
+fn a_server_that_merges_fast_takes_more_live_work_at_once_and_a_backlog_keeps_a_share() {
+    let mut credit = with_backlogs();
+    let round_trip = |credit: &mut Credit| {
+        let live: Vec<_> =
+            (1000..9000).filter_map(|it| credit.offer(till(it), sales(1), START).unwrap()).collect();
+        (1000..9000).for_each(|number| credit.close(till(number).0));
+        let bulk = take_all(credit, START);
+        let price = |all: &[Admitted]| all.iter().map(|it| it.work.live + it.work.bulk).sum::<Duration>();
+        assert!(price(&bulk) >= price(&live) / LIVE_PER_BULK_MAX);
+        live.iter().chain(&bulk).for_each(|admitted| credit.repay(admitted.work));
+        live.len()
+    };
+    credit.tick(Pressure::default(), Pressure::default(), START);
+    let at_first = round_trip(&mut credit);
+    round_trip(&mut credit);
+    credit.tick(Pressure::default(), Pressure::default(), START + Duration::from_millis(100));
+    assert!(round_trip(&mut credit) > at_first);
+    credit.tick(Pressure::default(), Pressure::default(), START + Duration::from_secs(1));
+    assert_eq!(round_trip(&mut credit), at_first, "it has slowed down again");
+}
+
+#[test]
+fn a_customers_claim_takes_along_the_top_up_that_would_have_saved_it() {
+    let (mut credit, scope) = (with_backlogs(), "north".parse().unwrap());
+    take_all(&mut credit, START);
+    let top_up = |id, item: &str| TopUp {
+        id: ClaimId(id),
+        scope,
+        item: item.into(),
+        demand: Demand::default(),
+        stock: 0,
+    };
+    assert!(!is_live(&mut credit, 1, ToServer::TopUps(vec![top_up(1, "cider"), top_up(2, "beer")])));
+    for (id, taken_along) in [(3, vec![ToServer::TopUps(vec![top_up(2, "beer")])]), (4, vec![])] {
+        let claim = Claim::new(ClaimId(id), scope, "beer", Want::Count(1));
+        assert!(is_live(&mut credit, 1, ToServer::Claims(vec![claim])));
+        assert!(take_all(&mut credit, START).into_iter().map(|it| it.message).eq(taken_along));
+    }
 }
 
 /// The claims of some pending sales, of three lines each.
