@@ -212,9 +212,11 @@ impl Peers {
         let is_near = |id: &ServerId| context.topology.are_near(context.me, *id);
         let has_neighbours = heard().filter(|(id, _)| is_near(id)).count() >= 2;
         let rivals = || heard().filter(|(id, _)| !has_neighbours || is_near(id)).map(|(_, peer)| peer);
-        let serving = rivals().filter(|peer| peer.is_serving).map(|peer| peer.timeout_scale).min();
+        let scale_of =
+            |peer: &Peer| peer.timeout_scale.faded(context.now - peer.heard_at.unwrap_or_default());
+        let serving = rivals().filter(|peer| peer.is_serving).map(scale_of).min();
         // With nowhere for devices to go, it waits both for itself and for whoever must acknowledge it.
-        let patient = rivals().map(|peer| peer.timeout_scale).min().map_or(own, |quickest| quickest.max(own));
+        let patient = rivals().map(scale_of).min().map_or(own, |quickest| quickest.max(own));
         self.timeout_scale = if fail_point!("timeouts-never-stretch") {
             TimeoutScale::default()
         } else {

@@ -25,6 +25,13 @@ impl TimeoutScale {
     pub fn factor(self) -> u32 {
         self.0.clamp(1, Self::MAX.0).into()
     }
+
+    /// What a peer that said this would say after a silence, if nothing more had held it up. A dead server's last word
+    /// must not keep the living waiting for longer than its own would have.
+    pub(super) fn faded(self, silence: Duration) -> Self {
+        let forgotten = (silence / MEMORY_FACTOR).as_micros() / LAG_USUAL_MAX.as_micros();
+        Self(self.0.saturating_sub(forgotten.try_into().unwrap_or(u8::MAX)).max(1))
+    }
 }
 
 impl Default for TimeoutScale {
@@ -89,6 +96,14 @@ mod tests {
 
     fn at(ms: u64) -> Moment {
         Moment(Duration::from_millis(ms))
+    }
+
+    #[test]
+    fn a_silent_peers_lag_is_forgotten_as_it_would_forget_it_itself() {
+        let mut lag = Lag::new(at(0));
+        let said = lag.tick(at(4000));
+        let later = (41..=140).map(|tick| lag.tick(at(100 * tick))).last();
+        assert_eq!((said, Some(said.faded(Duration::from_secs(10)))), (TimeoutScale::MAX, later));
     }
 
     #[test]
