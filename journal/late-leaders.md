@@ -69,3 +69,4 @@ The roll call, pulls, placement's reports, detached reads, copies and the wait f
 - *Lateness as a time.* A server that had itself been paused would have found all its neighbours late, and sent its devices away. It is a count of the server's own ticks.
 - *A leader that is not in service should go.* A new leader's first heartbeat can come before the gossip that it is serving, and seams changed leader right after their founding. A voter deserts only a leader that it has seen in service.
 - *Every short stay at a host should lengthen the pause before moving back.* Refusals at a cluster's start counted, and a returning backlog waited 2.4 s at the wrong hosts. We first blamed the leader's health. Only moves count now.
+- *A peer's last word on its lag holds until it is absent.* Once the simulator varied the timeout, a dead neighbour whose clock had leapt kept a server from giving receipts for 20 s. That word now fades as the peer's own memory of it would.
