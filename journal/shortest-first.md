@@ -50,12 +50,16 @@ A till's new sales cannot pass its own backlog, since they depend on it. The row
 The servers were not what was slow: the same world at 55% of the size had 213 and 64 ms with the median. The lab's devices had run out of cores, as a site's handhelds or its radio might. The median gate's lag then stayed under 10 ms,
 while the ninth in ten reached 66. The last row also has a quarter of an hour of other work in it.
 
+That rule had a cost that we saw only in a whole drawn world whose devices *stayed* short of CPU, for reasons that had nothing to do with the backlog. The credit lay on its floor, a site of 870 devices was still draining after 30 s,
+and its tills could not hand back their rights: two refusals in three were false. So the slowest gates now have their say for 1.5 s of a backlog, and then the median decides. In a scene with two very slow gates of six, the backlog takes 3.8 s.
+
 ## Wrong guesses
 
 - **That returning gates were slow to catch up.** In five whole drawn worlds, a timed gate showed live sales within 1 s of its fault's end, and mostly within 0.2 s. The long catch-ups were of gates that had no core.
   So scans stay on the store's thread, two small pages in a turn, and no snapshot is taken for them.
 - **That the overload scene's devices fled a busy server.** They were 130 of 600, all on their way to their site's lead. The new seam's first election had gone to the third host, the site had gathered there, and it was still moving when the overload began.
 - **That the credit could start at 5 ms.** Three hosts then sent slow gates 1.6 s of work before the first could say so. It starts at 1 ms, and rises less as the pressure nears its limit.
+- **That top-ups can always wait.** At a site that sells as much as its server can merge, live work alone is pressure. Top-ups then got the lowest credit, and every sale became a claim. `a864ccf` lets a claim take its top-up along.
 
 ## Not done
 

@@ -13,6 +13,7 @@
 
 mod budgets;
 mod cost;
+mod gates;
 mod limit;
 mod line;
 mod queue;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use budgets::Budgets;
 pub use budgets::SlowedDevice;
 pub(crate) use cost::Cost;
+pub(crate) use gates::Gates;
 use limit::{Limit, LiveLimit, TurnWaits};
 use line::{Flooded, Line, LineId, Size, Traffic};
 use queue::Queue;

@@ -327,15 +327,10 @@ impl Cuts {
         Ok(if has_more { Some(now) } else { self.schedule.first().map(|&(at, _)| at) })
     }
 
-    /// How far nine gates in ten lag, at the worst of some sites. A gate is a device that was lately owed rows at once.
-    pub fn gate_lag(&self, homes: &BTreeSet<Scope>, now: Moment) -> Duration {
-        let at_site = |&home: &Scope| {
-            let gates = self.feeds.values().filter(|feed| feed.home == home && feed.has_had_news(now));
-            let mut lags: Vec<_> = gates.filter_map(|feed| feed.window.lag(now)).collect();
-            let rank = lags.len().checked_sub(1)? * 9 / 10;
-            Some(*lags.select_nth_unstable(rank).1)
-        };
-        homes.iter().filter_map(at_site).max().unwrap_or_default()
+    /// How far each of a site's gates lags. A gate is a device that was lately owed rows at once, and is not absent.
+    pub fn gate_lags(&self, home: Scope, now: Moment) -> Vec<Duration> {
+        let gates = self.feeds.values().filter(|feed| feed.home == home && feed.has_had_news(now));
+        gates.filter_map(|feed| feed.window.lag(now)).collect()
     }
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.

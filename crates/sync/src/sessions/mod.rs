@@ -21,7 +21,7 @@ use seamline_core::limits::{DEVICE_HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL, READS
 use seamline_core::protocol::{Goodbye, Hello, Read, ReadError, RequestId, ToDevice, ToServer, Watched};
 use seamline_core::rights::Trim;
 use seamline_core::{
-    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, Scope, ServerId, codec, fail_point,
+    DeviceId, Forbidden, Group, HolderId, Identity, LaneId, Moment, ServerId, codec, fail_point,
 };
 use seamline_escrow::Claimant;
 use seamline_log::{Health, ParcelNumber};
@@ -33,7 +33,7 @@ use self::contacts::Departures;
 use self::lead::is_last_resort;
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
-use crate::credit::{Cost, Credit};
+use crate::credit::{Cost, Credit, Gates};
 use crate::cuts::{Cuts, ReadMessage, Reads};
 use crate::outbox::Outbox;
 
@@ -49,9 +49,7 @@ pub struct Sessions {
     allowances: Allowances,
     credit: Credit,
     departures: Departures,
-    /// The homes of the devices whose bulk has gone in since the last tick. Only their gates have a say in the credit.
-    draining: BTreeSet<Scope>,
-    gate_lag: Duration,
+    gates: Gates,
     /// As of the last tick.
     health: Health,
     /// When bulk last went in, and when those that wait for credit were last told so.
@@ -122,8 +120,7 @@ impl Sessions {
             allowances: Allowances::default(),
             credit: Credit::new(tuning),
             departures: Departures::default(),
-            draining: BTreeSet::new(),
-            gate_lag: tuning.gate_lag,
+            gates: Gates::new(tuning),
             health: Health::default(),
             moved_at: Moment::default(),
             reassured_at: Moment::default(),

@@ -54,8 +54,8 @@ impl Sessions {
 
     /// Moves the credit, once a tick. Returns the pressure on this server.
     pub fn adjust_credit(&mut self, at_neighbours: Pressure, now: Moment) -> Pressure {
-        let lag = self.cuts.gate_lag(&std::mem::take(&mut self.draining), now);
-        self.credit.tick(Pressure::of(lag, self.gate_lag), at_neighbours, now)
+        let at_gates = self.gates.tick(|home| self.cuts.gate_lags(home, now));
+        self.credit.tick(at_gates, at_neighbours, now)
     }
 
     fn admit_bulk(&mut self, seams: &mut Seams, current: &Current) -> disk::Result<()> {
@@ -73,7 +73,7 @@ impl Sessions {
         let session = self.sessions.get_mut(&id).expect("only sessions' messages are admitted");
         // A pending sale that is granted goes to the gates too.
         if work.is_bulk() && matches!(message, ToServer::Upload(_) | ToServer::Claims(_)) {
-            self.draining.insert(session.identity.home);
+            self.gates.draining.insert(session.identity.home);
         }
         let ToServer::Upload(upload) = message else { return self.dispatch(id, message, seams, current) };
         let uploader = (&session.identity, &mut session.entitlement);

@@ -120,6 +120,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("credit-ignores-turns", bulk::live_sales_pass_a_returning_site_on_any_machine, &[LiveFirst]),
     // And what a site's gates can store.
     Guard::scene("credit-ignores-gates", bulk::a_backlog_goes_no_faster_than_its_gates, &[LiveFirst]),
+    // But the slowest of them have a say only for a moment.
+    Guard::scene("stragglers-hold-up-a-backlog", bulk::a_few_very_slow_gates_hold_a_backlog_up_only_for_a_moment, &[Progress]),
     // And what the other hosts can merge.
     Guard::scene("credit-ignores-neighbours", bulk::a_backlog_goes_no_faster_than_its_slowest_host, &[LiveFirst]),
     // The shortest backlog goes first.

@@ -215,6 +215,15 @@ pub(crate) fn a_backlog_goes_no_faster_than_its_gates() -> Verdict {
     return_to_slow_gates(RETURNING)
 }
 
+/// They cannot keep up even with the lowest credit, at which the backlog would take far longer.
+#[cfg_attr(test, test)]
+pub(crate) fn a_few_very_slow_gates_hold_a_backlog_up_only_for_a_moment() -> Verdict {
+    let mut site = Site::open(RETURNING)?;
+    site.gates.clone().take(2).for_each(|gate| site.world.handhelds[gate].machine.slowness = 70);
+    site.make_backlog(240, "gate")?;
+    site.drain_within(ms(6000))
+}
+
 #[cfg_attr(test, test)]
 pub(crate) fn an_overloaded_region_keeps_its_devices_and_recovers() -> Verdict {
     overload(OVERLOADED, ms(500))
