@@ -27,7 +27,7 @@ fn stage_with_stock() -> Verdict<World> {
     plan.topology.scopes.insert(keeper(), ids(&[4, 5, 6]));
     plan.topology.stock_scopes.insert(keeper());
     plan.stock =
-        vec![Stock::new(PASSES, scope("root"), false, 400), Stock::new(SEATS, scope("root"), true, 96)];
+        vec![Stock::new(PASSES, scope("root"), false, 400), Stock::new(SEATS, scope("root"), true, 192)];
     stage(plan, 0)
 }
 
@@ -46,13 +46,14 @@ pub(crate) fn a_stock_scope_can_gather_the_slices_in_its_very_first_decision() -
     sell_off(&mut stage_with_stock()?)
 }
 
-/// Every other seat is refunded, so the free ones are in dozens of runs. The passes have a page for each site.
+/// Every other seat is refunded, so the free ones take several pages, and the later refunds leave the first alone.
+/// The passes have a page for each site.
 #[cfg_attr(test, test)]
 pub(crate) fn a_finely_split_item_stays_whole_when_its_seam_is_forced() -> Verdict {
     let mut world = stage_with_stock()?;
-    (0..80).try_for_each(|_| sell(&mut world, SEATS, 1))?;
+    (0..140).try_for_each(|_| sell(&mut world, SEATS, 1))?;
     sell(&mut world, PASSES, 300)?;
-    refund(&mut world, (0..60).step_by(2))?;
+    refund(&mut world, (0..120).step_by(2))?;
     let rows = world.inspect(ServerId(4), keeper())?;
     let pages: Vec<_> = with_prefix(&rows, PAGE_PREFIX).map(|(key, _)| key).collect();
     let has_page = |part| pages.iter().any(|key| key.contains(part));
@@ -64,7 +65,7 @@ pub(crate) fn a_finely_split_item_stays_whole_when_its_seam_is_forced() -> Verdi
     };
     insist(&mut world, ServerId(4), &Order::ForceSeam(keeper(), Epoch::default()), is_led)?;
     heal(&mut world)?;
-    refund(&mut world, (60..=80).step_by(2))?;
+    refund(&mut world, (120..=140).step_by(2))?;
     audit(&mut world, false)?;
     sell_off(&mut world)
 }
