@@ -4,6 +4,7 @@
 //! seam, whose overruled voters may leave a version of it at any time. There each decision first looks for one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use seamline_core::rights::{Head, Item, Page};
@@ -13,9 +14,10 @@ use super::{Book, Booked, Draft};
 
 /// With so many kept, those that have not been used since the last such time are dropped.
 const ITEMS_MAX: usize = 1 << 15;
-/// About what a changed item adds to a decision, and each of its runs to the work of one, in bytes.
-const ITEM_BYTES: usize = 128;
-const RUNS_PER_BYTE: usize = 4;
+/// About what an item's head adds to a decision.
+const HEAD_BYTES: usize = 128;
+/// Room is kept for each run of a changed item's free units, since one grant, deal or gathering can move them all.
+const RUN_BYTES: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Items {
@@ -160,10 +162,8 @@ impl Draft<'_> {
         let read = |version: Version| {
             let mut item =
                 Head::decode_in(self.cut, &key, &version.value)?.join(self.pages(name, version.dot.writer));
-            let sites: Vec<_> = item.deal.changed.keys().copied().collect();
-            item.slice.iter_mut().for_each(|slice| slice.dealt = &slice.dealt | &slice.given_back);
-            for site in sites {
-                let slice = item.deal.slice_mut(site);
+            // What they show as given back was dealt, even if the page that said so is gone.
+            for slice in item.deal.changed.values_mut().map(Arc::make_mut).chain(item.slice.as_deref_mut()) {
                 slice.dealt = &slice.dealt | &slice.given_back;
             }
             self.if_sound(name, item)
@@ -190,7 +190,7 @@ impl Draft<'_> {
         let item = &mut kept.get_mut(name).expect("just read").item;
         if !openings.contains_key(name) {
             openings.insert(name.to_owned(), item.clone());
-            self.bytes += name.len() + ITEM_BYTES + item.free.ranges().len() / RUNS_PER_BYTE;
+            self.bytes += name.len() + HEAD_BYTES + item.free.ranges().len() * RUN_BYTES;
         }
         item
     }
@@ -206,6 +206,7 @@ impl Draft<'_> {
         if is_contested {
             self.audit(name, &mut item);
             // This writer may have none of the pages yet, so it writes them all.
+            self.bytes += codec::encoded_len(&item);
             if !fail_point!("forced-seam-lacks-pages") {
                 self.remove_pages(name);
             }

@@ -1,8 +1,9 @@
 //! The leader's side of the availability caches: which routers watch which items, and what each is told.
 //!
 //! A router is subscribed to an item when the leader refuses it a claim, or when it asks. From then on it is sent the
-//! item's availability after every decision that changes it. An item that does not change costs nothing. Of a seat map, only
-//! the first update names all the seats, and the rest name those that have changed. A router that misses one asks afresh.
+//! item's availability after every decision that changes it. An item that does not change costs nothing. Of a seat
+//! map, only the first update names all the seats, and the rest name those that have changed. A router that misses
+//! one asks afresh.
 //!
 //! When only a few units come free, every router with a crowd would send a claim, and most of those customers would
 //! cross the backbone to hear "no". So the leader gives *credit* for them to no more far routers than there are units
