@@ -81,26 +81,11 @@ pub(super) struct CutItems {
 
 impl CutItems {
     /// Past this many, they are all read again.
-    const ITEMS_MAX: usize = 8192;
-
-    /// Whether the device's home was dealt a slice as the item was created.
-    pub fn has_first_slice(&mut self, cut: &dyn Rows, mark: u64, name: &str, home: Scope) -> bool {
-        self.read(cut, mark, name).is_some_and(|item| item.deal.first.sites.contains(&home))
-    }
+    const ITEMS_MAX: usize = 1024;
 
     /// Whether this site may lend its slice. None if it has no books of it yet.
     pub fn may_lend(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<bool> {
         Some(!self.read(cut, mark, name)?.slice.as_ref()?.is_gathered())
-    }
-
-    /// The stock scope that keeps an item of the root, if one does.
-    pub fn keeper(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> Option<Scope> {
-        self.read(cut, mark, name)?.keeper
-    }
-
-    /// Whether there is such an item, and it has no seats.
-    pub fn is_counted(&mut self, cut: &dyn Rows, mark: u64, name: &str) -> bool {
-        self.read(cut, mark, name).is_some_and(|item| !item.seated)
     }
 
     /// Whether free units meet a claim.

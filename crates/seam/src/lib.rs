@@ -19,6 +19,7 @@ mod baskets;
 mod clients;
 mod inflow;
 mod leader;
+mod listings;
 mod message;
 mod outbox;
 mod publisher;

@@ -17,6 +17,7 @@ use seamline_store::disk::Result;
 
 use super::baskets::{CutItems, Line, Plan, Route, has_loan, on_slice};
 use super::clients::{Client, Customer, offer_again, reply};
+use super::listings::Listings;
 use super::message::Body;
 use super::outbox::Outbox;
 use super::router::Router;
@@ -26,13 +27,20 @@ pub(super) struct Routers {
     /// Opened on first use.
     routers: BTreeMap<Scope, Router<Client>>,
     cut_items: BTreeMap<Scope, CutItems>,
+    listings: Listings,
     seed: u64,
     tuning: Tuning,
 }
 
 impl Routers {
     pub fn new(seed: u64, tuning: Tuning) -> Self {
-        Self { routers: BTreeMap::new(), cut_items: BTreeMap::new(), seed, tuning }
+        Self {
+            routers: BTreeMap::new(),
+            cut_items: BTreeMap::new(),
+            listings: Listings::default(),
+            seed,
+            tuning,
+        }
     }
 
     pub fn get_mut(&mut self, scope: Scope) -> Option<&mut Router<Client>> {
@@ -149,8 +157,7 @@ impl Routers {
         if *scope != root || current.topology.stock_scopes.is_empty() {
             return Ok(());
         }
-        let items = self.cut_items.entry(root).or_default();
-        if let Some(keeper) = with_cut(current, root, |cut, mark| items.keeper(cut, mark, item))?.flatten() {
+        if let Some(keeper) = self.listings.get(item, current)?.and_then(|listing| listing.keeper) {
             *scope = keeper;
             *item = Slice::name(root, item);
         }
@@ -162,8 +169,7 @@ impl Routers {
         if scope != current.topology.root {
             return Ok(false);
         }
-        let items = self.cut_items.entry(scope).or_default();
-        Ok(with_cut(current, scope, |cut, mark| items.is_counted(cut, mark, item))? == Some(true))
+        Ok(self.listings.get(item, current)?.is_some_and(|listing| listing.is_counted))
     }
 
     /// Whether a claim is first tried on its device's home.
@@ -180,8 +186,7 @@ impl Routers {
         {
             return Ok(may_lend);
         }
-        let items = self.cut_items.entry(root).or_default();
-        Ok(with_cut(current, root, |cut, mark| items.has_first_slice(cut, mark, item, home))? == Some(true))
+        Ok(self.listings.get(item, current)?.is_some_and(|listing| listing.first_sites.contains(&home)))
     }
 
     fn route_to_owner(
