@@ -92,21 +92,21 @@ impl Filters {
         }
     }
 
-    /// Goes up to `page_keys` further towards a new filter, if one is needed.
-    pub fn renew(&mut self, rocks: &Rocks, mut page_keys: usize) -> Result<()> {
+    /// Reads about `page_bytes` further towards a new filter, if one is needed.
+    pub fn renew(&mut self, rocks: &Rocks, mut page_bytes: usize) -> Result<()> {
         if self.whole.as_ref().is_some_and(|filter| !filter.is_full()) {
             return Ok(());
         }
         let room = self.keys_min.max(GROWTH * rocks.estimated_keys()?);
         let begin = || Census { filter: Filter::with_room_for(room), next: Vec::new() };
         let (census, mut next) = (self.census.get_or_insert_with(begin), None);
-        rocks.scan_once(&census.next, &mut |key, _| {
-            if page_keys == 0 {
+        rocks.scan_once(&census.next, &mut |key, value| {
+            if page_bytes == 0 {
                 next = Some(key.to_vec());
                 return ControlFlow::Break(());
             }
             census.filter.add(KeyHash::of(key));
-            page_keys -= 1;
+            page_bytes = page_bytes.saturating_sub(key.len() + value.len());
             ControlFlow::Continue(())
         })?;
         match next {
@@ -133,17 +133,17 @@ mod tests {
         /// Each step files some keys, counts a page, and may be followed by a restart.
         #[test]
         fn no_filed_key_is_missed_however_a_census_and_filings_interleave(
-            steps in vec((vec(any::<u16>(), 0..100), 0..300usize, prop::bool::weighted(0.1)), 1..30),
+            steps in vec((vec(any::<u16>(), 0..100), 0..600usize, prop::bool::weighted(0.1)), 1..30),
         ) {
             let directory = tempfile::tempdir().unwrap();
             let (rocks, mut filters) = (Rocks::open(directory.path())?, Filters::new(64));
             let mut filed = BTreeSet::new();
-            for (keys, page_keys, restarts) in steps {
+            for (keys, page_bytes, restarts) in steps {
                 let mut layer = Layer::default();
                 keys.iter().for_each(|key| layer.set(&key.to_be_bytes(), Some(b"")));
                 rocks.write(&layer, &mut filters)?;
                 filed.extend(keys);
-                filters.renew(&rocks, page_keys)?;
+                filters.renew(&rocks, page_bytes)?;
                 prop_assert!(filed.iter().all(|key| filters.may_have(KeyHash::of(&key.to_be_bytes()))));
                 if restarts {
                     filters = Filters::new(64);

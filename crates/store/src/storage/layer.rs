@@ -18,7 +18,7 @@ use crate::disk::{Result, Snapshot, Visit};
 /// What a key costs in the table and the order, which are each about half full.
 const KEY_OVERHEAD_BYTES: usize = 40;
 /// The size at which a layer is full.
-const BYTES_MAX: usize = 48 << 20;
+pub(super) const BYTES_MAX: usize = 48 << 20;
 /// Reserved at once, with room for the write that fills the layer, since moving it holds up the writer for a tenth of
 /// a second. It takes memory only as it is filled.
 const HEAP_BYTES: usize = BYTES_MAX + BYTES_MAX / 4;

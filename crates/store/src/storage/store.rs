@@ -22,10 +22,10 @@ use crate::disk::{Changes, DiskError, Result, Snapshot, Store, Visit};
 
 /// The least that a filter has room for, in 4 MiB.
 const FILTER_KEYS_MIN: usize = 1 << 22;
-/// How many keys a census counts at the start, which is all that a small store has, and then at each filing. That is
-/// four times what a layer can add, and takes about as long as filing one.
-const CENSUS_KEYS_AT_START: usize = 1 << 16;
-const CENSUS_KEYS_PER_FILING: usize = 1 << 20;
+/// How much a census reads at the start, which is all that a small store has, and then at each filing. That is twice
+/// what a layer can add, and takes about as long as filing one.
+const CENSUS_BYTES_AT_START: usize = 4 << 20;
+const CENSUS_BYTES_PER_FILING: usize = 2 * layer::BYTES_MAX;
 
 pub struct Database {
     shared: Arc<Shared>,
@@ -60,7 +60,7 @@ impl Database {
     pub fn open(path: &Path) -> Result<Self> {
         create_private_directory(path).map_err(failed_at(path))?;
         let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
-        filters.renew(&rocks, CENSUS_KEYS_AT_START)?;
+        filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
         let memory = Memory { layers: Vec::new(), filter: filters.whole.clone(), filed: None };
         let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
@@ -116,7 +116,7 @@ impl Shared {
         self.file()?;
         self.rocks.flush()?;
         let mut filters = self.filing.lock().expect("filing does not panic");
-        filters.renew(&self.rocks, CENSUS_KEYS_PER_FILING)?;
+        filters.renew(&self.rocks, CENSUS_BYTES_PER_FILING)?;
         self.memory().filter.clone_from(&filters.whole);
         Ok(())
     }
