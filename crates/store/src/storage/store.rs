@@ -47,8 +47,6 @@ struct Memory {
     layers: Vec<Arc<Layer>>,
     /// It has every key that has left the layers.
     filter: Option<Arc<Filter>>,
-    /// The layers of the last filing. RocksDB says the same, but far more slowly, and the rows in use are mostly here.
-    filed: Vec<Arc<Layer>>,
 }
 
 struct DatabaseSnapshot {
@@ -61,7 +59,7 @@ impl Database {
         create_private_directory(path).map_err(failed_at(path))?;
         let (rocks, mut filters) = (Rocks::open(path)?, Filters::new(FILTER_KEYS_MIN));
         filters.renew(&rocks, CENSUS_BYTES_AT_START)?;
-        let memory = Memory { layers: Vec::new(), filter: filters.whole.clone(), filed: Vec::new() };
+        let memory = Memory { layers: Vec::new(), filter: filters.whole.clone() };
         let shared = Shared { rocks, memory: Mutex::new(memory), filing: Mutex::new(filters) };
         Ok(Self { shared: Arc::new(shared), filer: None, skipped_keys: Cell::default() })
     }
@@ -101,14 +99,9 @@ impl Shared {
     fn file(&self) -> Result<()> {
         let mut filters = self.filing.lock().expect("filing does not panic");
         let layers = self.memory().layers.clone();
-        for (index, layer) in layers.into_iter().enumerate() {
+        for layer in layers {
             self.rocks.write(&layer, &mut filters)?;
-            let mut memory = self.memory();
-            memory.layers.remove(0);
-            let earlier = (index == 0).then(|| std::mem::take(&mut memory.filed));
-            memory.filed.push(layer);
-            // Freeing a layer takes milliseconds, for which no reader should wait.
-            drop((memory, earlier));
+            self.memory().layers.remove(0);
         }
         Ok(())
     }
@@ -128,9 +121,7 @@ impl Memory {
     fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
         let hash = KeyHash::of(key);
         let is_absent = || self.filter.as_ref().is_some_and(|filter| !filter.may_have(hash));
-        layer::latest(&self.layers, key, hash)
-            .or_else(|| is_absent().then_some(None))
-            .or_else(|| layer::latest(&self.filed, key, hash))
+        layer::latest(&self.layers, key, hash).or_else(|| is_absent().then_some(None))
     }
 }
 
@@ -159,7 +150,6 @@ impl Store for Database {
             return Ok(());
         }
         self.shared.file()?;
-        self.shared.memory().filed.clear();
         self.shared.rocks.clear(from, to)
     }
 
