@@ -89,7 +89,9 @@ pub(crate) fn a_gate_that_missed_forgotten_removals_is_not_served_from_anothers_
 #[cfg_attr(test, test)]
 pub(crate) fn devices_agree_on_a_forged_group_although_the_odd_host_is_lost_at_once() -> Verdict {
     const PREFIX: &str = "forgery/";
-    for seed in 0..24 {
+    // The moment is between a host's cut and its next gossip, so some tries are closer together.
+    let delays = (0..24).map(|step| 40 + 5 * step).chain(10..82);
+    for (seed, delay_ms) in (0..).zip(delays) {
         let mut world = stage(one_site(3, 8), seed)?;
         for (device, name) in (0..8).flat_map(|device| [(device, "north"), (device, "root")]) {
             world.with_app(device, |app| app.watch(Shape::new(scope(name), PREFIX)))?;
@@ -106,7 +108,7 @@ pub(crate) fn devices_agree_on_a_forged_group_although_the_odd_host_is_lost_at_o
         catch_moment(&mut world, "every host has devices", is_spread)?;
         world.run_for(ms(200))?;
         world.forge(PREFIX);
-        world.run_for(ms(40 + 5 * seed))?;
+        world.run_for(ms(delay_ms))?;
         world.replace_disk(ServerId(1 + seed as u16 % 3), Default::default(), ms(3000));
         require_agreement(&mut world, PREFIX)?;
     }
