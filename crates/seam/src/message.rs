@@ -106,7 +106,17 @@ pub(super) struct Update {
 impl SeamMessage {
     /// Whether it may ride with the next message to its server, and be read at that server's next turn.
     pub fn can_wait(&self) -> bool {
-        matches!(&self.body, Body::Voter(_, VoterMessage::Raft(message)) if message.can_wait)
+        match &self.body {
+            Body::Voter(_, message) => matches!(message, VoterMessage::Raft(message) if message.can_wait),
+            Body::Requests(requests) => requests.iter().all(|(_, it)| matches!(it, Request::TopUp(..))),
+            // A till learns of a grant from its right. The answer only lets the router forget the request.
+            Body::Answers(Answers { answers, updates, .. }) => {
+                !answers.is_empty()
+                    && updates.is_empty()
+                    && answers.iter().all(|(_, it)| *it == Answer::Granted)
+            }
+            Body::Trims(_) => true,
+        }
     }
 }
 
