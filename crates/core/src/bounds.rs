@@ -56,6 +56,7 @@ impl ToServer {
             | Self::Heartbeat
             | Self::Insist
             | Self::Backlog(_)
+            | Self::Timings(_)
             | Self::Cancel(..) => Ok(()),
         }
     }

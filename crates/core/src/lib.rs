@@ -10,6 +10,7 @@ pub mod codec;
 mod entry;
 pub mod fail_points;
 mod group;
+mod histogram;
 mod id;
 mod incarnation;
 mod invariant;
@@ -31,6 +32,7 @@ pub use bounds::{OverLimit, check_nesting};
 pub use bytes::Bytes;
 pub use entry::{Entry, Kind, WrongJson};
 pub use group::{Edit, Group, InvalidGroup, Op, check_edits};
+pub use histogram::Histogram;
 pub use id::{
     DeviceId, Dot, HolderId, Identity, Issuance, LaneId, LifeId, Position, RunId, ServerId, WriterId,
 };

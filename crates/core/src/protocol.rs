@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 pub use crate::id::RequestId;
 use crate::rights::{Claim, ClaimId, Refusal, Shortage, StockError, StockRequest, TopUp, Trim};
 use crate::{
-    Bytes, Dot, Edit, Forbidden, Incarnation, LifeId, Position, Row, RunId, Scope, ServerId, Shape, Topology,
+    Bytes, Dot, Edit, Forbidden, Histogram, Incarnation, LifeId, Position, Row, RunId, Scope, ServerId,
+    Shape, Topology,
 };
 
 /// A message from a device. After `Hello`, it sends nothing but `Heartbeat` until it is welcomed.
@@ -58,6 +59,8 @@ pub enum ToServer {
     Backlog(u32),
     /// Only before `Hello`. This server has said [`Goodbye::Isolated`], and the device has since tried the other hosts.
     Insist,
+    /// How long its latest sales took from the tap to the receipt. It is only for operators to look at.
+    Timings(Histogram),
 }
 
 /// A message from a server.

@@ -25,7 +25,12 @@ pub enum OperatorCall {
 impl OperatorCall {
     /// Whether an observer may make it.
     pub fn only_looks(&self) -> bool {
-        matches!(self, Self::Inquiry(_) | Self::Health | Self::Devices(_, DeviceCall::Quarantine))
+        matches!(
+            self,
+            Self::Inquiry(_)
+                | Self::Health
+                | Self::Devices(_, DeviceCall::Quarantine | DeviceCall::Groups(_))
+        )
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a console can ask a server. No question changes anything, and each costs about one page of a catch-up.
 //!
-//! Nothing is indexed or summed in advance, so a server that nobody is looking at does no work for this.
+//! Nothing but tills' timings is kept in advance, so a server that nobody is looking at does next to no work for this.
 
 use std::ops::ControlFlow;
 
@@ -9,7 +9,7 @@ use seamline_core::protocol::{Page, Read};
 use seamline_core::{Row, Scope};
 use seamline_store::State;
 use seamline_store::disk::Result;
-use seamline_sync::Contact;
+use seamline_sync::{Contact, Span, TimingSlot};
 use serde::{Deserialize, Serialize};
 
 /// How many rows one [`Search`] looks at, which takes a millisecond or two.
@@ -26,6 +26,8 @@ pub enum Inquiry {
     Read(Read),
     /// Which of the next rows with a prefix are of interest?
     Search(Search),
+    /// What have tills told it of their sales' speed?
+    Timings(Span),
 }
 
 /// The answer to the [`Inquiry`] of the same name.
@@ -38,6 +40,7 @@ pub enum Finding {
     Page(Page),
     /// The same, from a server that does not serve the scope.
     NotAHost,
+    Timings(Vec<TimingSlot>),
 }
 
 /// One step of a walk over a prefix. The page says where to go on, even if it has no rows.

@@ -312,6 +312,7 @@ impl StorePart {
             }
             Inquiry::Read(_) | Inquiry::Search(_) => Finding::NotAHost,
             Inquiry::Contacts => Finding::Contacts(self.sessions.contacts(&self.seams, now)),
+            Inquiry::Timings(span) => Finding::Timings(self.sessions.timings(*span, now)),
             Inquiry::Overview => Finding::Overview(self.placing.overview(&current!(self, now)).into()),
         })
     }

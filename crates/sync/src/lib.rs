@@ -17,4 +17,4 @@ mod sessions;
 pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Unsold};
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page};
-pub use sessions::{Contact, Presence, Sessions};
+pub use sessions::{Contact, Legs, Presence, Sessions, Span, TimingSlot};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seamline_core::Moment;
-use seamline_core::protocol::ToDevice;
+use seamline_core::protocol::{ToDevice, ToServer};
 use seamline_device_store::{Disk, Store};
 use seamline_link::Dialer;
 use tokio::sync::oneshot;
@@ -12,7 +12,7 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::{Instant, sleep_until};
 
 use super::connections::{Connections, News};
-use super::shared::Shared;
+use super::shared::{Shared, State};
 use crate::{ConnectionId, Event, Output, Replica, Signal, SyncFailure};
 
 /// A connection with this much unsent is as good as dead. It is more than every window and request together.
@@ -78,7 +78,8 @@ impl Driver {
         let shared = self.shared.clone();
         let mut state = shared.lock();
         let is_offline = state.is_switched_offline;
-        let (replica, now) = (state.replica.as_mut()?, shared.now());
+        let State { replica, stopwatch, .. } = &mut *state;
+        let (replica, now) = (replica.as_mut()?, shared.now());
         if is_offline {
             self.connections
                 .all()
@@ -102,11 +103,16 @@ impl Driver {
             Some(Input::Synced(result)) => replica.synced(now, result),
             None => {}
         }
-        let signals: Vec<_> = replica
-            .poll(now)
-            .into_iter()
-            .filter_map(|output| self.act(replica, output, is_offline))
-            .collect();
+        let mut outputs = replica.poll(now);
+        stopwatch.update(now, replica.received_through(), replica.is_offline(now));
+        if stopwatch.is_report_due(now)
+            && let Some(&Output::Send(connection, _)) =
+                outputs.iter().rfind(|output| matches!(output, Output::Send(..)))
+        {
+            outputs.push(Output::Send(connection, ToServer::Timings(stopwatch.take_report(now))));
+        }
+        let signals: Vec<_> =
+            outputs.into_iter().filter_map(|output| self.act(replica, output, is_offline)).collect();
         let wake_at = replica.wake_at();
         signals.into_iter().for_each(|signal| state.wake(signal));
         wake_at

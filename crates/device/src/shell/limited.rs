@@ -74,12 +74,13 @@ impl Device {
         basket: Basket,
         transaction: impl FnOnce(&mut Transaction<'_>, Spends) -> Result<T, E>,
     ) -> Result<Outcome<T>, E> {
+        let tapped_at = self.shared().now();
         let reserve = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
         let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| {
             decision.map(|()| replica.confirm(now, id, transaction))
         };
         Ok(match self.decide(reserve, finish).await? {
-            Ok(committed) => Outcome::Confirmed(self.saved(committed?).await?),
+            Ok(committed) => Outcome::Confirmed(self.sold(committed?, tapped_at).await?),
             Err(refused) => Outcome::Refused(refused),
         })
     }
@@ -96,6 +97,7 @@ impl Device {
         intent: impl Into<Bytes>,
         transaction: impl FnOnce(&mut Transaction<'_>, Option<Spends>) -> Result<T, E>,
     ) -> Result<Outcome<T>, E> {
+        let tapped_at = self.shared().now();
         let pending = Pending { key: key.to_owned(), needs: basket.needs.clone(), intent: intent.into() };
         let reserve = |replica: &mut Replica<Store>, now| replica.reserve(now, &basket.needs, basket.wait);
         let finish = |replica: &mut Replica<Store>, now, id, decision: Result<(), Refused>| match decision {
@@ -104,7 +106,7 @@ impl Device {
             Err(_) => Ok((replica.defer(now, pending, |tx| transaction(tx, None)), false)),
         };
         Ok(match self.decide(reserve, finish).await? {
-            Ok((committed, true)) => Outcome::Confirmed(self.saved(committed?).await?),
+            Ok((committed, true)) => Outcome::Confirmed(self.sold(committed?, tapped_at).await?),
             Ok((committed, false)) => Outcome::Pending(self.saved(committed?).await?),
             Err(refused) => Outcome::Refused(refused),
         })
@@ -224,6 +226,13 @@ impl Device {
             finish.take().map(|finish| finish(replica, now, id, decision))
         };
         self.shared().until(Signal::Decided(id), attempt).await
+    }
+
+    async fn sold<T>(&self, committed: Committed<T>, tapped_at: Moment) -> Result<Commit<T>, Error> {
+        if committed.dot.is_some() {
+            self.shared().time_sale(committed.number, tapped_at);
+        }
+        self.saved(committed).await
     }
 
     async fn saved<T>(&self, committed: Committed<T>) -> Result<Commit<T>, Error> {

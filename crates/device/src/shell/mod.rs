@@ -12,6 +12,7 @@ mod moving;
 mod open;
 mod shared;
 mod stock;
+mod stopwatch;
 
 pub use device::{Commit, Device, Fetched};
 pub use index::Index;

@@ -14,6 +14,7 @@ use seamline_core::Moment;
 use seamline_device_store::Store;
 use tokio::sync::{Notify, broadcast};
 
+use super::stopwatch::Stopwatch;
 use crate::{Error, Event, GroupNumber, Replica, Signal};
 
 /// How far a listener may fall behind before it misses events.
@@ -32,6 +33,7 @@ pub(super) struct State {
     pub replica: Option<Replica<Store>>,
     /// See [`crate::Device::set_offline`].
     pub is_switched_offline: bool,
+    pub stopwatch: Stopwatch,
     waiters: BTreeMap<Signal, Vec<Waker>>,
     /// The last group that was saved, and the last that was received, when the device was closed.
     closed_at: (GroupNumber, GroupNumber),
@@ -43,6 +45,7 @@ impl Shared {
         let state = Mutex::new(State {
             replica: Some(replica),
             is_switched_offline,
+            stopwatch: Stopwatch::default(),
             waiters: BTreeMap::new(),
             closed_at: Default::default(),
         });
@@ -136,6 +139,14 @@ impl Shared {
             let (saved, received) = self.lock().closed_at;
             if has_passed(saved, received, GroupNumber::default()) { Ok(()) } else { Err(stopped) }
         })
+    }
+
+    /// Starts to time a sale that has been confirmed.
+    pub fn time_sale(&self, sale: GroupNumber, tapped_at: Moment) {
+        let State { replica: Some(replica), stopwatch, .. } = &mut *self.lock() else { return };
+        let now = self.now();
+        stopwatch.start(sale, tapped_at);
+        stopwatch.update(now, replica.received_through(), replica.is_offline(now));
     }
 
     /// Runs `end` when the guard is dropped, so that a cancelled call leaves nothing behind.

@@ -83,7 +83,8 @@ impl Cost {
             | ToServer::Heartbeat
             | ToServer::Cancel(..)
             | ToServer::Backlog(_)
-            | ToServer::Insist => Self::default(),
+            | ToServer::Insist
+            | ToServer::Timings(_) => Self::default(),
         };
         content + Self::MESSAGE
     }

@@ -35,7 +35,9 @@ pub(super) struct Feed {
     pub cut_at: Moment,
     /// When the oldest unsent row that the device wants at once was merged.
     pub news_at: Option<Moment>,
+    /// When such rows were last sent, and how long the oldest had waited.
     news_sent_at: Option<Moment>,
+    news_waited: Duration,
     /// When the feed is next to be served, if it is in the schedule; and whether it is in the queue for scans.
     pub due_at: Option<Moment>,
     pub is_scanning: bool,
@@ -74,6 +76,7 @@ impl Feed {
             cut_at: now,
             news_at: None,
             news_sent_at: None,
+            news_waited: Duration::ZERO,
             due_at: None,
             is_scanning: false,
             is_behind: false,
@@ -94,6 +97,14 @@ impl Feed {
         } else {
             (self.cut_at + interval).max(now + HEARTBEAT_INTERVAL)
         }
+    }
+
+    /// How long the rows that it wants at once are held up, here and by its own slowness. None if it has had none for
+    /// as long as `within`, or is absent.
+    pub fn news_delay(&self, within: Duration, now: Moment) -> Option<Duration> {
+        let last = self.news_sent_at.filter(|&at| now - at <= within).map(|_| self.news_waited);
+        let wait = last.max(self.news_at.map(|at| now - at))?;
+        Some(wait + self.window.lag(now)?)
     }
 
     pub fn has_room(&self) -> bool {
@@ -191,7 +202,8 @@ impl Feed {
         });
         if let Some(news_at) = self.news_at.take() {
             self.news_sent_at = Some(current.now);
-            outbox.waited(Wait::MergeToCut, current.now - news_at);
+            self.news_waited = current.now - news_at;
+            outbox.waited(Wait::MergeToCut, self.news_waited);
         }
         if shapes.is_empty() && self.marks.is_empty() && !self.is_owed {
             return;

@@ -59,6 +59,8 @@ const SHORT_SCANS_PER_PAGE: usize = 16;
 const REACHED_BACK_ROWS_MAX: usize = 1 << 16;
 /// Filing so many rows takes about ten times as long as waking a thread to do it.
 const ERRAND_ROWS_MIN: usize = 256;
+/// A till may take this long to report a sale's timing, so a gate that was sent news since then still counts.
+const GATE_NEWS_AGE_MAX: Duration = Duration::from_secs(20);
 
 pub(crate) struct Cuts {
     feeds: BTreeMap<SessionId, Feed>,
@@ -331,6 +333,14 @@ impl Cuts {
     pub fn gate_lags(&self, home: Scope, now: Moment) -> Vec<Duration> {
         let gates = self.feeds.values().filter(|feed| feed.home == home && feed.has_had_news(now));
         gates.filter_map(|feed| feed.window.lag(now)).collect()
+    }
+
+    /// How much later than a sale's receipt nine in ten of a site's gates have its rows. None if no gate is watching.
+    pub fn gate_delay(&self, home: Scope, now: Moment) -> Option<Duration> {
+        let feeds = self.feeds.values().filter(|feed| feed.home == home);
+        let mut delays: Vec<_> = feeds.filter_map(|feed| feed.news_delay(GATE_NEWS_AGE_MAX, now)).collect();
+        let rank = (delays.len() * 9).div_ceil(10).checked_sub(1)?;
+        Some(*delays.select_nth_unstable(rank).1)
     }
 
     /// Gives the feeds that need a scan a page each, in turn, for as long as one poll may.

@@ -33,6 +33,7 @@ impl Sessions {
                 insists: false,
                 heard_at: now,
                 told_at: now,
+                slowest_sale_ms: None,
             },
         );
         self.dismiss_if_homeless(id, current);

@@ -41,6 +41,8 @@ pub struct Presence {
     pub claims: usize,
     /// Its detached reads that have no answer.
     pub reads: usize,
+    /// The slowest sale in its last report, from the tap to the receipt.
+    pub slowest_sale_ms: Option<u64>,
 }
 
 /// When each device whose session has ended was last heard from.
@@ -84,6 +86,7 @@ impl Sessions {
                 .saturating_add(self.credit.waiting_groups(id)),
             claims: holder.map_or(0, |holder| seams.open_claims(holder)),
             reads: self.reads.under_way(id) + self.cuts.waiting_answers(id),
+            slowest_sale_ms: session.slowest_sale_ms,
         }
     }
 }

@@ -9,6 +9,7 @@ mod contacts;
 mod forgers;
 mod lead;
 mod pacing;
+mod timings;
 mod uploads;
 mod uses;
 
@@ -31,6 +32,8 @@ use seamline_store::{Applied, Stamp};
 
 use self::contacts::Departures;
 use self::lead::is_last_resort;
+use self::timings::Timings;
+pub use self::timings::{Legs, Span, TimingSlot};
 use self::uploads::Uploads;
 use crate::access::{Allowances, Clerk, Entitlement};
 use crate::credit::{Cost, Credit, Gates};
@@ -50,6 +53,7 @@ pub struct Sessions {
     credit: Credit,
     departures: Departures,
     gates: Gates,
+    timings: Timings,
     /// As of the last tick.
     health: Health,
     /// When bulk last went in, and when those that wait for credit were last told so.
@@ -68,6 +72,8 @@ struct Session {
     insists: bool,
     heard_at: Moment,
     told_at: Moment,
+    /// The slowest sale in its last report, from the tap to the receipt.
+    slowest_sale_ms: Option<u64>,
 }
 
 enum Phase {
@@ -121,6 +127,7 @@ impl Sessions {
             credit: Credit::new(tuning),
             departures: Departures::default(),
             gates: Gates::new(tuning),
+            timings: Timings::default(),
             health: Health::default(),
             moved_at: Moment::default(),
             reassured_at: Moment::default(),
@@ -148,6 +155,10 @@ impl Sessions {
 
     pub fn forgers(&self) -> Vec<Identity> {
         self.uploads.forgers.caught()
+    }
+
+    pub fn timings(&self, span: Span, now: Moment) -> Vec<TimingSlot> {
+        self.timings.slots(span, now)
     }
 
     pub fn clerk(&mut self) -> &mut Clerk {
@@ -223,7 +234,12 @@ impl Sessions {
     ) -> Result<(), Trouble> {
         let Some(session) = self.sessions.get_mut(&id) else { return Ok(()) };
         match (&session.phase, message) {
-            (_, ToServer::Heartbeat | ToServer::Backlog(_)) => {}
+            (Phase::Open(_), ToServer::Timings(times)) => {
+                let (home, now) = (session.identity.home, current.now);
+                session.slowest_sale_ms = times.percentile_ms(100);
+                self.timings.record(home, times, || self.cuts.gate_delay(home, now), now);
+            }
+            (_, ToServer::Heartbeat | ToServer::Backlog(_) | ToServer::Timings(_)) => {}
             (Phase::Connected, ToServer::Insist) => session.insists = true,
             (Phase::Connected, ToServer::Hello(hello)) => self.on_hello(id, hello, current)?,
             (Phase::Connected | Phase::Waiting(_), _) => {
