@@ -97,6 +97,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Transactions from Python and Kotlin](foreign-closures.md)
 - [A gateway that adds no promises of its own](gateway.md)
 - [The console asks, and keeps no books](console.md)
+- [Takings and tap to gate, with no trusted clock](console-charts.md)
 - [Permissions, for devices that were offline when the rules changed](permissions.md)
 - [Roles that create and cannot erase](create-only-roles.md)
 - [Idle sockets, and who leaves a full lobby](idle-sockets.md)

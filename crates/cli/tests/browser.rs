@@ -4,6 +4,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+use std::fs::{self, DirEntry};
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -15,6 +16,10 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const DESKTOP: (u32, u32) = (1400, 1000);
+const PHONE: (u32, u32) = (360, 780);
+/// If this ever became markup, it would throw.
+const HOSTILE: &str = "<img src=x onerror=boom()>";
 
 /// A process that is asked to stop when this is dropped.
 struct Running(Child);
@@ -49,9 +54,24 @@ impl Browser {
         let mut tab = browser.call("Target.attachToTarget", json!({ "targetId": target, "flatten": true }));
         browser.session = Some(tab["sessionId"].take());
         browser.call("Runtime.enable", json!({}));
-        let screen = json!({ "width": 1400, "height": 900, "deviceScaleFactor": 1.5, "mobile": false });
-        browser.call("Emulation.setDeviceMetricsOverride", screen);
+        browser.resize(DESKTOP);
         browser
+    }
+
+    fn resize(&mut self, (width, height): (u32, u32)) {
+        let screen = json!({ "width": width, "height": height, "deviceScaleFactor": 1.5, "mobile": false });
+        self.call("Emulation.setDeviceMetricsOverride", screen);
+    }
+
+    /// Fails if the page, or any card on it, would have to be scrolled sideways on a phone.
+    fn check_on_a_phone(&mut self, name: &str) {
+        self.until("!/Asking…/.test(document.body.innerText)");
+        self.photograph(name);
+        self.resize(PHONE);
+        let too_wide = "[...document.querySelectorAll('html, nav, .card')].filter(it => it.scrollWidth > it.clientWidth)";
+        assert_eq!(self.run(&format!("{too_wide}.map(it => it.innerText).join()")), "", "on {name}");
+        self.photograph(&format!("{name}-phone"));
+        self.resize(DESKTOP);
     }
 
     /// Fails the test if any script has thrown meanwhile.
@@ -109,30 +129,86 @@ impl Browser {
         let Ok(directory) = std::env::var("SCREENSHOTS") else { return };
         let picture = self.call("Page.captureScreenshot", json!({}));
         let bytes = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();
-        std::fs::write(format!("{directory}/{name}.png"), bytes).unwrap();
+        fs::write(format!("{directory}/{name}.png"), bytes).unwrap();
     }
 }
 
-/// Returns the demo, its console's address and the password.
-fn start_demo() -> (Running, String, String) {
+struct Demo {
+    _process: Running,
+    console_server: u16,
+    address: String,
+    password: String,
+    directory: String,
+}
+
+fn start_demo() -> Demo {
     let mut command = Command::new(env!("CARGO_BIN_EXE_seamline"));
     let mut demo =
         Running(command.args(["demo", "--fast", "--keep"]).stdout(Stdio::piped()).spawn().unwrap());
     let lines = BufReader::new(demo.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
     let said: String = lines.take_while(|line| !line.starts_with("Ctrl-C")).map(|line| line + "\n").collect();
     let word_after = |text| said.split_once(text).unwrap().1.split_whitespace().next().unwrap().to_owned();
-    (demo, word_after("console at "), word_after("password is "))
+    let [address, password, directory] = ["console at ", "password is ", "--cluster "].map(word_after);
+    let console_server = word_after("\n\n  server ").parse().unwrap();
+    Demo { _process: demo, console_server, address, password, directory }
+}
+
+impl Demo {
+    fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_seamline"));
+        command.args(arguments).current_dir(&self.directory);
+        command
+    }
+
+    fn output(&self, arguments: &[&str]) -> String {
+        let output = self.command(arguments).args(["--cluster", "."]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    /// A till that is revoked while it is offline, sells, and comes back.
+    fn steal_a_till(&self) -> Running {
+        let token = self.output(&["token", "--home", "leeds", "--role", "member", "--name", HOSTILE]);
+        let mut command = self.command(&["device", "--json", "--data", "stolen", "--token", &token]);
+        let mut till = Running(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(till.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let mut ask = |mut request: Value| {
+            request["id"] = 1.into();
+            writeln!(till.0.stdin.as_mut().unwrap(), "{request}").unwrap();
+            let mut said = lines.by_ref().map(|line| serde_json::from_str::<Value>(&line).unwrap());
+            let answer = said.find(|line| line["id"] == 1).unwrap();
+            assert!(answer["error"].is_null(), "{answer}");
+        };
+        ask(json!({ "op": "set_offline", "offline": true }));
+        self.output(&["cluster", "revoke", HOSTILE]);
+        let beer = json!({ "item": HOSTILE, "count": 3, "price": 650, "unlimited": true });
+        ask(
+            json!({ "op": "sell", "sale": "leeds/saturday/bar/1", "lines": [beer], "cashier": HOSTILE, "tender": "cash" }),
+        );
+        ask(json!({ "op": "set_offline", "offline": false }));
+        till
+    }
+
+    /// Kills a server other than the one that serves the console.
+    fn kill_a_server(&self) {
+        let identity = format!("{}/server-{}.pem", self.directory, self.console_server % 3 + 1);
+        let is_it = |process: &DirEntry| {
+            fs::read_to_string(process.path().join("cmdline")).is_ok_and(|line| line.contains(&identity))
+        };
+        let server = fs::read_dir("/proc").unwrap().flatten().find(is_it).unwrap().file_name();
+        kill(Pid::from_raw(server.to_str().unwrap().parse().unwrap()), Signal::SIGKILL).unwrap();
+    }
 }
 
 #[test]
 fn an_operator_logs_in_and_watches_the_demo_trade() {
-    let ((_demo, address, password), mut browser) = (start_demo(), Browser::open());
-    browser.call("Page.navigate", json!({ "url": address }));
+    let (demo, mut browser) = (start_demo(), Browser::open());
+    browser.call("Page.navigate", json!({ "url": demo.address }));
     browser.type_into("#password", "guess");
     browser.click("button");
     browser.until_text("not this cluster’s password");
     browser.photograph("login");
-    browser.type_into("#password", &password);
+    browser.type_into("#password", &demo.password);
     browser.click("button");
 
     browser.until_text(r"Servers serving\s+3\s*of 3[^]*led by \d");
@@ -141,12 +217,23 @@ fn an_operator_logs_in_and_watches_the_demo_trade() {
     // With no reload, seats are sold, and the failing Wi-Fi strands some.
     browser.until_text(r"stranded\s*[1-9]\d*\s*sold\s*[1-9]\d\d");
     browser.until_text(r"camping\s+\d+\s+\d+\s+[1-9]");
-    browser.photograph("overview");
+    browser.until_text(r"Sales\s*last 15 minutes\s+[1-9][^]*Takings\s*last 15 minutes\s+[1-9][\d,]*\.\d\d");
+    browser.until_text(r"Tap to gate\s*last 15 minutes\s+[\d.]+ m?s\s+p99 at the worst site, leeds");
+    browser.check_on_a_phone("overview");
+
+    browser.click("nav [href='#trade']");
+    browser.click(".switch [href$='span=day']");
+    browser.until_text(r"last 24 hours[^]*Till\s[^]*ada[^]*card[^]*saturday[^]*How these are measured");
+    browser.until("['.bars.sales', '.bars.takings', '.line.p99'].every(it => document.querySelector(it)?.getAttribute('d'))");
+    browser.check_on_a_phone("sales");
+    browser.click("td [href^='#device?']");
+    browser.until_text(r"Last contact[^]*Latest payments[^]*leeds.saturday[^]*Stock that it holds");
+    browser.check_on_a_phone("device");
 
     browser.click("nav [href='#stock']");
     browser.click("[href$='item=big-top']");
     browser.until_text(r"960 seats[^]*Holder");
-    browser.photograph("stock");
+    browser.check_on_a_phone("stock");
     browser.type_into("[name=search]", "t-sh");
     browser.until(
         "document.querySelectorAll('tbody tr').length == 1 && /t-shirt/.test(document.body.innerText)",
@@ -154,13 +241,24 @@ fn an_operator_logs_in_and_watches_the_demo_trade() {
 
     browser.click("nav [href='#devices']");
     browser.until_text("1 to 8 of 8");
-    browser.photograph("devices");
+    browser.check_on_a_phone("devices");
     browser.type_into("[name=search]", "office");
     browser.until_text(r"office\s+\w+\s+leeds\s+operator[^]*1 to 1 of 1");
     browser.click("nav [href='#pending']");
     browser.until_text("None has been found");
     browser.click("nav [href='#alarms']");
     browser.until_text(r"Second scan[^]*Searched");
+
+    let _till = demo.steal_a_till();
+    demo.kill_a_server();
+    browser.until_text(r"Dead server\s+server \d[^]*Quarantined upload\s+<img");
+    browser.check_on_a_phone("alarms");
+    browser.click(".alarms [href^='#device?']");
+    browser.until_text(
+        r"revoked[^]*In quarantine[^]*Sale\s+3 × <img[^]*by <img src=x onerror=boom\(\)>, cash[^]*19\.50",
+    );
+    assert_eq!(browser.run("document.images.length"), 0);
+    browser.check_on_a_phone("quarantine");
 
     browser.click("header button");
     browser.until("document.querySelector('#password')");

@@ -1,11 +1,12 @@
 // The overview: the cluster's vital signs, its servers and scopes, and a glance at the rest.
 
 import { bytes, card, count, heading, link, live, make, state, table } from "./draw.js";
-import { alarmTable } from "./lists.js";
+import { alarmList, isGrave } from "./lists.js";
 import { glance } from "./stock.js";
+import { ledgerCards, tapToGateCard } from "./trade.js";
 
 const RATES_KEPT = 60;
-const ALARMS_SHOWN = 4;
+const ALARMS_SHOWN = 3;
 const CONDITIONS = {
   serving: ["good", "serving"],
   catching_up: ["warn", "catching up"],
@@ -14,21 +15,28 @@ const CONDITIONS = {
 };
 
 export function overview({ signal, cluster }) {
-  const tile = (title, page, request, draw) =>
-    make("a.card.tile", { href: `#${page}` }, title, live(signal, request, draw));
+  const tile = (title, page, request, draw, more = "") =>
+    make(`a.card.tile${more}`, { href: `#${page}` }, title, live(signal, request, draw));
   const tiles = make(".tiles",
     tile("Servers serving", "overview", ["cluster"], ({ servers }) =>
       share(servers.filter((server) => server.condition === "serving").length, servers.length, ".bad")),
     tile("Devices connected", "devices", ["devices"], ({ fleet }) => share(fleet.connected, fleet.enrolled, "")),
-    tile("Groups a second", "overview", ["cluster"], rateMeter()),
+    tile("Groups a second", "overview", ["cluster"], rateMeter(), ".wide"),
     tile("Pending sales", "pending", ["attention"], (found) => tally(found.pending_count, found, "")),
-    tile("Alarms", "alarms", ["attention"], (found) => tally(found.alarm_count, found, ".warn")));
-  const latest = live(signal, ["attention"], (found) => alarmTable(found.alarms.slice(0, ALARMS_SHOWN)));
+    tile("Alarms", "alarms", ["attention"], (found) => tally(found.alarm_count, found, found.alarms.some(isGrave) ? ".bad" : ".warn")));
+  const gravest = ({ alarms, alarm_count }) => alarm_count > 0 && card(
+    heading(link("alarms", {}, "Alarms"), alarm_count > ALARMS_SHOWN && `the gravest of ${count(alarm_count)}`),
+    alarmList(alarms.slice(0, ALARMS_SHOWN)));
+  const lately = { span: "minutes" };
   const left = make(".stack",
+    live(signal, ["attention"], gravest, { isOptional: true }),
     card(heading("Servers"), live(signal, ["cluster"], servers)),
-    card(heading("Scopes and seams"), live(signal, ["cluster"], scopes)),
-    card(heading(link("alarms", {}, "Alarms")), latest));
-  return [tiles, make(".columns", left, glance(signal, cluster))];
+    card(heading("Scopes and seams"), live(signal, ["cluster"], scopes)));
+  return [
+    tiles,
+    make(".charts", ...ledgerCards(signal, lately), tapToGateCard(signal, lately)),
+    make(".columns", left, glance(signal, cluster)),
+  ];
 }
 
 const share = (some, all, toneIfShort) =>
@@ -66,11 +74,11 @@ function sparkline(values) {
 const servers = (cluster) => table(cluster.servers, [
   ["Server", ({ id, address, region }) => [make("b", id), " ", make("span.faint", { title: address }, region || address)]],
   ["State", ({ condition, trouble }) =>
-    [state(...(CONDITIONS[condition] ?? ["bad", "no answer"])), trouble && make(".faint", trouble)]],
-  ["Leads", (server) => server.leads.join(", ")],
+    [state(...(CONDITIONS[condition] ?? ["bad", "no answer"])), trouble && make(".faint.wide", trouble)]],
+  ["~Leads", (server) => server.leads.join(", ")],
   ["#Lag, batches", (server) => server.condition && count(server.lag_batches)],
   ["#Devices", (server) => server.condition && count(server.sessions)],
-  ["#Log", (server) => server.condition && bytes(server.log_bytes)],
+  ["~#Log", (server) => server.condition && bytes(server.log_bytes)],
 ]);
 
 const scopes = (cluster) => table(cluster.scopes, [
@@ -82,5 +90,5 @@ const scopes = (cluster) => table(cluster.scopes, [
   ["Voters", ({ voters, serving, moving_to }) => [
     ...voters.map((voter) => make(serving.includes(voter) ? "span" : "s.bad", `${voter} `)),
     moving_to && make("span.warn", `moving to ${moving_to.join(" ")}`)]],
-  ["#Data", (scope) => bytes(scope.bytes)],
+  ["~#Data", (scope) => bytes(scope.bytes)],
 ]);

@@ -10,7 +10,7 @@ export function make(selector, ...children) {
   const element = document.createElement(tag || "div");
   element.classList.add(...classes);
   if (children[0]?.constructor === Object) Object.assign(element, children.shift());
-  element.append(...children.flat().filter((child) => child != null && child !== false));
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
   return element;
 }
 
@@ -19,17 +19,23 @@ export const heading = (title, aside) => make("h2", title, aside && make("small"
 export const note = (text) => make("p.note", text);
 export const state = (tone, text) => make(`span.state.${tone}`, text);
 export const link = (page, parameters, ...children) => make("a", { href: address(page, parameters) }, ...children);
+/** A device's name, which leads to its page. `bdi` keeps a name that reverses the direction of text to itself. */
+export const deviceLink = (id, name) => (id ? link("device", { id }, make("bdi", name)) : make("bdi", name));
+export const leftOut = (reason, names) => names.length > 0 && make("p.note.warn", `${reason} ${names.join(", ")}.`);
 
-/** Each column is `[title, cell]`. A title that starts with `#` heads figures. */
+/** Each column is `[title, cell]`. A title with `#` heads figures, and a phone leaves out those with `~`. */
 export function table(rows, columns, whenEmpty) {
   if (rows.length === 0) return note(whenEmpty);
-  const kind = (title) => (title.startsWith("#") ? ".figure" : "");
-  const titles = columns.map(([title]) => make(`th${kind(title)}`, title.replace("#", "")));
+  const kind = (title) => (title.includes("#") ? ".figure" : "") + (title.includes("~") ? ".wide" : "");
+  const titles = columns.map(([title]) => make(`th${kind(title)}`, title.replace(/[#~]/g, "")));
   const line = (row) => make("tr", columns.map(([title, cell]) => make(`td${kind(title)}`, cell(row))));
   return make("table", make("thead", make("tr", titles)), make("tbody", rows.map(line)));
 }
 
 export const count = (number) => number.toLocaleString("en");
+export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const money = (amount) => (amount / 100).toLocaleString("en", { minimumFractionDigits: 2 }).replace("-", "−");
+export const duration = (ms) => (ms < 1000 ? `${ms} ms` : `${count(Math.round(ms / 100) / 10)} s`);
 
 export function bytes(number) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
@@ -45,11 +51,19 @@ export function ago(ms) {
 const query = (parameters) => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
 const address = (page, parameters) => `#${page}?${query(parameters)}`;
 
+const select = (name, options, chosen) => make("select", { name, ariaLabel: "Scope" },
+  options.map(([value, text]) => make("option", { value, selected: value === chosen }, text)));
+
+/** A list of scopes that changes one parameter of the page's address. */
+export function picker(page, parameters, name, options) {
+  const oninput = ({ target }) => location.assign(address(page, { ...parameters, [name]: target.value }));
+  return Object.assign(select(name, options, parameters[name]), { oninput });
+}
+
 /** A list of scopes and a search box. They change the page's address, so that Back and bookmarks work. */
 export function controls(page, parameters, { name, options }, placeholder, ...more) {
-  const option = ([value, text]) => make("option", { value, selected: value === parameters[name] }, text);
   const form = make("form.controls",
-    make("select", { name, ariaLabel: "Scope" }, options.map(option)),
+    select(name, options, parameters[name]),
     make("input", { name: "search", type: "search", placeholder, ariaLabel: placeholder, value: parameters.search ?? "" }),
     more);
   form.oninput = form.onsubmit = (event) => {
@@ -59,8 +73,20 @@ export function controls(page, parameters, { name, options }, placeholder, ...mo
   return form;
 }
 
-export async function ask(path, parameters = {}, signal = null) {
-  const response = await fetch(`api/${path}?${query(parameters)}`, { signal });
+/** By address. The parts of a page that draw from one answer share one request. */
+const asking = new Map();
+
+export function ask(path, parameters, signal) {
+  const url = `api/${path}?${query(parameters ?? {})}`;
+  if (asking.get(url)?.signal !== signal) {
+    const answer = request(url, signal).finally(() => asking.get(url)?.answer === answer && asking.delete(url));
+    asking.set(url, { signal, answer });
+  }
+  return asking.get(url).answer;
+}
+
+async function request(url, signal) {
+  const response = await fetch(url, { signal });
   if (response.status === 401) location.reload();
   if (response.ok) return response.json();
   const text = await response.text();
@@ -69,10 +95,11 @@ export async function ask(path, parameters = {}, signal = null) {
 
 /**
  * An element that shows `draw` of the latest answer, until `signal` is aborted. A hidden tab asks for nothing.
- * If a request fails, the last answer stays, dimmed, under the reason.
+ * If a request fails, the last answer stays, dimmed, under the reason. One that `isOptional` takes no room while it has
+ * nothing to show, and leaves failures to the rest of the page.
  */
-export function live(signal, [path, parameters], draw) {
-  const element = make("", note("Asking…"));
+export function live(signal, [path, parameters], draw, { isOptional = false } = {}) {
+  const element = make("", { hidden: isOptional }, note("Asking…"));
   let shown = make("");
   let shownAs;
   const refresh = async () => {
@@ -82,7 +109,9 @@ export function live(signal, [path, parameters], draw) {
       if (JSON.stringify(answer) === shownAs || (shownAs && isBusy(element))) return;
       [shown, shownAs] = [make("", draw(answer)), JSON.stringify(answer)];
       element.replaceChildren(shown);
+      element.hidden = !shown.hasChildNodes();
     } catch (error) {
+      if (isOptional) return;
       const reason = error instanceof TypeError ? "This server does not answer. Any other shows the same." : error.message;
       shownAs = undefined;
       element.replaceChildren(make("p.failure", { role: "alert" }, reason), shown);

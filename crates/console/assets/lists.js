@@ -1,19 +1,24 @@
 // The pages that are one list each: devices, pending sales and alarms.
 
-import { ago, card, controls, count, heading, link, live, make, note, state, table } from "./draw.js";
+import { ago, card, controls, count, deviceLink, heading, leftOut, link, live, make, note, state, table } from "./draw.js";
 
 const PAGE_DEVICES = 50;
 const ALARMS = {
   diverged_digest: ["bad", "Diverged digest"],
   forged_group: ["bad", "Forged group"],
   overruled_decision: ["bad", "Overruled decision"],
+  dead_server: ["bad", "Dead server"],
+  unfit_server: ["bad", "Unfit server"],
   double_spend: ["bad", "Double spend"],
   ticket_without_stock: ["bad", "Ticket without stock"],
+  second_creation: ["bad", "Second creation"],
   quarantined_upload: ["warn", "Quarantined upload"],
   ended_twice: ["warn", "Ended twice"],
   ticket_without_sale: ["warn", "Ticket without sale"],
   second_scan: ["warn", "Second scan"],
 };
+
+export const isGrave = (alarm) => ALARMS[alarm.kind][0] === "bad";
 
 export function devices({ signal, cluster }, parameters) {
   const homes = [["", "Every home"], ...cluster.scopes.map(({ scope }) => [scope, scope])];
@@ -21,19 +26,20 @@ export function devices({ signal, cluster }, parameters) {
   const troubled = make("label", checkbox, " Only those away or waiting");
   return [card(
     heading("Devices"),
-    controls("devices", parameters, { name: "home", options: homes }, "Part of a name or an id", troubled),
+    controls("devices", parameters, { name: "home", options: homes }, "Name or id", troubled),
     live(signal, ["devices", parameters], (page) => [
       deviceTable(page.devices), pager(page, parameters), leftOut("No host serves", page.unserved)]))];
 }
 
 const deviceTable = (rows) => table(rows, [
-  ["Device", (device) => device.name],
-  ["Id", (device) => make("span.faint", device.id)],
-  ["Home", (device) => device.home],
-  ["Role", (device) => (device.revoked ? make("span.bad", "revoked") : device.role)],
-  ["Connection", ({ server }) => (server ? state("good", `server ${server}`) : state("warn", "away"))],
-  ["Last contact", (device) => ago(device.silent_ms)],
-  ["Waits for", (device) => (device.server ? device.waiting_for.join(", ") : make("span.faint", "a connection"))],
+  ["Device", (device) => deviceLink(device.id, device.name)],
+  ["~Id", (device) => make("span.faint", device.id)],
+  ["~Home", (device) => device.home],
+  ["~Role", (device) => device.role],
+  ["Connection", ({ server, revoked }) =>
+    [make("", server ? state("good", `server ${server}`) : state("warn", "away")), revoked && state("bad", "revoked")]],
+  ["Last contact", (device) => make("span.unbroken", ago(device.silent_ms))],
+  ["~Waits for", (device) => (device.server ? device.waiting_for.join(", ") : make("span.faint", "a connection"))],
 ], "No device matches.");
 
 function pager({ matching, devices }, parameters) {
@@ -59,14 +65,16 @@ export function alarms({ signal }) {
   return [card(
     heading("Alarms", "for a person to look into"),
     live(signal, ["attention"], ({ alarms, alarm_count, coverage }) => [
-      alarmTable(alarms), ...footnotes(alarms, alarm_count, coverage)]))];
+      alarmList(alarms), ...footnotes(alarms, alarm_count, coverage)]))];
 }
 
-export const alarmTable = (rows) => table(rows, [
-  ["Alarm", (alarm) => state(...ALARMS[alarm.kind])],
-  ["About", (alarm) => alarm.subject],
-  ["Detail", (alarm) => make("span.faint", alarm.detail)],
-], "None has been found.");
+export function alarmList(alarms) {
+  // What is between backquotes is a command.
+  const words = (detail) => detail.split("`").map((part, index) => (index % 2 ? make("code", part) : part));
+  const item = ({ kind, subject, device, detail }) =>
+    make("li", state(...ALARMS[kind]), make("", deviceLink(device, subject)), make(".faint", words(detail)));
+  return alarms.length ? make("ul.alarms", alarms.map(item)) : note("None has been found.");
+}
 
 const footnotes = (listed, total, { searching, unserved, age_ms }) => [
   listed.length < total && note(`These are ${count(listed.length)} of ${count(total)}.`),
@@ -74,5 +82,3 @@ const footnotes = (listed, total, { searching, unserved, age_ms }) => [
   leftOut("No host serves", unserved),
   searching.length === 0 && note(`Searched ${ago(age_ms)}.`),
 ];
-
-const leftOut = (reason, scopes) => scopes.length > 0 && make("p.note.warn", `${reason} ${scopes.join(", ")}.`);

@@ -1,24 +1,30 @@
 // Shows the page that the address names, such as `#stock?scope=leeds&item=arena`.
 
-import { ask, make } from "./draw.js";
+import { ask, live, make } from "./draw.js";
 import { overview } from "./cluster.js";
+import { device } from "./device.js";
 import { alarms, devices, pending } from "./lists.js";
 import { stock } from "./stock.js";
+import { trade } from "./trade.js";
 
-const PAGES = { overview, stock, devices, pending, alarms };
+const PAGES = { overview, trade, stock, devices, device, pending, alarms };
 const RETRY_MS = 2000;
 const main = document.querySelector("main");
 let visit = new AbortController();
+let shownPage;
 
 async function show() {
   visit.abort();
   const { signal } = (visit = new AbortController());
   const [name, query] = location.hash.slice(1).split("?");
   const page = Object.hasOwn(PAGES, name) ? name : "overview";
-  for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.hash === `#${page}` ? "page" : null;
+  const section = page === "device" ? "#devices" : `#${page}`;
+  for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.hash === section ? "page" : null;
   try {
     const cluster = await ask("cluster", {}, signal);
     replaceKeepingFocus(PAGES[page]({ signal, cluster }, Object.fromEntries(new URLSearchParams(query))));
+    if (page !== shownPage) scrollTo(0, 0);
+    shownPage = page;
   } catch (error) {
     if (signal.aborted) return;
     main.replaceChildren(make("p.failure", { role: "alert" }, error.message));
@@ -35,5 +41,8 @@ function replaceKeepingFocus(content) {
   if (field?.type === "search") field.setSelectionRange(selectionStart, selectionStart);
 }
 
+const alarmCount = ({ alarm_count }) => alarm_count > 0 && make("span.tally", alarm_count > 99 ? "99+" : alarm_count);
+const counter = live(new AbortController().signal, ["attention"], alarmCount, { isOptional: true });
+document.querySelector("nav [href='#alarms']").append(counter);
 addEventListener("hashchange", show);
 show();

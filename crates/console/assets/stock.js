@@ -1,6 +1,6 @@
 // Stock: a page of items, and one item with its seat map and holders.
 
-import { ago, ask, card, controls, count, heading, link, live, make, note, state, table } from "./draw.js";
+import { ago, ask, card, controls, count, deviceLink, heading, link, live, make, note, state, table } from "./draw.js";
 
 const PARTS = ["sold", "stranded", "held", "frozen", "free"];
 const SEAT_STATES = { ".": "free", h: "held", "!": "stranded", "*": "frozen", "#": "sold" };
@@ -8,6 +8,9 @@ const GLANCE_ITEMS = 6;
 const SEAT_PITCH_MAX = 64;
 /** In the canvas's own pixels, which are about half the size of the page's. */
 const MAP_WIDTH = 1280;
+/** The room for rows' names on each side, and the least height of one. */
+const ROW_NAME_WIDTH = 56;
+const ROW_NAME_HEIGHT = 20;
 
 const firstSite = ({ scopes, root }) => scopes.find(({ scope }) => scope !== root)?.scope ?? root;
 
@@ -25,7 +28,7 @@ export function stock({ signal, cluster }, { item, ...filter }) {
   const chosen = item
     ? live(signal, ["item", { scope: filter.scope, item }], (it) => [...picture(it, filter.scope), ...holders(it)])
     : note("Choose an item to see its seats, and who holds it.");
-  return [make(".columns", list, card(chosen))];
+  return [make(".columns", list, make(item ? "section.card.foremost" : "section.card.wide", chosen))];
 }
 
 /** For the overview: one site's first items, and the largest seat map among them. */
@@ -47,7 +50,7 @@ function itemTable(items, filter, chosen) {
   const figure = (part, tone) => (item) => make(item[part] ? `span${tone}` : "span.faint", count(item[part]));
   return table(items, [
     ["Item", ({ item }) => link("stock", { ...filter, item }, make(item === chosen ? "span.chosen" : "span", item))],
-    ["", bar],
+    ["~", bar],
     ["#Free", figure("free", "")],
     ["#Held", figure("held", "")],
     ["#Stranded", figure("stranded", ".warn")],
@@ -69,10 +72,10 @@ function picture(item, scope) {
 
 const holders = ({ holders, holder_count }) => [
   table(holders, [
-    ["Holder", (holder) => link("devices", { search: holder.device }, holder.device)],
-    ["Home", (holder) => holder.home],
+    ["Holder", (holder) => deviceLink(holder.id, holder.device)],
+    ["~Home", (holder) => holder.home],
     ["State", (holder) => (holder.stranded ? state("warn", "stranded") : state("good", "held"))],
-    ["Last contact", (holder) => ago(holder.silent_ms)],
+    ["~Last contact", (holder) => make("span.unbroken", ago(holder.silent_ms))],
     ["#Units", (holder) => count(holder.units)],
   ], "No device holds any."),
   holders.length < holder_count && note(`These are ${holders.length} of ${count(holder_count)} holders.`),
@@ -81,7 +84,7 @@ const holders = ({ holders, holder_count }) => [
 /** On a canvas, because a stadium has too many seats for an element each. Rows are centred, as in a hall. */
 function seatMap(rows) {
   const widest = rows.reduce((most, row) => Math.max(most, row.states.length), 1);
-  const pitch = Math.min(SEAT_PITCH_MAX, MAP_WIDTH / widest, MAP_WIDTH / rows.length);
+  const pitch = Math.min(SEAT_PITCH_MAX, (MAP_WIDTH - 2 * ROW_NAME_WIDTH) / widest, MAP_WIDTH / rows.length);
   const indent = (row) => (MAP_WIDTH - pitch * row.states.length) / 2;
   const canvas = make("canvas.seats", { width: MAP_WIDTH, height: Math.ceil(pitch * rows.length), ariaLabel: "Seat map" });
   const [pen, colours] = [canvas.getContext("2d"), palette()];
@@ -91,6 +94,9 @@ function seatMap(rows) {
     pen.roundRect(indent(row) + (x + 0.1) * pitch, (y + 0.1) * pitch, 0.8 * pitch, 0.8 * pitch, 0.22 * pitch);
     pen.fill();
   }));
+  const every = Math.ceil(ROW_NAME_HEIGHT / pitch);
+  Object.assign(pen, { font: `${ROW_NAME_HEIGHT}px system-ui`, textAlign: "right", textBaseline: "middle", fillStyle: "#808a8e" });
+  rows.forEach((row, y) => y % every || pen.fillText(rowName(row), indent(row) - 10, (y + 0.55) * pitch, ROW_NAME_WIDTH - 10));
   canvas.onmousemove = ({ offsetX, offsetY }) => {
     const scale = MAP_WIDTH / canvas.clientWidth;
     const row = rows[Math.floor((offsetY * scale) / pitch)];
@@ -98,6 +104,12 @@ function seatMap(rows) {
     canvas.title = row?.labels[x] ? `${row.labels[x]}: ${SEAT_STATES[row.states[x]]}` : "";
   };
   return canvas;
+}
+
+/** What a row's first and last seats have in common, such as the 14 of 14A and 14Z, or the C of C1 and C10. */
+function rowName({ labels }) {
+  const [first, last] = [labels[0], labels.at(-1)].map((label = "") => label.match(/\d+|\D+/g) ?? []);
+  return first.filter((part, index) => part === last[index]).join("");
 }
 
 /** The style sheet's colours, as they come out in the reader's light or dark theme. */

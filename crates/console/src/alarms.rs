@@ -8,7 +8,7 @@ use futures::future::join_all;
 use seamline_core::rights::Right;
 use seamline_core::{DeviceId, Identity, Scope};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
+use seamline_server::{Condition, DeviceAnswer, DeviceCall, QuarantinedRun, Ruling, Status};
 use seamline_tickets::{Account, Payment, SaleName, Scan, Verdict};
 use serde::Serialize;
 
@@ -16,7 +16,7 @@ use crate::audit::Flaw;
 use crate::cluster::RollCall;
 use crate::devices::Fleet;
 use crate::survey::{DoubleSpend, Examples, OutTwice, PendingSale};
-use crate::{Console, Coverage, Error};
+use crate::{Console, Coverage, Error, ServerRow};
 
 const QUARANTINE_LIFE: Duration = Duration::from_secs(2);
 const LISTED_MAX: usize = 200;
@@ -45,6 +45,8 @@ pub struct Alarm {
     pub kind: AlarmKind,
     /// To which server, device or sale.
     pub subject: String,
+    /// The id of that device, if it is one.
+    pub device: Option<String>,
     /// The particulars, and what to do.
     pub detail: String,
 }
@@ -60,6 +62,10 @@ pub enum AlarmKind {
     ForgedGroup,
     /// A forced seam's old voters had made decisions that it did not know of.
     OverruledDecision,
+    /// A server of the cluster does not answer.
+    DeadServer,
+    /// A server runs, but takes no devices: its disk is failing, or it is cut off from the others.
+    UnfitServer,
     /// A device used a unit of a right twice, or a unit is out on two rights.
     DoubleSpend,
     /// A ticket has no unit of its own behind it: its till never spent one, or the unit has been freed.
@@ -84,6 +90,7 @@ impl Console {
         let (found, mut coverage) = self.survey(&scopes);
         let audit = self.last_audit(&scopes, &mut coverage);
         let mut alarms: Vec<_> = roll_call.statuses().flat_map(counted_alarms).collect();
+        alarms.extend(roll_call.answers.keys().filter_map(|&id| out_of_service(roll_call.server_row(id))));
         let forgers = roll_call.statuses().flat_map(|status| &status.forgers);
         let forgers: BTreeMap<_, _> = forgers.map(|identity| (identity.device, identity)).collect();
         alarms.extend(forgers.into_values().map(forged_group));
@@ -129,11 +136,12 @@ impl Console {
                 *groups.entry((identity.name, identity.device)).or_insert(0) += last - first + 1;
             }
         }
-        let alarm = |((subject, device), groups)| Alarm {
+        let alarm = |((subject, device), groups): ((_, DeviceId), _)| Alarm {
             kind: AlarmKind::QuarantinedUpload,
             subject,
+            device: Some(device.to_string()),
             detail: format!(
-                "Device {device} has {} to accept or discard: see `seamline cluster quarantine`.",
+                "It has {} to accept or discard: see its page, or `seamline cluster quarantine {device}`.",
                 counted(groups, "group")
             ),
         };
@@ -141,7 +149,7 @@ impl Console {
     }
 
     /// Empty if no host answers, which [`Coverage::unserved`] reports.
-    async fn quarantine(&self, scope: Scope, roll_call: &RollCall) -> Vec<QuarantinedRun> {
+    pub(crate) async fn quarantine(&self, scope: Scope, roll_call: &RollCall) -> Vec<QuarantinedRun> {
         for host in roll_call.hosts(scope).unwrap_or_default() {
             let answer = self.lines.call(host, OperatorCall::Devices(scope, DeviceCall::Quarantine)).await;
             if let Ok(OperatorAnswer::Devices(DeviceAnswer::Quarantine(runs))) = answer {
@@ -152,9 +160,28 @@ impl Console {
     }
 }
 
+/// A server that is catching up will serve by itself, so it raises none.
+fn out_of_service(ServerRow { id, address, condition, trouble, .. }: ServerRow) -> Option<Alarm> {
+    let why = trouble.map(|trouble| format!(": {trouble}")).unwrap_or_default();
+    let (kind, detail) = match condition {
+        Some(Condition::Serving | Condition::CatchingUp) => return None,
+        None => (
+            AlarmKind::DeadServer,
+            format!(
+                "It does not answer at {address}{why}. Start it again, or replace it as the runbook says."
+            ),
+        ),
+        Some(Condition::Disk) => (AlarmKind::UnfitServer, format!("Its disk is full or failing{why}.")),
+        Some(Condition::Isolated) => {
+            (AlarmKind::UnfitServer, "It is cut off from the other servers.".to_owned())
+        }
+    };
+    Some(Alarm { kind, subject: format!("server {id}"), device: None, detail })
+}
+
 fn counted_alarms(status: &Status) -> impl Iterator<Item = Alarm> + use<> {
     let (differed, overruled) = (status.counters.digests_differed, status.counters.overruled_decisions);
-    let alarm = |kind, detail| Alarm { kind, subject: format!("server {}", status.id), detail };
+    let alarm = |kind, detail| Alarm { kind, subject: format!("server {}", status.id), device: None, detail };
     let diverged = format!(
         "A scope differed from another host's, {}. A device has forged a group, or it is a bug: keep the logs.",
         counted(differed, "time")
@@ -180,6 +207,7 @@ fn forged_group(Identity { device, name, .. }: &Identity) -> Alarm {
     Alarm {
         kind: AlarmKind::ForgedGroup,
         subject: name.clone(),
+        device: Some(device.to_string()),
         detail: format!(
             "It gave one name to two groups, so it has been tampered with: `seamline cluster revoke {device}`."
         ),
@@ -195,6 +223,7 @@ fn double_spend(DoubleSpend { key, right, units }: &DoubleSpend, fleet: &Fleet) 
     Alarm {
         kind: AlarmKind::DoubleSpend,
         subject: device.map_or_else(|| key.clone(), |it| it.name.clone()),
+        device: device.map(|it| it.id.clone()),
         detail: format!("It used {} of {what} twice. Both uses are kept.", counted(*units, "unit")),
     }
 }
@@ -203,6 +232,7 @@ fn out_twice(OutTwice { scope, item, units }: &OutTwice) -> Alarm {
     Alarm {
         kind: AlarmKind::DoubleSpend,
         subject: format!("{scope}:{item}"),
+        device: None,
         detail: format!(
             "{} may have two buyers, after a restore or a forced seam. Its stock report says which.",
             counted(*units, "unit")
@@ -222,6 +252,7 @@ fn ended_twice((sale, account): &(SaleName, Option<Account>)) -> Alarm {
     Alarm {
         kind: AlarmKind::EndedTwice,
         subject: sale.to_string(),
+        device: None,
         detail: account.as_ref().map_or_else(|| "Its entries in the ledger cannot be read.".into(), describe),
     }
 }
@@ -231,6 +262,7 @@ fn without_sale(till: DeviceId, sales: &Examples<SaleName>, fleet: &Fleet) -> Al
     Alarm {
         kind: AlarmKind::TicketWithoutSale,
         subject: fleet.get(till).map_or_else(|| till.to_string(), |it| it.name.clone()),
+        device: Some(till.to_string()),
         detail: format!(
             "It signed tickets for {} that no server has, such as {}, and they were admitted. Get it to sync. If it \
              has, or is lost: `seamline cluster revoke {till}`.",
@@ -268,6 +300,7 @@ fn without_stock(tag: &str, flaw: Flaw, sales: &Examples<SaleName>, fleet: &Flee
         } else {
             names.join(" or ")
         },
+        device: if let [device] = fleet.with_tag(tag) { Some(device.to_string()) } else { None },
         detail: format!(
             "In {}, such as {}, {fault}. {advice}",
             counted(sales.count as u64, "sale"),
@@ -281,6 +314,7 @@ fn second_scan((sale, scans): &(SaleName, Vec<Scan>)) -> Alarm {
     Alarm {
         kind: AlarmKind::SecondScan,
         subject: sale.to_string(),
+        device: None,
         detail: format!(
             "{}, {}.",
             counted(scans.len() as u64, "scan"),

@@ -173,7 +173,7 @@ impl RollCall {
         Ok(hosts)
     }
 
-    fn server_row(&self, id: ServerId) -> ServerRow {
+    pub fn server_row(&self, id: ServerId) -> ServerRow {
         let info = &self.overview.placement.topology.servers[&id];
         let answer = self.answers.get(&id);
         let status = answer.and_then(|answer| Some(&answer.as_ref().ok()?.status));

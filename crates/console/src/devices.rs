@@ -74,6 +74,10 @@ pub struct DeviceRow {
     pub silent_ms: Option<u64>,
     /// What it is waiting for, as far as its server can tell.
     pub waiting_for: Vec<String>,
+    /// The slowest sale in its last report on this connection, from the tap to the receipt.
+    pub slowest_sale_ms: Option<u64>,
+    /// Whether an operator has discarded what it has in quarantine.
+    pub discarded: bool,
 }
 
 pub(crate) struct Fleet {
@@ -126,7 +130,8 @@ impl Console {
         let unserved = scopes.iter().zip(&rosters).filter(|(_, roster)| roster.is_err());
         let unserved = unserved.map(|(&scope, _)| scope).collect();
         let mut identities: Vec<_> = rosters.into_iter().flatten().flatten().collect();
-        identities.sort_by(|one, other| (one.home, &one.name).cmp(&(other.home, &other.name)));
+        identities
+            .sort_by(|one, other| (one.home, numbered(&one.name)).cmp(&(other.home, numbered(&other.name))));
         let places = identities.iter().map(|identity| identity.device).zip(0..).collect();
         let mut tagged = BTreeMap::<_, Vec<_>>::new();
         identities.iter().for_each(|it| tagged.entry(it.device.tag()).or_default().push(it.device));
@@ -159,6 +164,12 @@ impl Fleet {
         self.places.get(&device).map(|&place| &self.devices[place])
     }
 
+    /// By its id as text.
+    pub fn find(&self, id: &str) -> Result<(DeviceId, &DeviceRow), Error> {
+        let found = id.parse().ok().and_then(|device| Some((device, self.get(device)?)));
+        found.ok_or_else(|| Error::UnknownDevice(id.to_owned()))
+    }
+
     pub fn with_tag(&self, tag: &str) -> &[DeviceId] {
         self.tagged.get(tag).map_or(&[], Vec::as_slice)
     }
@@ -185,8 +196,15 @@ impl DeviceRow {
             server: session.map(|(server, _)| server),
             silent_ms: contact.map(|(_, contact)| contact.silence.as_millis() as u64),
             waiting_for: session.map(|(_, presence)| waits(presence)).unwrap_or_default(),
+            slowest_sale_ms: session.and_then(|(_, presence)| presence.slowest_sale_ms),
+            discarded: ruling == Some(Ruling::Discarded),
         }
     }
+}
+
+/// So that `till-2` comes before `till-10`.
+fn numbered(name: &str) -> (&str, usize, &str) {
+    (name.trim_end_matches(|letter: char| letter.is_ascii_digit()), name.len(), name)
 }
 
 fn waits(presence: &Presence) -> Vec<String> {

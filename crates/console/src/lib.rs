@@ -7,31 +7,44 @@
 //! | --- | --- | --- |
 //! | `cluster` | servers, lag, scopes and seams | one call to each server |
 //! | `devices` | last contact, and what each waits for | each server's sessions, and each scope's enrolments |
+//! | `device` | one device's stock, and its quarantine, with each group told as a `deed` | its rights and groups |
+//! | `trade` | sales and takings over time | the ledger |
+//! | `tap_to_gate` | tap to gate over time | what tills have told each server |
 //! | `stock` | free, held, stranded and sold; seat maps | one page of items, with their loans and rights |
 //! | `alarms` | alarms and pending sales | the servers' counters, the `survey` and the `audit` |
 //!
-//! Only the `survey` and the `audit` must read many rows. They do so slowly, in the background.
+//! Only `trade`, the `survey` and the `audit` must read many rows. They do so slowly, in the background.
 //! `web` serves all this as JSON, with the pages in `assets/` that draw it.
 
 mod alarms;
 mod audit;
+mod axis;
 mod cluster;
+mod deed;
+mod device;
 mod devices;
 mod lines;
 mod recent;
 mod stock;
 mod survey;
+mod tap_to_gate;
+mod trade;
 mod web;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use seamline_core::{Scope, ServerId, Topology};
 use seamline_link::Dialer;
+use seamline_server::Span;
 
 pub use self::alarms::{Alarm, AlarmKind, Attention};
+pub use self::axis::Axis;
 use self::cluster::RollCall;
 pub use self::cluster::{Cluster, ScopeRow, ServerRow};
+pub use self::deed::{Deed, DeedKind, SoldLine, describe_edit};
+pub use self::device::{DeviceDetail, HeldItem};
 use self::devices::Fleet;
 pub use self::devices::{DeviceFilter, DevicePage, DeviceRow, Headcount};
 use self::lines::Lines;
@@ -39,6 +52,10 @@ use self::recent::Recent;
 pub use self::stock::{Holding, ItemDetail, ItemFilter, ItemPage, ItemRow, SeatRow};
 use self::survey::Surveys;
 pub use self::survey::{Coverage, PendingSale};
+use self::tap_to_gate::Reports;
+pub use self::tap_to_gate::{SiteTiming, TapToGate, TimingFilter};
+use self::trade::Tallies;
+pub use self::trade::{PaymentLine, Share, Trade, TradeFilter, Turnover};
 
 /// A view of one cluster. It dials nobody until it is asked something.
 pub struct Console {
@@ -48,6 +65,8 @@ pub struct Console {
     fleet: Arc<Recent<Fleet>>,
     quarantines: Arc<Recent<Vec<Alarm>>>,
     surveys: Surveys,
+    tallies: Tallies,
+    timings: BTreeMap<Span, Recent<Reports>>,
 }
 
 /// Why something cannot be shown.
@@ -64,6 +83,8 @@ pub enum Error {
     UnknownScope(Scope),
     #[error("scope {0} has no item named {1:?}")]
     UnknownItem(Scope, String),
+    #[error("no scope that is being served has a device with the id {0:?}")]
+    UnknownDevice(String),
 }
 
 impl Console {
@@ -78,6 +99,8 @@ impl Console {
             fleet,
             quarantines,
             surveys,
+            tallies: Tallies::default(),
+            timings: Span::ALL.map(|span| (span, Recent::default())).into(),
         })
     }
 }

@@ -79,7 +79,9 @@ pub struct ItemDetail {
 pub struct Holding {
     /// The name of its device.
     pub device: String,
-    /// That device's home.
+    /// That device's id.
+    pub id: String,
+    /// Its home.
     pub home: Scope,
     /// How many.
     pub units: u64,
@@ -183,6 +185,7 @@ impl Holding {
         let device = fleet.get(holder.device);
         Self {
             device: device.map_or_else(|| holder.device.to_string(), |device| device.name.clone()),
+            id: holder.device.to_string(),
             home: holder.home,
             units: holder.units.len(),
             stranded: !fleet.can_reach(holder.holder),

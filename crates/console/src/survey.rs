@@ -95,7 +95,7 @@ pub(crate) struct Surveys {
 }
 
 #[derive(Default)]
-struct Survey<Found> {
+pub(crate) struct Survey<Found> {
     /// With when that pass began.
     latest: Option<(Arc<Found>, Instant)>,
     has_failed: bool,
@@ -105,13 +105,29 @@ struct Survey<Found> {
 
 impl<Found> Survey<Found> {
     /// Says whether the caller is to run a pass.
-    fn start_if_due(&mut self) -> bool {
+    pub fn start_if_due(&mut self) -> bool {
         let is_due = !self.is_running && self.due_at.is_none_or(|due_at| due_at <= Instant::now());
         self.is_running |= is_due;
         is_due
     }
 
-    fn finish(&mut self, found: Option<Found>, began_at: Instant, pauses: Duration) {
+    pub fn is_running(&self) -> bool {
+        self.is_running
+    }
+
+    /// What the last pass over a scope found. Notes its age, or that there is none.
+    pub fn last_found(&self, scope: Scope, coverage: &mut Coverage) -> Option<Arc<Found>> {
+        if self.has_failed {
+            coverage.unserved.push(scope);
+        } else if self.latest.is_none() {
+            coverage.searching.push(scope);
+        }
+        let (found, began_at) = self.latest.as_ref()?;
+        coverage.age_ms = coverage.age_ms.max(began_at.elapsed().as_millis() as u64);
+        Some(found.clone())
+    }
+
+    pub fn finish(&mut self, found: Option<Found>, began_at: Instant, pauses: Duration) {
         self.is_running = false;
         self.has_failed = found.is_none();
         self.due_at = Some(Instant::now() + REST_MIN.max(pauses));
@@ -124,8 +140,7 @@ impl<Found> Survey<Found> {
 impl Console {
     /// What the last passes over these scopes found. Starts those that are due.
     pub(crate) fn survey(self: &Arc<Self>, scopes: &[Scope]) -> (Vec<Arc<Findings>>, Coverage) {
-        *lock(&self.surveys.looked_at) = Some(Instant::now());
-        self.surveys.on_look.notify_waiters();
+        self.surveys.note_look();
         let (mut found, mut coverage) = (Vec::new(), Coverage::default());
         let mut surveys = lock(&self.surveys.scopes);
         for &scope in scopes {
@@ -133,15 +148,7 @@ impl Console {
             if survey.start_if_due() {
                 tokio::spawn(self.clone().run_pass(scope));
             }
-            if let Some((findings, began_at)) = &survey.latest {
-                found.push(findings.clone());
-                coverage.age_ms = coverage.age_ms.max(began_at.elapsed().as_millis() as u64);
-            }
-            if survey.has_failed {
-                coverage.unserved.push(scope);
-            } else if survey.latest.is_none() {
-                coverage.searching.push(scope);
-            }
+            found.extend(survey.last_found(scope, &mut coverage));
         }
         (found, coverage)
     }
@@ -357,6 +364,11 @@ impl Surveyor<'_> {
 }
 
 impl Surveys {
+    pub fn note_look(&self) {
+        *lock(&self.looked_at) = Some(Instant::now());
+        self.on_look.notify_waiters();
+    }
+
     pub async fn until_looked_at(&self) {
         let next_look = self.on_look.notified();
         if lock(&self.looked_at).is_none_or(|looked_at| looked_at.elapsed() > ATTENTION_SPAN) {

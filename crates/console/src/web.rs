@@ -11,16 +11,22 @@ use axum::{Json, Router};
 use seamline_core::Scope;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attention, Cluster, Console, DeviceFilter, DevicePage, Error, ItemDetail, ItemFilter, ItemPage};
+use crate::{
+    Attention, Cluster, Console, DeviceDetail, DeviceFilter, DevicePage, Error, ItemDetail, ItemFilter,
+    ItemPage, TapToGate, TimingFilter, Trade, TradeFilter,
+};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const ASSETS: [(&str, &str, &str); 7] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../assets/console.css")),
     ("/main.js", SCRIPT, include_str!("../assets/main.js")),
     ("/draw.js", SCRIPT, include_str!("../assets/draw.js")),
     ("/cluster.js", SCRIPT, include_str!("../assets/cluster.js")),
     ("/stock.js", SCRIPT, include_str!("../assets/stock.js")),
+    ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
+    ("/trade.js", SCRIPT, include_str!("../assets/trade.js")),
+    ("/device.js", SCRIPT, include_str!("../assets/device.js")),
     ("/lists.js", SCRIPT, include_str!("../assets/lists.js")),
 ];
 
@@ -31,6 +37,11 @@ type Answer<T> = Result<Json<T>, Error>;
 struct ItemName {
     scope: Scope,
     item: String,
+}
+
+#[derive(Deserialize)]
+struct DeviceName {
+    id: String,
 }
 
 #[derive(Serialize)]
@@ -44,6 +55,9 @@ impl Console {
         let api = Router::new()
             .route("/api/cluster", get(cluster))
             .route("/api/devices", get(devices))
+            .route("/api/device", get(device))
+            .route("/api/trade", get(trade))
+            .route("/api/tap-to-gate", get(tap_to_gate))
             .route("/api/items", get(items))
             .route("/api/item", get(item))
             .route("/api/attention", get(attention))
@@ -62,6 +76,18 @@ async fn devices(State(console): Shared, Query(filter): Query<DeviceFilter>) -> 
     console.devices(&filter).await.map(Json)
 }
 
+async fn device(State(console): Shared, Query(name): Query<DeviceName>) -> Answer<DeviceDetail> {
+    console.device(&name.id).await.map(Json)
+}
+
+async fn trade(State(console): Shared, Query(filter): Query<TradeFilter>) -> Answer<Trade> {
+    console.trade(&filter).await.map(Json)
+}
+
+async fn tap_to_gate(State(console): Shared, Query(filter): Query<TimingFilter>) -> Answer<TapToGate> {
+    console.tap_to_gate(&filter).await.map(Json)
+}
+
 async fn items(State(console): Shared, Query(filter): Query<ItemFilter>) -> Answer<ItemPage> {
     console.items(&filter).await.map(Json)
 }
@@ -77,7 +103,7 @@ async fn attention(State(console): Shared) -> Answer<Attention> {
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let code = match self {
-            Self::UnknownScope(_) | Self::UnknownItem(..) => StatusCode::NOT_FOUND,
+            Self::UnknownScope(_) | Self::UnknownItem(..) | Self::UnknownDevice(_) => StatusCode::NOT_FOUND,
             Self::Unanswered(..) | Self::NoOverview | Self::Unserved(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         (code, Json(Failure { error: self.to_string() })).into_response()

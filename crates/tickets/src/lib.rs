@@ -32,7 +32,7 @@ mod takings;
 mod till;
 
 pub use books::{
-    Account, Admission, Books, Broken, Customer, Ending, GateList, Landmark, Line, Listed, News, Order,
+    Account, Admission, Books, Broken, Customer, Ending, GateList, Landmark, Line, Listed, News, Order, Paid,
     Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited, Verdict,
     rows_around_line,
 };

@@ -1,16 +1,14 @@
 //! Looking at what revoked devices have uploaded, and accepting it.
 
 use anyhow::{Context, Result, bail};
-use seamline_core::rights::REFUND_PREFIX;
-use seamline_core::{DeviceId, Dot, Edit, Group, Op, key};
+use seamline_console::{Deed, PaymentLine, SoldLine, describe_edit};
+use seamline_core::{DeviceId, Dot, Group};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun};
 use serde_json::json;
 
 use super::devices::standing;
 use super::operator::Operator;
-
-/// How much of a value is shown.
-const VALUE_BYTES_SHOWN: usize = 120;
+use crate::terminal::printable;
 
 /// One line for each device.
 pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
@@ -78,29 +76,32 @@ async fn runs(operator: &mut Operator<'_>) -> Result<Vec<QuarantinedRun>> {
 }
 
 fn print(group: &Group, is_json: bool) {
-    let (name, edits) = (group.dot.to_string(), group.edits.iter().map(describe));
+    let deed = Deed::of(group);
     if is_json {
-        println!("{}", json!({ "group": name, "edits": edits.collect::<Vec<_>>() }));
+        let mut told = json!(deed);
+        told["edits"] = group.edits.iter().map(describe_edit).collect();
+        println!("{told}");
     } else {
-        println!("{name}");
-        edits.for_each(|edit| println!("  {edit}"));
+        println!("{}", deed.group);
+        tell(&deed).iter().for_each(|line| println!("  {}", printable(line)));
     }
 }
 
-/// A thief chose these keys and values, so all of them is escaped.
-fn describe(Edit { scope, key, op }: &Edit) -> String {
-    let action = match op {
-        Op::Write { .. } if key.starts_with(REFUND_PREFIX) => "refund".to_owned(),
-        Op::Write { .. } if key::is_system(key) => "tell the seam".to_owned(),
-        Op::Write { value, .. } => {
-            let value = seamline_core::register::value_of(value);
-            format!("write \"{}\"", value[..value.len().min(VALUE_BYTES_SHOWN)].escape_ascii())
-        }
-        Op::Remove { .. } => "remove".to_owned(),
-        Op::Add(amount) => format!("add {amount}"),
-        Op::Spend(units) => format!("sell {} units", units.len()),
-        Op::HandBack(units) => format!("hand back {} units", units.len()),
-        Op::Revise(_) | Op::Retire | Op::ConfirmHandBack(_) => "act as a seam".to_owned(),
+fn tell(deed: &Deed) -> Vec<String> {
+    let sold = |SoldLine { item, count, seats, cost }: &SoldLine| {
+        let seats: String = seats.iter().map(|seat| format!(" {seat}")).collect();
+        format!("sells {count} of {item}{seats} for {}", cost.0)
     };
-    format!("{scope} {key:?}: {action}")
+    let paid = |PaymentLine { amount, cashier, tender, .. }: &PaymentLine| {
+        let verb = if amount.0 < 0 { "pays out" } else { "takes" };
+        format!("{verb} {}, cashier {cashier:?}, tender {tender:?}", amount.0.unsigned_abs())
+    };
+    let mut lines: Vec<_> = deed.sales.iter().map(|sale| format!("{} {sale}", deed.kind)).collect();
+    lines.extend(deed.lines.iter().map(sold));
+    lines.extend(deed.refunded.iter().map(|(item, count)| format!("refunds {count} of {item}")));
+    lines.extend((deed.handed_back > 0).then(|| format!("hands back {} unsold", deed.handed_back)));
+    lines.extend(deed.payments.iter().map(paid));
+    lines.extend(deed.doubts.iter().map(|doubt| format!("BEWARE: {doubt}")));
+    lines.extend_from_slice(&deed.other_edits);
+    lines
 }

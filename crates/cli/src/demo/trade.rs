@@ -59,7 +59,12 @@ async fn sell(stall: &str, till: &mut Handheld, tickets: &mpsc::Sender<String>) 
     loop {
         sleep(Duration::from_millis(rand::random_range(SALE_INTERVAL_MS))).await;
         let sale = format!("{SITE}/saturday/{stall}/{:08x}", rand::random::<u32>());
-        let answer = till.answer(json!({ "op": "sell", "sale": sale, "lines": [line()] })).await?;
+        let tender = if rand::random_ratio(1, 4) { "cash" } else { "card" };
+        let answer = till
+            .answer(
+                json!({ "op": "sell", "sale": sale, "lines": [line()], "cashier": stall, "tender": tender }),
+            )
+            .await?;
         if let Some(sale) = answer["ok"]["sale"].as_str() {
             if answer["ok"]["lines"][0]["admits"] == true {
                 tickets.try_send(sale.to_owned()).ok();
@@ -68,7 +73,10 @@ async fn sell(stall: &str, till: &mut Handheld, tickets: &mpsc::Sender<String>) 
         }
         if sales.len() > SALES_KEPT {
             // Ada's role may not refund, so she is told no.
-            till.answer(json!({ "op": "refund", "sale": sales.pop_front() })).await?;
+            till.answer(
+                json!({ "op": "refund", "sale": sales.pop_front(), "cashier": stall, "tender": tender }),
+            )
+            .await?;
         }
         till.events.clear();
     }

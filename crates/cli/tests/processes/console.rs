@@ -12,12 +12,14 @@ use crate::harness::*;
 use crate::selling::copy_directory;
 
 const FIGURES: [&str; 2] = ["/status", "/metrics"];
-const DATA: [&str; 7] = [
+const DATA: [&str; 9] = [
     "/",
     "/main.js",
     "/api/cluster",
     "/api/devices",
     "/api/attention",
+    "/api/trade",
+    "/api/tap-to-gate",
     "/api/items?scope=north",
     "/api/item?scope=north&item=arena",
 ];
@@ -40,7 +42,7 @@ fn post(cluster: &Cluster, path: &str) -> RequestBuilder {
 }
 
 /// Waits until a server's console answers with all that is expected.
-async fn until_shown(cluster: &Cluster, server: u16, path: &str, expected: Value) -> Value {
+pub async fn until_shown(cluster: &Cluster, server: u16, path: &str, expected: Value) -> Value {
     let mut shown = Value::Null;
     eventually(&format!("{path} to show {expected}"), async || {
         let (_, body) =
@@ -296,17 +298,20 @@ async fn dead_servers_a_leaderless_seam_and_a_pending_sale_all_show() {
     assert!(status(&cluster, "").await.contains("NO ANSWER"));
     let pending = json!([{ "sale": sale("p"), "needs": [{ "item": "tent", "want": { "count": 2 } }] }]);
     until_shown(&cluster, 1, "/api/attention", json!({ "pending_count": 1, "pending": pending })).await;
+    let dead = ["server 4", "server 5"].map(|subject| json!({ "kind": "dead_server", "subject": subject }));
+    until_shown(&cluster, 1, "/api/attention", json!({ "alarm_count": 2, "alarms": dead })).await;
     until_shown(&cluster, 1, "/api/devices", json!({ "devices": [{ "waiting_for": ["rights (1)"] }] })).await;
 
     cluster.restart(4);
     cluster.restart(5);
-    until_shown(&cluster, 1, "/api/attention", json!({ "pending_count": 0 })).await;
+    until_shown(&cluster, 1, "/api/attention", json!({ "pending_count": 0, "alarm_count": 0 })).await;
     for server in 2..=5 {
         cluster.kill(server).await;
     }
     let is_unready = async || fetch(cluster.get(1, "/readyz")).await.0 == StatusCode::SERVICE_UNAVAILABLE;
     eventually("a server that is alone to say so", is_unready).await;
     assert_eq!(fetch(cluster.get(1, "/healthz")).await.0, StatusCode::OK);
+    assert!(status(&cluster, "").await.contains("Unfit Server: server 1"));
 }
 
 #[tokio::test]

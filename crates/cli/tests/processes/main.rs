@@ -6,6 +6,7 @@ mod admission;
 mod bad_input;
 mod commands;
 mod console;
+mod console_trade;
 mod dealing;
 mod disks;
 mod export;

@@ -208,9 +208,14 @@ impl Books {
         self.shape("ledger")
     }
 
+    /// The gate lists.
+    pub fn gates(&self) -> Shape {
+        self.shape("gate")
+    }
+
     /// All four books.
     pub fn all(&self) -> [Shape; 4] {
-        [self.orders(), self.shape("stock"), self.ledger(), self.shape("gate")]
+        [self.orders(), self.shape("stock"), self.ledger(), self.gates()]
     }
 
     /// The sale that a row of any book belongs to. A loose note's has no stamp. In one book, the rows of all sales of

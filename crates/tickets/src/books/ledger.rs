@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::key::{self, is_outside_payment};
 use super::pages::{Page, original};
 use super::{Broken, Ending, Slot, row};
+use crate::name::TAG_BYTES;
 use crate::{Drawer, Money, Name, SaleName};
 
 /// A sale's entries in the ledger.
@@ -47,6 +48,25 @@ pub struct Payment {
     pub ended: BTreeMap<Name, (Money, Ending)>,
 }
 
+/// A payment in its own site's takings, told from its row alone, for whoever adds up a whole ledger.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Paid {
+    /// The sale, unless that was made on another day or at another site.
+    pub sale: Option<SaleName>,
+    /// Whether it was for the sale itself, and not a refund or an upgrade.
+    pub is_sale: bool,
+    /// The trading day whose takings it is in.
+    pub day: String,
+    /// The tag of the device that wrote it, from its key.
+    pub tag: String,
+    /// Negative if the till paid out.
+    pub amount: Money,
+    /// The cashier and the tender.
+    pub drawer: Drawer,
+    /// The till's clock, since 1970.
+    pub clock_ms: u64,
+}
+
 /// What a plain sale leaves empty comes last, where it takes no room.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PaymentRow {
@@ -76,6 +96,27 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<PaymentRow, Malform
         _ => entry.row.versions.first().filter(|_| is_outside_payment(&entry.key))?,
     };
     Some(row::decode(&version.value)).filter(|payment| !payment.as_ref().is_ok_and(PaymentRow::is_outside))
+}
+
+impl Paid {
+    /// Reads a row of the ledger. Of a payment that is in two sites' or days' ledgers, only one row gives anything.
+    pub fn of(entry: &Entry) -> Option<Result<Self, Malformed>> {
+        let payment = payment_of_day(entry)?;
+        let (sale, slot) = key::parse(entry.scope, &entry.key).unzip();
+        // The key of a sale's own row ends in a slash, after the stamp. The others end in the stamp.
+        let stamped = entry.key.trim_end_matches('/');
+        let tag = stamped.get(stamped.len().saturating_sub(TAG_BYTES)..).unwrap_or_default().to_owned();
+        let day = entry.key.split('/').nth(1)?.to_owned();
+        Some(payment.map(|PaymentRow { amount, drawer, clock_ms, .. }| Self {
+            sale,
+            is_sale: slot == Some(Slot::Sale),
+            day,
+            tag,
+            amount,
+            drawer,
+            clock_ms,
+        }))
+    }
 }
 
 impl Account {

@@ -23,7 +23,7 @@ pub use gate::{Admission, Scan, Ticket, Trust, Verdict};
 pub(crate) use gate::{ScanRow, valid};
 pub(crate) use key::{Book, Slot, parse};
 pub use key::{Books, GateList, Landmark, Sample};
-pub use ledger::{Account, Payment};
+pub use ledger::{Account, Paid, Payment};
 pub(crate) use ledger::{PaymentRow, payment_of_day};
 pub use line::{Ending, Line};
 pub use news::News;

@@ -1,0 +1,106 @@
+// One device: how it stands, what it has sold and holds, and what it has in quarantine.
+
+import { clock } from "./chart.js";
+import { ago, card, count, counted, duration, heading, link, live, make, money, note, state, table } from "./draw.js";
+import { alarmList } from "./lists.js";
+import { ledgerCards, shareTable, spanOf, spanSwitch } from "./trade.js";
+
+const DEEDS = {
+  sale: "Sale", upgrade: "Upgrade", refund: "Refund", pending_sale: "Pending sale", declined_sale: "Declined sale",
+  scan: "Scan", note: "Note", hand_back: "Hand-back", other: "Other edits",
+};
+const EDITS_SHOWN = 12;
+const DAY_MS = 864e5;
+
+export function device({ signal }, parameters) {
+  const { id } = parameters;
+  const [request, filter] = [["device", { id }], { device: id, span: spanOf(parameters) }];
+  // Its quarantine is shown in full just below.
+  const isItsOwn = (alarm) => alarm.device === id && alarm.kind !== "quarantined_upload";
+  const alarms = ({ alarms }) => alarms.some(isItsOwn) && card(heading("Alarms"), alarmList(alarms.filter(isItsOwn)));
+  return [
+    card(live(signal, request, standing)),
+    live(signal, ["attention"], alarms, { isOptional: true }),
+    live(signal, request, (it) => it.quarantined_count > 0 && quarantine(it), { isOptional: true }),
+    make(".toolbar", spanSwitch("device", parameters)),
+    make(".columns.even", ...ledgerCards(signal, filter)),
+    make(".columns",
+      card(heading("Latest payments", "by its own clock"), live(signal, ["trade", filter], ({ latest }) => payments(latest))),
+      make(".stack",
+        card(heading("Stock that it holds", "as far as the servers know"), live(signal, request, holdings)),
+        card(heading("Trading days"), live(signal, ["trade", filter], ({ days }) => shareTable(days, "Day"))))),
+  ];
+}
+
+function standing({ name, id, home, role, revoked, server, silent_ms, waiting_for, slowest_sale_ms }) {
+  const fact = (title, value) => make("", make("dt", title), make("dd", value));
+  return [
+    make("h1", make("bdi", name), revoked && make("span.badge.bad", "revoked")),
+    make("dl.facts",
+      fact("Connection", server ? state("good", `server ${server}`) : state("warn", "away")),
+      fact("Last contact", ago(silent_ms)),
+      fact("Waits for", server ? waiting_for.join(", ") || "nothing" : "a connection"),
+      fact("Tap to receipt, lately", slowest_sale_ms == null ? "–" : `${duration(slowest_sale_ms)} at worst`),
+      fact("Home", link("devices", { home }, home)),
+      fact("Role", role),
+      fact("Id", make("code", id))),
+  ];
+}
+
+function quarantine({ id, discarded, quarantined, quarantined_count }) {
+  const amounts = quarantined.flatMap((deed) => deed.payments).map((payment) => payment.amount);
+  const sum = (sign) => money(amounts.reduce((all, amount) => all + Math.max(0, sign * amount), 0));
+  const sales = quarantined.filter((deed) => deed.kind === "sale").length;
+  const which = quarantined.length < quarantined_count ? `In the oldest ${count(quarantined.length)}:` : "In all:";
+  return make("section.card.flagged",
+    heading(discarded ? "Discarded" : "In quarantine", `${counted(quarantined_count, "group")}, uploaded since it was revoked`),
+    make("p", `${which} `, make("b", counted(sales, "sale")), ", ", make("b", sum(1)), " taken and ", make("b", sum(-1)),
+      " paid out. That is the device’s own word, and none of it is in the takings or at the gates."),
+    make("ol.deeds", quarantined.map(deed)),
+    !discarded && make("p.note", "To merge them: ", make("code", `seamline cluster accept ${id}`), ", with ", make("code", "--through GROUP"),
+      " to stop after one. To drop the rest for good: ", make("code", `seamline cluster discard ${id}`), "."));
+}
+
+function deed({ group, kind, sales, lines, refunded, handed_back, payments, doubts, other_edits }) {
+  const sold = ({ item, count: units, seats, cost }) =>
+    make("", make("b", `${count(units)} × `, make("bdi", item)), seats.length > 0 && make("bdi", ` ${seats.join(", ")}`),
+      lines.length > 1 && make("span.faint", ` ${money(cost)}`));
+  const paid = ({ cashier, tender, clock_ms }) => make(".faint",
+    cashier ? ["by ", make("bdi", cashier)] : "no cashier named", tender !== "" && [", ", make("bdi", tender)], `, at ${when(clock_ms)}`);
+  return make("li",
+    make("span.badge", DEEDS[kind]),
+    make(".what",
+      lines.map(sold),
+      Object.entries(refunded).map(([item, units]) => make("", make("b", `${count(units)} × `, make("bdi", item)), " back on sale")),
+      handed_back > 0 && make("", `${counted(handed_back, "unsold unit")} handed back`),
+      payments.map(paid),
+      doubts.map((doubt) => make(".bad", doubt)),
+      other_edits.slice(0, EDITS_SHOWN).map((edit) => make("", make("code.warn", edit))),
+      other_edits.length > EDITS_SHOWN && make(".warn", `and ${counted(other_edits.length - EDITS_SHOWN, "more edit")}`)),
+    make(".names.faint", sales.slice(0, EDITS_SHOWN).map((sale) => make("", sale)), make("code", group)),
+    make("b.figure", payments.length > 0 && money(payments.reduce((all, payment) => all + payment.amount, 0))));
+}
+
+function when(ms) {
+  const date = new Date(ms);
+  if (Number.isNaN(date.getTime())) return "an impossible time";
+  const day = date.toLocaleDateString("en-GB", { dateStyle: "medium" });
+  return Math.abs(Date.now() - ms) < DAY_MS / 2 ? clock(ms, true) : `${clock(ms)}, ${day}`;
+}
+
+const payments = (latest) => table(latest, [
+  ["Time", (payment) => make("span.unbroken", when(payment.clock_ms))],
+  ["For", ({ is_sale, sale }) => [!is_sale && "refund or upgrade ", make("span.faint", sale?.split("~")[0] ?? "of another day or site")]],
+  ["~Cashier", (payment) => make("bdi", payment.cashier)],
+  ["~Tender", (payment) => make("bdi", payment.tender)],
+  ["#Amount", (payment) => money(payment.amount)],
+], "None has arrived.");
+
+const holdings = ({ holdings, holding_count }) => [
+  table(holdings, [
+    ["Item", ({ scope, item }) => link("stock", { scope, item }, item)],
+    ["Of", (held) => held.scope],
+    ["#Units", (held) => count(held.units)],
+  ], "None."),
+  holdings.length < holding_count && note(`These are ${holdings.length} of ${count(holding_count)} items.`),
+];

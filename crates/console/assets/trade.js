@@ -1,0 +1,119 @@
+// Sales, takings and tap to gate over time: as a page, and as the cards that other pages borrow.
+
+import { chart } from "./chart.js";
+import {
+  ago, card, count, counted, deviceLink, duration, heading, leftOut, link, live, make, money, note, picker, table,
+} from "./draw.js";
+
+const SPANS = { minutes: ["15 minutes", "10 s"], hours: ["3 hours", "2 min"], day: ["24 hours", "15 min"] };
+const SITES_SHOWN = 8;
+
+export const spanOf = (parameters) => (Object.hasOwn(SPANS, parameters.span) ? parameters.span : "minutes");
+
+/** Links to the same page over each span. */
+export const spanSwitch = (page, parameters) => make(".switch", Object.entries(SPANS).map(([span, [name]]) =>
+  Object.assign(link(page, { ...parameters, span }, name), { ariaCurrent: span === spanOf(parameters) ? "true" : null })));
+
+export function trade({ signal, cluster }, parameters) {
+  const filter = { site: parameters.site, span: spanOf(parameters) };
+  const sites = [["", "Every site"], ...cluster.scopes.map(({ scope }) => [scope, scope])];
+  const siteLink = (site) => link("trade", { ...filter, site }, site);
+  const part = (title, aside, draw) => card(heading(title, aside), live(signal, ["trade", filter], draw));
+  const timings = live(signal, ["tap-to-gate", filter], (found) => timingTable(found.sites, siteLink));
+  return [
+    make(".toolbar", picker("trade", filter, "site", sites), spanSwitch("trade", filter)),
+    make(".charts", ...ledgerCards(signal, filter), tapToGateCard(signal, filter)),
+    make(".columns",
+      make(".stack",
+        part("Tills", "those with the largest takings", ({ tills }) => shareTable(tills, "Till", (it) => deviceLink(it.device, it.name))),
+        !filter.site && part("Sites", null, ({ sites }) => shareTable(sites, "Site", (it) => siteLink(it.name))),
+        part("Tenders", null, ({ tenders }) => shareTable(tenders, "Tender"))),
+      make(".stack",
+        card(heading("Tap to gate", "the slowest sites"), timings),
+        part("Trading days", "each in full, whatever the clocks said", ({ days }) => shareTable(days, "Day")),
+        method())),
+  ];
+}
+
+export const ledgerCards = (signal, filter) => [
+  card(live(signal, ["trade", filter], (found) => salesChart(found, filter))),
+  card(live(signal, ["trade", filter], (found) => takingsChart(found, filter))),
+];
+
+export const tapToGateCard = (signal, filter) =>
+  card(live(signal, ["tap-to-gate", filter], (found) => tapToGateChart(found, filter)));
+
+const headline = (title, filter, figure, aside) => [
+  heading(link("trade", { site: filter.site, span: filter.span }, title), `last ${SPANS[filter.span][0]}`),
+  make(".headline", make("strong", figure), make("span.faint", aside)),
+];
+
+const soFar = ({ searching, unserved }) => (searching.length + unserved.length > 0 ? "so far" : null);
+
+function salesChart({ axis, points, total, coverage }, filter) {
+  const tell = (step) => `${counted(points[step].sales, "sale")}, ${count(points[step].exchanges)} refunded or upgraded`;
+  const series = [{ tone: "sales", values: points.map((point) => point.sales) }];
+  return [
+    ...headline("Sales", filter, count(total.sales), soFar(coverage) ?? `and ${count(total.exchanges)} refunded or upgraded`),
+    chart("Sales", axis, series, compact, tell, coverage.age_ms),
+    note(`In each ${SPANS[filter.span][1]}, by the tills’ clocks. Offline sales appear once their till syncs.`),
+    leftOut("Still reading", coverage.searching),
+    leftOut("No host serves", coverage.unserved),
+  ];
+}
+
+function takingsChart({ axis, points, total, coverage, misdated, unreadable }, filter) {
+  const series = [{ tone: "takings", values: points.map((point) => point.takings) }];
+  return [
+    ...headline("Takings", filter, money(total.takings), soFar(coverage) ?? "after refunds"),
+    chart("Takings", axis, series, (amount) => compact(amount / 100), (step) => money(points[step].takings), coverage.age_ms),
+    note(`In each ${SPANS[filter.span][1]}. ${coverage.searching.length ? "" : `The ledger was read ${ago(coverage.age_ms)}.`}`),
+    misdated > 0 && make("p.note.warn", `Left out: ${counted(misdated, "payment")} dated in the future. A till’s clock is wrong.`),
+    unreadable > 0 && make("p.note.warn", `Left out: ${counted(unreadable, "row")} that no honest till wrote.`),
+  ];
+}
+
+function tapToGateChart({ axis, points, sites: [worst], unanswered }, filter) {
+  const series = ["p50", "p99"].map((tone) => ({ tone, as: "line", values: points.map((point) => point?.[`${tone}_ms`]) }));
+  const tell = (step) => {
+    const { site, timed, p50_ms, p99_ms } = points[step] ?? {};
+    return site ? `${site}: p99 ${duration(p99_ms)}, median ${duration(p50_ms)}, of ${counted(timed, "sale")}` : "No sale was timed";
+  };
+  const where = worst && (filter.site ? "p99" : `p99 at the worst site, ${worst.site}`);
+  return [
+    ...headline("Tap to gate", filter, worst ? duration(worst.p99_ms) : "–", where ?? "no online sale has been timed"),
+    chart("Tap to gate", axis, series, (ms) => (ms ? duration(ms) : "0"), tell),
+    make("p.note", make("i.key.p99"), "p99 ", make("i.key.p50"), "median. An estimate for online sales: each till’s own time from tap to receipt, plus the gates’ delay."),
+    worst?.gates_p99_ms === null && make("p.note.warn", `No gate was watching at ${worst.site}, so this is only tap to receipt.`),
+    leftOut("Timings are missing from server", unanswered),
+  ];
+}
+
+const compact = (number) => number.toLocaleString("en", { notation: "compact", maximumFractionDigits: 2 });
+
+export function shareTable(shares, title, name = (share) => share.name || make("span.faint", "not given")) {
+  const most = Math.max(1, ...shares.map((share) => share.takings));
+  return table(shares, [
+    [title, name],
+    ["~", ({ takings }) => make(".bar.bare", make(".sold", { style: `width: ${(100 * Math.max(0, takings)) / most}%` }))],
+    ["#Sales", (share) => count(share.sales)],
+    ["#Takings", (share) => money(share.takings)],
+  ], "No payment has arrived.");
+}
+
+const timingTable = (sites, siteLink) => table(sites.slice(0, SITES_SHOWN), [
+  ["Site", ({ site }) => siteLink(site)],
+  ["#Timed", (site) => count(site.timed)],
+  ["#Median", (site) => duration(site.p50_ms)],
+  ["#p99", (site) => duration(site.p99_ms)],
+  ["#Gates’ part", ({ gates_p99_ms }) => (gates_p99_ms == null ? make("span.faint", "no gate") : duration(gates_p99_ms))],
+], "No online sale has been timed.");
+
+const method = () => make("section.card.prose", heading("How these are measured"),
+  make("p", make("b", "Tap to gate "), "compares no two clocks. A till times each confirmed sale on its own stopwatch, from the app’s ",
+    "call until the receipt: any claim, its disk, two servers and the way back. Its server adds how long its gates’ rows then ",
+    "waited to be sent, and how far those gates were behind. The figure is the sum of the two percentiles, so the p99 tends to read high."),
+  make("p", "It takes a gate’s link to be as quick as a till’s, and believes the tills. It leaves out refusals, pending sales, and sales ",
+    "whose till was or went offline. A server forgets its timings when it restarts."),
+  make("p", make("b", "Sales and takings "), "are added up from the ledger. Only a till knows when it sold, so a till with a wrong clock puts ",
+    "its sales in the wrong place. The trading days use no clock. The ledger names no currency: amounts are in hundreds of its unit, as pounds are of pence."));

@@ -1,0 +1,329 @@
+//! Sales and takings over time, added up from the ledger.
+//!
+//! Servers keep no totals, since every sale would pay for them. So while somebody is looking, a pass reads a site's
+//! ledger a page at a time, as the `survey` does. All passes share one pace, which bounds the console's own work too.
+//!
+//! A payment is placed in time by its till's clock, because nothing else knows when an offline sale was made. The sums
+//! for trading days use no clock. Who took a payment is told from its key, which a role makes end in the device's tag,
+//! and not from the name that the device wrote in the row.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use seamline_core::{DeviceId, Entry, Scope};
+use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve, Span};
+use seamline_tickets::{Books, Money, Paid};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::axis::{Axis, unix_ms};
+use crate::devices::Fleet;
+use crate::lines::lock;
+use crate::survey::Survey;
+use crate::{Console, Coverage, Error};
+
+/// Between any two steps, of whichever passes.
+const STEP_PAUSE: Duration = Duration::from_millis(40);
+/// A payment that is dated further ahead than this has no place on a chart.
+const CLOCK_AHEAD_MAX_MS: u64 = 60_000;
+/// Devices choose the names of days and tenders. Those beyond so many in one site are added up under no name.
+const NAMES_MAX: usize = 2048;
+/// How many tills, tenders and latest payments are listed.
+const LISTED_MAX: usize = 8;
+const SITES_OR_DAYS_LISTED_MAX: usize = 100;
+/// Beyond so many, the sums of single devices are dropped, and read again if they are wanted.
+const DEVICES_KEPT_MAX: usize = 32;
+
+/// Whose trade to show, and how far back.
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default)]
+pub struct TradeFilter {
+    /// How far back.
+    pub span: Span,
+    /// Only this site's.
+    pub site: Option<Scope>,
+    /// Only that of the device with this id.
+    pub device: Option<String>,
+}
+
+/// The payments that have reached a server. Each list of shares has only its largest.
+#[derive(Debug, Clone, Serialize)]
+pub struct Trade {
+    /// The times of the points.
+    pub axis: Axis,
+    /// The payments of each step, by their tills' clocks.
+    pub points: Vec<Turnover>,
+    /// All of those.
+    pub total: Turnover,
+    /// The same by site.
+    pub sites: Vec<Share>,
+    /// The same by till.
+    pub tills: Vec<Share>,
+    /// The same by tender.
+    pub tenders: Vec<Share>,
+    /// All that the ledgers have, by trading day and whatever any clock said.
+    pub days: Vec<Share>,
+    /// The latest first.
+    pub latest: Vec<PaymentLine>,
+    /// How many payments are dated in the future, and so count only in their days.
+    pub misdated: u64,
+    /// How many rows make no sense, and are left out.
+    pub unreadable: u64,
+    /// Which ledgers have been read, and when.
+    pub coverage: Coverage,
+}
+
+/// Some payments, added up.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Turnover {
+    /// How many were for sales.
+    pub sales: u64,
+    /// How many were for refunds and upgrades.
+    pub exchanges: u64,
+    /// What was taken, less what was paid out.
+    pub takings: Money,
+}
+
+/// The turnover of one site, till, tender or day.
+#[derive(Debug, Clone, Serialize)]
+pub struct Share {
+    /// Which. It is empty for those that have no name.
+    pub name: String,
+    /// The id, if it is a till.
+    pub device: Option<String>,
+    /// Its payments.
+    #[serde(flatten)]
+    pub turnover: Turnover,
+}
+
+/// One payment.
+#[derive(Debug, Clone, Serialize)]
+pub struct PaymentLine {
+    /// The till's clock, since 1970.
+    pub clock_ms: u64,
+    /// The sale, unless that was made on another day or at another site.
+    pub sale: Option<String>,
+    /// Whether it was for the sale itself, and not a refund or an upgrade.
+    pub is_sale: bool,
+    /// Negative if the till paid out.
+    pub amount: Money,
+    /// As the till wrote it.
+    pub cashier: String,
+    /// Likewise.
+    pub tender: String,
+}
+
+/// A site's ledger, or one device's part of it.
+type Subject = (Scope, Option<DeviceId>);
+
+#[derive(Default)]
+pub(crate) struct Tallies {
+    subjects: Mutex<BTreeMap<Subject, Survey<Tally>>>,
+    pace: tokio::sync::Mutex<()>,
+}
+
+/// What one pass found.
+#[derive(Default)]
+struct Tally {
+    spans: BTreeMap<Span, SpanTally>,
+    days: ByName,
+    latest: Vec<PaymentLine>,
+    misdated: u64,
+    unreadable: u64,
+}
+
+#[derive(Default)]
+struct SpanTally {
+    /// By when each step began.
+    steps: BTreeMap<u64, Turnover>,
+    tags: ByName,
+    tenders: ByName,
+}
+
+#[derive(Default)]
+struct ByName(BTreeMap<String, Turnover>);
+
+impl Console {
+    /// What the last passes found. Ask again while [`Coverage::searching`] has any scope.
+    pub async fn trade(self: &Arc<Self>, filter: &TradeFilter) -> Result<Trade, Error> {
+        let (roll_call, fleet) = (self.roll_call().await?, self.fleet().await?);
+        let subjects: Vec<_> = match (&filter.device, filter.site) {
+            (Some(id), _) => vec![fleet.find(id).map(|(device, row)| (row.home, Some(device)))?],
+            (None, Some(site)) => vec![roll_call.hosts(site).map(|_| (site, None))?],
+            (None, None) => roll_call.scopes().map(|scope| (scope, None)).collect(),
+        };
+        let (tallies, coverage) = self.last_tallies(&subjects);
+        Ok(Trade::new(filter.span, &tallies, coverage, &fleet))
+    }
+
+    /// Starts the passes that are due.
+    fn last_tallies(self: &Arc<Self>, subjects: &[Subject]) -> (Vec<(Scope, Arc<Tally>)>, Coverage) {
+        self.surveys.note_look();
+        let mut surveys = lock(&self.tallies.subjects);
+        if surveys.keys().filter(|(_, device)| device.is_some()).count() > DEVICES_KEPT_MAX {
+            surveys.retain(|subject, survey| subject.1.is_none() || survey.is_running());
+        }
+        let (mut found, mut coverage) = (Vec::new(), Coverage::default());
+        for &subject in subjects {
+            let survey = surveys.entry(subject).or_default();
+            if survey.start_if_due() {
+                tokio::spawn(self.clone().run_tally(subject));
+            }
+            found.extend(survey.last_found(subject.0, &mut coverage).map(|tally| (subject.0, tally)));
+        }
+        (found, coverage)
+    }
+
+    async fn run_tally(self: Arc<Self>, subject: Subject) {
+        let (began_at, mut steps) = (Instant::now(), 0);
+        let tally = self.tally(subject, &mut steps).await;
+        let mut surveys = lock(&self.tallies.subjects);
+        surveys.entry(subject).or_default().finish(tally.ok(), began_at, STEP_PAUSE * steps);
+    }
+
+    async fn tally(&self, (scope, device): Subject, steps: &mut u32) -> Result<Tally, Error> {
+        let tag = device.map(DeviceId::tag);
+        let prefix = Books { site: scope, day: None }.ledger().prefix;
+        let sieve = Sieve::KeyContains(tag.clone().unwrap_or_default());
+        let mut search = Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX };
+        let mut tally = Tally::default();
+        loop {
+            self.surveys.until_looked_at().await;
+            let turn = self.tallies.pace.lock().await;
+            sleep(STEP_PAUSE).await;
+            drop(turn);
+            *steps += 1;
+            let page = self.page(scope, Inquiry::Search(search.clone())).await?;
+            let now_ms = unix_ms();
+            for (key, row) in page.rows.into_iter().map(Arc::unwrap_or_clone) {
+                match Paid::of(&Entry { scope, key, row }) {
+                    Some(Ok(paid)) if tag.as_ref().is_none_or(|tag| *tag == paid.tag) => {
+                        tally.add(paid, now_ms)
+                    }
+                    Some(Err(_)) => tally.unreadable += 1,
+                    _ => {}
+                }
+            }
+            search.after = page.stopped_at;
+            if search.after.is_none() {
+                return Ok(tally);
+            }
+        }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, paid: Paid, now_ms: u64) {
+        let turnover =
+            Turnover { sales: paid.is_sale.into(), exchanges: (!paid.is_sale).into(), takings: paid.amount };
+        self.days.add(&paid.day, turnover);
+        if paid.clock_ms > now_ms + CLOCK_AHEAD_MAX_MS {
+            self.misdated += 1;
+            return;
+        }
+        for span in Span::ALL {
+            let axis = Axis::until(now_ms, span);
+            if let Some(step) = axis.step_at(paid.clock_ms.min(now_ms)) {
+                let tally = self.spans.entry(span).or_default();
+                tally.steps.entry(axis.time_of(step)).or_default().add(turnover);
+                tally.tags.add(&paid.tag, turnover);
+                tally.tenders.add(&paid.drawer.tender, turnover);
+            }
+        }
+        let place = self.latest.partition_point(|line| line.clock_ms >= paid.clock_ms);
+        if place < LISTED_MAX {
+            self.latest.insert(place, paid.into());
+            self.latest.truncate(LISTED_MAX);
+        }
+    }
+}
+
+impl Trade {
+    fn new(span: Span, tallies: &[(Scope, Arc<Tally>)], coverage: Coverage, fleet: &Fleet) -> Self {
+        let axis = Axis::until(unix_ms(), span);
+        let (mut points, mut total) = (vec![Turnover::default(); axis.steps], Turnover::default());
+        let [mut sites, mut tenders, mut days]: [ByName; 3] = Default::default();
+        let (mut tills, mut latest) = (Vec::new(), Vec::new());
+        for (site, tally) in tallies {
+            days.merge(&tally.days);
+            latest.extend_from_slice(&tally.latest);
+            let Some(tally) = tally.spans.get(&span) else { continue };
+            tenders.merge(&tally.tenders);
+            tills.extend(tally.tags.largest(LISTED_MAX).into_iter().map(|share| share.of_till(fleet)));
+            for (&time_ms, &turnover) in &tally.steps {
+                let Some(step) = axis.step_at(time_ms) else { continue };
+                points[step].add(turnover);
+                total.add(turnover);
+                sites.add(&site.to_string(), turnover);
+            }
+        }
+        latest.sort_by_key(|line| std::cmp::Reverse(line.clock_ms));
+        latest.truncate(LISTED_MAX);
+        Self {
+            axis,
+            points,
+            total,
+            sites: sites.largest(SITES_OR_DAYS_LISTED_MAX),
+            tills: largest(tills, LISTED_MAX),
+            tenders: tenders.largest(LISTED_MAX),
+            days: days.largest(SITES_OR_DAYS_LISTED_MAX),
+            latest,
+            misdated: tallies.iter().map(|(_, tally)| tally.misdated).sum(),
+            unreadable: tallies.iter().map(|(_, tally)| tally.unreadable).sum(),
+            coverage,
+        }
+    }
+}
+
+impl ByName {
+    fn add(&mut self, name: &str, turnover: Turnover) {
+        if let Some(sum) = self.0.get_mut(name) {
+            return sum.add(turnover);
+        }
+        let name = if self.0.len() < NAMES_MAX { name } else { "" };
+        self.0.entry(name.to_owned()).or_default().add(turnover);
+    }
+
+    fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, &turnover)| self.add(name, turnover));
+    }
+
+    fn largest(&self, count: usize) -> Vec<Share> {
+        let share = |(name, &turnover): (&String, _)| Share { name: name.clone(), device: None, turnover };
+        largest(self.0.iter().map(share).collect(), count)
+    }
+}
+
+/// A till that pays out much is as much worth a look as one that takes much.
+fn largest(mut shares: Vec<Share>, count: usize) -> Vec<Share> {
+    shares.sort_by_key(|share| std::cmp::Reverse(share.turnover.takings.0.unsigned_abs()));
+    shares.truncate(count);
+    shares
+}
+
+impl Share {
+    /// Replaces a tag with its device, unless it has none or several.
+    fn of_till(self, fleet: &Fleet) -> Self {
+        let till = if let [device] = fleet.with_tag(&self.name) { fleet.get(*device) } else { None };
+        match till {
+            Some(till) => Self { name: till.name.clone(), device: Some(till.id.clone()), ..self },
+            None => Self { name: format!("tagged {}", self.name), ..self },
+        }
+    }
+}
+
+impl Turnover {
+    fn add(&mut self, other: Self) {
+        self.sales += other.sales;
+        self.exchanges += other.exchanges;
+        self.takings = self.takings + other.takings;
+    }
+}
+
+impl From<Paid> for PaymentLine {
+    fn from(Paid { sale, is_sale, amount, drawer, clock_ms, .. }: Paid) -> Self {
+        let sale = sale.map(|sale| sale.to_string());
+        Self { clock_ms, sale, is_sale, amount, cashier: drawer.cashier, tender: drawer.tender }
+    }
+}
