@@ -25,15 +25,17 @@ Before, the 120 ms link cost 1.4 to 1.8 s in every second that it lasted. Some d
 
 ## Larger runs
 
-One run each, with disks in memory and the servers starved under 5% of the time. Times are the p99 of the worst 5 s, in ms.
+One run each, with disks in memory and, but for the baseline, the servers starved under 5% of the time. Times are the p99 of the worst 5 s, in ms.
 
 | | kill | pause | split | slow link | wipe | rollback | disk full |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | `faults.toml`, seed 77, which met every `[expect]` line | 483 | 1,207 | 850 | | 487 | 448 | 485 |
 | one site of 2,000 on three servers of two cores, 1,200 actions a second | 915 | 1,538 | 1,447 | 1,287 | | | |
+| the same on the baseline, `04e259e`, with devices spread over the hosts, but starved 13% of the time | 556 | 1,271 | 1,688 | 1,420 | | | |
 | 1,200 devices, and the seam's leader fails 0.2 s into a rush of 10,000 requests a second | | 1,471 | 1,004 | 1,143 | | | |
 | that rush's winners | | 1,377 | 899 | 1,020 | | | |
 
+So a lead host costs about 0.3 s more than the spread when it is killed or paused, since all 2,000 move at once where 700 to 1,000 did.
 The site of 2,000 gathers and comes back at 400 devices a second, which takes until 9 s after the fault's end. The p99 of each of those seconds was 106 to 172 ms, but for one of 251.
 A rush of 20,000 requests a second with no fault changed no lead and moved no device.
 
