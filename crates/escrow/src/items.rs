@@ -222,7 +222,7 @@ impl Draft<'_> {
         let key = Item::key(name);
         let (writer, value) = self.value_and_writer(&key)?;
         let head = Head::decode_in(self.cut, &key, &value)?;
-        self.if_sound(name, if head.has_pages { head.join(self.pages(name, writer)) } else { head.outline })
+        self.if_sound(name, if head.has_pages() { head.join(self.pages(name, writer)) } else { head.outline })
     }
 
     /// An item's pages as one writer has left them.

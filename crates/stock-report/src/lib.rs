@@ -5,9 +5,13 @@
 //! Whatever is not free, held or frozen is sold. That subtraction is right only if an item and its loans are from
 //! one cut: a loan that was handed back between two pages would pass for sold. So they are checked against each other.
 //!
-//! An item of the root may also have been dealt out. Then each site's slice has rows of its own, in that site.
+//! An item of the root may also have been dealt out. Then each site's slice has rows of its own, in that site. Sites are
+//! read after the item's own seam, each from a cut of its own, and units move meanwhile. But a unit counts as sold only if
+//! one seam's books, in one cut, have it and show it neither free nor unsold on a loan. One that two show is counted once.
 
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,10 +30,10 @@ pub use source::RowSource;
 /// Each page takes a round trip to a far site, so this many reads go on together. That is enough to use all of a device's
 /// budget of bytes, and leaves it room for reads of its own.
 const READS_AT_ONCE: usize = 24;
-const REREAD_ITEMS: usize = 32;
-/// An item with more open loans than fit a page, and selling hard, may never hold still. Its report is then
-/// off by the loans that came or went between two pages.
-const REREADS_MAX: usize = 4;
+/// How many items each read takes, in each round of reading again. A read that fits one page is from one cut.
+/// An item with more open loans than that, and selling hard, may never hold still. Its report is then off by the loans
+/// that came or went between two pages.
+const REREAD_ITEMS: [usize; 5] = [32, 8, 1, 1, 1];
 
 /// One item's stock, as far as servers have heard: `stock = free + held + sold + frozen`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -129,6 +133,17 @@ impl Ledger {
         }
     }
 
+    /// Replaces what it has of some items with a later reading of them.
+    fn refresh(&mut self, fresh: Self) {
+        for name in fresh.items.keys() {
+            self.open.remove(name);
+            self.outrun.remove(name);
+        }
+        self.items.extend(fresh.items);
+        self.open.extend(fresh.open);
+        self.outrun.extend(fresh.outrun);
+    }
+
     /// Whether an item's pages or its loans must be from another cut than its head.
     fn is_torn(&self, name: &str) -> bool {
         let (item, loans) = (&self.items[name], self.open.get(name).map_or(&[][..], Vec::as_slice));
@@ -218,7 +233,7 @@ impl<S: RowSource> Stocktaking<'_, S> {
             .read_each(read, |Entry { key, row, .. }| {
                 if let Some(name) = key.strip_prefix(ITEM_PREFIX) {
                     match decode::<Head>(&row) {
-                        Some(head) if head.has_pages => heads.push((name.to_owned(), row)),
+                        Some(head) if head.has_pages() => heads.push((name.to_owned(), row)),
                         head => ledger
                             .items
                             .extend(head.map(|it| (name.to_owned(), it.outline)).filter(|it| keep(&it.1))),
@@ -239,10 +254,15 @@ impl<S: RowSource> Stocktaking<'_, S> {
         let sequence = |row: &Row| row.decided().map(|version| version.dot.sequence);
         for (name, head) in heads {
             let pages = pages.remove(&name).unwrap_or_default();
-            if pages.iter().any(|page| sequence(page) > sequence(&head)) {
+            let Some(item) = Item::from_rows(&head, &pages) else { continue };
+            let has_later_page = pages.iter().any(|page| sequence(page) > sequence(&head));
+            let has_lost_page = decode(&head) != Some(Head::of(&item));
+            if has_later_page || has_lost_page {
                 ledger.outrun.insert(name.clone());
+            } else if !keep(&item) {
+                continue;
             }
-            ledger.items.extend(Item::from_rows(&head, &pages).filter(keep).map(|item| (name, item)));
+            ledger.items.insert(name, item);
         }
         Ok(ledger)
     }
@@ -250,21 +270,14 @@ impl<S: RowSource> Stocktaking<'_, S> {
     /// Reads a ledger, and then again, in small reads that each come from one cut, what changed between two pages.
     async fn read_whole(&self, read: Read, keep: Keep<'_>) -> Result<Ledger, S::Error> {
         let (scope, mut ledger) = (read.scope, self.read_ledger(read, keep).await?);
-        for _ in 0..REREADS_MAX {
+        for items_each in REREAD_ITEMS {
             let torn: Vec<_> = ledger.items.keys().filter(|name| ledger.is_torn(name)).cloned().collect();
             if torn.is_empty() {
                 break;
             }
-            for names in torn.chunks(REREAD_ITEMS) {
-                let fresh = self.read_ledger(open_books(scope, names.iter().cloned()), &|_| true).await?;
-                for name in names {
-                    ledger.open.remove(name);
-                    ledger.outrun.remove(name);
-                }
-                ledger.outrun.extend(fresh.outrun);
-                ledger.items.extend(fresh.items);
-                ledger.open.extend(fresh.open);
-            }
+            let reads = torn.chunks(items_each).map(|names| open_books(scope, names.iter().cloned()));
+            let reads = reads.map(|read| self.read_ledger(read, &|_| true)).collect();
+            take_each(reads, |fresh| ledger.refresh(fresh)).await?;
         }
         Ok(ledger)
     }
@@ -276,10 +289,13 @@ impl<S: RowSource> Stocktaking<'_, S> {
         let (mut held, mut alarms) = self.tally(&loans, &ledger.twice).await?;
         let report = |(name, item): (String, Item)| {
             let take = |tally: &mut Tally| tally.remove(&name).unwrap_or_default().into_values();
-            // A later page may show a loan of units that the item's own page still had as free.
-            let unfree = |holder: HolderUnits| HolderUnits { units: &holder.units - &item.free, ..holder };
-            let holders: Vec<_> =
-                take(&mut held).map(unfree).filter(|holder| !holder.units.is_empty()).collect();
+            // Another cut may show a loan of units that one had as free, or on an earlier loan.
+            let (mut counted, mut holders) = (item.free.clone(), Vec::new());
+            for holder in take(&mut held) {
+                let units = &holder.units - &counted;
+                counted = &counted | &units;
+                holders.extend((!units.is_empty()).then_some(HolderUnits { units, ..holder }));
+            }
             let (free, held) = (item.free.len(), holders.iter().map(|holder| holder.units.len()).sum());
             let frozen = item.frozen.len();
             let (sold, alarms) =

@@ -32,8 +32,8 @@ pub struct Head {
     pub outline: Item,
     /// How many units are free, wherever they are listed.
     pub free_count: u64,
-    /// Whether there is more to the item than its outline.
-    pub has_pages: bool,
+    /// How many runs and slices are in its pages. A reader that gets those from a later cut can so tell if one has gone.
+    pub paged_parts: u64,
 }
 
 /// A part of an item that has a row of its own.
@@ -68,7 +68,7 @@ impl Head {
     pub fn of(item: &Item) -> Self {
         let free_count = item.free.len();
         if item.keeper.is_some() {
-            return Self { outline: item.clone(), free_count, has_pages: false };
+            return Self { outline: item.clone(), free_count, paged_parts: 0 };
         }
         let lent = |lent: &Lent| Lent { count: lent.count, seats: inline_part(&lent.seats) };
         let outline = Item {
@@ -82,8 +82,16 @@ impl Head {
             slice: item.slice.as_deref().map(outline_of_slice).map(Box::new),
             ..*item
         };
-        let has_pages = !item.deal.changed.is_empty() || own_sets(item).any(|(_, units)| has_pages(units));
-        Self { outline, free_count, has_pages }
+        let slices = &item.deal.changed;
+        let of_sites = slices.iter().flat_map(|(&site, slice)| sets_of_slice(Some(site), Some(slice)));
+        let paged = own_sets(item).chain(of_sites).filter(|(_, units)| has_pages(units));
+        let runs: usize = paged.map(|(_, units)| units.runs().len()).sum();
+        Self { outline, free_count, paged_parts: (runs + slices.len()) as u64 }
+    }
+
+    /// Whether there is more to the item than its outline.
+    pub fn has_pages(&self) -> bool {
+        self.paged_parts > 0
     }
 
     /// The whole item. The pages may come in any order.
@@ -318,7 +326,7 @@ mod tests {
                     rows.extend(page.map(|page| (key, page)));
                 }
                 let head = Head::of(&item);
-                prop_assert_eq!(head.has_pages, !rows.is_empty());
+                prop_assert_eq!(head.has_pages(), !rows.is_empty());
                 prop_assert_eq!(&head.join(rows.values().cloned()), &item);
                 old = item;
             }

@@ -1,0 +1,119 @@
+//! Reports that are read while the books change.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::FutureExt;
+use seamline_core::rights::{ClaimId, FirstDeal, Grant, Terms};
+use seamline_core::{Dot, LifeId, Op, WriterId};
+
+use super::*;
+
+type Rows = BTreeMap<(Scope, String), Row>;
+
+/// Answers so many reads from the rows as they were, a row at a time, and all later ones from the rows as they are.
+struct Moving {
+    before: Rows,
+    after: Rows,
+    reads_before: usize,
+    reads: AtomicUsize,
+}
+
+impl RowSource for Moving {
+    type Error = Infallible;
+
+    async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Infallible> {
+        let is_before = self.reads.fetch_add(1, Ordering::Relaxed) < self.reads_before;
+        let is_read = |(scope, key): &(Scope, String)| {
+            let is_named =
+                read.keys.contains(key) || read.prefixes.iter().any(|prefix| key.starts_with(prefix));
+            *scope == read.scope && is_named && Some(key) > read.after.as_ref()
+        };
+        let rows = if is_before { &self.before } else { &self.after };
+        let mut found = rows.iter().filter(|(place, row)| is_read(place) && !row.is_empty());
+        let entry = |((scope, key), row): (&(Scope, String), &Row)| Entry {
+            scope: *scope,
+            key: key.clone(),
+            row: row.clone(),
+        };
+        let first = found.next().map(entry);
+        Ok((Vec::from_iter(first.clone()), first.map(|entry| entry.key)))
+    }
+}
+
+fn scope(name: &str) -> Scope {
+    name.parse().unwrap()
+}
+
+fn put(rows: &mut Rows, (scope, sequence): (Scope, u64), key: String, value: Option<Vec<u8>>) {
+    let replaces = Vec::new();
+    let op = match value {
+        Some(value) => Op::Write { replaces, value: value.into() },
+        None => Op::Remove { replaces },
+    };
+    rows.entry((scope, key)).or_default().merge(Dot { writer: WriterId::of_seam(scope), sequence }, &op);
+}
+
+fn write_item(rows: &mut Rows, decision: (Scope, u64), name: &str, old: &Item, new: &Item) {
+    put(rows, decision, Item::key(name), Some(codec::encode(&Head::of(new))));
+    for (key, page) in Page::changes(name, old, new) {
+        put(rows, decision, key, page.map(|page| codec::encode(&page)));
+    }
+}
+
+/// The root's item of 100 units, half of which was dealt to each site.
+fn dealt_item() -> Rows {
+    let (mut item, mut rows) =
+        (Item { stock: 100, added: 100, next_unit: 100, ..Item::default() }, Rows::new());
+    item.deal.first =
+        FirstDeal { sites: [scope("north"), scope("south")].into(), first_unit: 0, units_each: 50 };
+    write_item(&mut rows, (scope("tour"), 1), "cap", &Item::default(), &item);
+    rows
+}
+
+fn slice_of(dealt: Units, given_back: Units, free: Units) -> Item {
+    let slice = Slice { dealt, given_back, ..Slice::default() };
+    Item { stock: slice.count(), free, slice: Some(slice.into()), ..Item::default() }
+}
+
+/// The report's free, held and sold units, for each moment at which the books could change.
+fn reports(before: &Rows, after: &Rows) -> BTreeSet<(u64, u64, u64)> {
+    let report = |reads_before| {
+        let source = Moving { before: before.clone(), after: after.clone(), reads_before, reads: 0.into() };
+        let report =
+            report_on_scope(&source, scope("tour"), false).now_or_never().unwrap().unwrap().remove(0);
+        (report.free, report.held, report.sold)
+    };
+    (0..20).map(report).collect()
+}
+
+#[test]
+fn units_that_a_site_gives_back_between_its_head_and_its_pages_are_not_taken_for_sold() {
+    let (name, mut before) = (Slice::name(scope("tour"), "cap"), dealt_item());
+    // The site has sold nothing. It gives back every other unit, and then the rest, so that both its pages go.
+    let even: Units = (0..50).step_by(2).collect();
+    let split = slice_of((0..50).into(), even.clone(), &Units::from(0..50) - &even);
+    write_item(&mut before, (scope("north"), 1), &name, &Item::default(), &split);
+    let (mut after, emptied) = (before.clone(), slice_of((0..50).into(), (0..50).into(), Units::default()));
+    write_item(&mut after, (scope("north"), 2), &name, &split, &emptied);
+    assert_eq!(reports(&before, &after), [(100, 0, 0)].into());
+}
+
+#[test]
+fn a_unit_that_goes_from_one_sites_till_to_anothers_is_counted_once() {
+    let (name, mut rows) = (Slice::name(scope("tour"), "cap"), dealt_item());
+    // Each site as it was when it was read: south had by then been dealt what north's till handed back.
+    for (site, dealt) in [("north", Units::from(0..50)), ("south", [0..1, 50..100].into_iter().collect())] {
+        let (home, device, out) = (scope(site), DeviceId(dealt.len()), Units::from(0..1));
+        let mut item = slice_of(dealt.clone(), Units::default(), &dealt - &out);
+        item.open_loans = 1;
+        item.open.count = 1;
+        write_item(&mut rows, (home, 1), &name, &Item::default(), &item);
+        let (holder, claim) = (HolderId::of_life(device, LifeId(0)), ClaimId(1));
+        let grant =
+            Grant { scope: scope("tour"), item: "cap".into(), lender: home, number: 1, holder, claim };
+        let loan = Loan { grant, device, home, granted: out.clone(), out, terms: Terms::ForLater };
+        put(&mut rows, (home, 1), Loan::open_key(&name, holder, claim), Some(codec::encode(&loan)));
+    }
+    assert_eq!(reports(&rows, &rows), [(99, 1, 0)].into());
+}
