@@ -18,6 +18,7 @@ use super::frozen::Restoration;
 use super::items::Items;
 use super::loan_counts::LoanCounts;
 use super::recalls::Recall;
+use super::scan_debts::ScanDebts;
 use super::scatter::Postponed;
 use super::seating::{Seating, Seatings};
 use super::tally::Tallies;
@@ -51,6 +52,7 @@ pub struct Book {
     /// Some of the devices whose homes have been told that a right of theirs was retired. Once is enough.
     retirees: BTreeSet<(Scope, DeviceId)>,
     pub(super) loan_counts: LoanCounts,
+    pub(super) scan_debts: ScanDebts,
     pub(super) postponed: Postponed,
     pub(super) tallies: Tallies,
     /// What the last decision had no room to recall.
@@ -95,6 +97,7 @@ impl Book {
             restoration: Cell::default(),
             retirees: BTreeSet::new(),
             loan_counts,
+            scan_debts: ScanDebts::new(),
             postponed: Postponed::new(),
             tallies: Tallies::new(Duration::ZERO),
             unfinished_recalls,

@@ -74,7 +74,7 @@ impl Draft<'_> {
                 Outcome::Waiting
             }
             // "None now" would decline the sale for good. This way it is tried again.
-            Verdict::Refuse(Refusal::NoneNow) if self.is_in_own_way(claimant.holder, claim, &wanted) => {
+            Verdict::Refuse(Refusal::NoneNow) if self.is_in_own_way(claimant, claim, &wanted) => {
                 Outcome::Refused(Refusal::Unavailable)
             }
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
@@ -86,15 +86,19 @@ impl Draft<'_> {
 
     /// Whether a pending sale lacks only what was lent for its own till's earlier baskets. One of those may be the
     /// very try that left it pending, granted late. The till will soon sell those units or hand them back.
-    fn is_in_own_way(&mut self, holder: HolderId, claim: &Claim, wanted: &Wanted<'_>) -> bool {
+    /// If its loans cannot be read just now, that may be so.
+    fn is_in_own_way(&mut self, claimant: Claimant, claim: &Claim, wanted: &Wanted<'_>) -> bool {
         if !claim.is_pending {
             return false;
         }
-        let free = self.item(&claim.item).map(|item| item.free.clone()).unwrap_or_default();
-        let loans = self.read_all::<Loan>(&Loan::open_prefix_of_holder(&claim.item, holder));
+        let prefix = Loan::open_prefix_of_holder(&claim.item, claimant.holder);
+        let Some(loans) = self.scan_for(claimant.device, |draft| draft.read_all::<Loan>(&prefix)) else {
+            return true;
+        };
         let earlier =
             loans.iter().filter(|loan| loan.terms == Terms::ForNow && loan.grant.claim < claim.basket);
-        wanted.among(&earlier.fold(free, |units, loan| &units | &loan.out)).is_some()
+        let lent: Units = earlier.flat_map(|loan| loan.out.ranges()).collect();
+        self.item(&claim.item).is_some_and(|item| wanted.among(&(&item.free | &lent)).is_some())
     }
 
     /// Whether a claim could be met by what the sites have been asked to give back, and have yet to reply about.

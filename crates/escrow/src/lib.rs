@@ -25,6 +25,7 @@ mod recalls;
 mod refunds;
 mod returns;
 mod rows;
+mod scan_debts;
 mod scatter;
 mod seating;
 mod sharing;

@@ -10,6 +10,11 @@ pub trait Rows {
     fn row(&self, key: &str) -> Row;
     /// The rows under a prefix.
     fn scan(&self, prefix: &str) -> Vec<(String, Row)>;
+    /// A running total of what reading has cost, which may wrap. Rows in memory cost nothing.
+    fn read_bytes(&self) -> usize {
+        0
+    }
+
     /// Says that one of the seam's own rows makes no sense. Nothing that was made of these rows may then be used.
     fn reject(&self, key: &str) {
         panic!("the seam's row {key:?} makes no sense");

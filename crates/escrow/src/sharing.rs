@@ -73,7 +73,8 @@ impl Draft<'_> {
             let replaced = asking.map(|asking| ((earlier.holder, asking.id), Err(Refusal::Unavailable)));
             tills.insert(claimant.device, Till::new(claimant));
             self.shared.answers.extend(replaced);
-            self.count_loans(name, &Loan::open_prefix_of_holder(name, claimant.holder));
+            let prefix = Loan::open_prefix_of_holder(name, claimant.holder);
+            self.scan_for(claimant.device, |draft| draft.count_loans(name, &prefix));
         }
         let till = self.tally(name).tills.entry(claimant.device).or_insert_with(|| Till::new(claimant));
         let replaced = till.ask(now, top_up.demand, Asking { id: top_up.id, stock: top_up.stock, until });

@@ -551,3 +551,47 @@ fn small_returns_that_name_a_scattered_right_fill_a_decision() {
         });
     }
 }
+
+/// Rows that count what is scanned of them, as a server's do.
+struct Metered<'a>(&'a BTreeMap<String, Row>, std::cell::Cell<usize>);
+
+impl Rows for Metered<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.0.row(key)
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        let rows = self.0.scan(prefix);
+        self.1.update(|bytes| bytes + codec::encoded_len(&rows));
+        rows
+    }
+
+    fn read_bytes(&self) -> usize {
+        self.1.get()
+    }
+}
+
+#[test]
+fn a_device_with_many_loans_cannot_have_them_read_for_every_request() {
+    const LOANS: u64 = 2000;
+    let mut seam = Seam::with(Supply::Count(LOANS));
+    seam.decide(|draft| (0..LOANS).for_each(|id| _ = draft.claim(claimant(1), &claim(id, Want::Count(1)))));
+    seam.catch_up(usize::MAX);
+    let cut = Metered(&seam.cut, Default::default());
+    let mut draft = seam.book.draft(&cut);
+    let pending = Claim { is_pending: true, basket: ClaimId(0), ..claim(LOANS, Want::Count(1)) };
+    let none_now = Outcome::Refused(Refusal::NoneNow);
+    assert_eq!(draft.claim(claimant(1), &pending), none_now);
+    let one_scan = cut.read_bytes();
+    assert_eq!(draft.claim(claimant(2), &pending), none_now, "another device owes nothing");
+
+    let outcomes = Vec::from_iter((0..100).map(|_| draft.claim(claimant(1), &pending)));
+    assert!(outcomes.contains(&none_now), "a sale that keeps trying is still settled");
+    for life in 0..100 {
+        let holder = HolderId::of_life(DeviceId(1), LifeId(life % 2));
+        let (id, demand) = (ClaimId(LOANS + life), Demand::default());
+        let top_up = TopUp { id, scope: scope(), item: ITEM.into(), demand, stock: 0 };
+        draft.top_up(Moment::default(), Claimant { holder, ..claimant(1) }, &top_up).unwrap();
+    }
+    assert!(cut.read_bytes() < 15 * one_scan, "{} scans", cut.read_bytes() / one_scan);
+}

@@ -146,6 +146,10 @@ impl Rows for CutRows<'_> {
         rows
     }
 
+    fn read_bytes(&self) -> usize {
+        self.state.meter.total()
+    }
+
     fn reject(&self, key: &str) {
         self.failure.get_or_init(|| DiskError::Unsound(self.scope, key.to_owned()));
     }

@@ -14,6 +14,11 @@ impl Meter {
         self.0.update(|total| total.wrapping_add(rows * ROW_BYTES + bytes));
     }
 
+    /// All that has been counted. It wraps.
+    pub fn total(&self) -> usize {
+        self.0.get()
+    }
+
     /// Starts to measure. The closure says how many bytes have been read since.
     pub fn start(&self) -> impl Fn() -> usize {
         let before = self.0.get();

@@ -48,6 +48,10 @@ struct Allowance {
 struct Holdings {
     /// By the right's key.
     rights: BTreeMap<String, Held>,
+    /// How many of those answer each claim. With the sums below, it keeps a claim from going through them all.
+    answered: BTreeMap<(HolderId, ClaimId), usize>,
+    left_units: u128,
+    firm_units: u128,
     asked: BTreeMap<(HolderId, ClaimId), (Asked, Moment)>,
 }
 
@@ -270,11 +274,20 @@ impl Holdings {
     }
 
     fn note(&mut self, key: &str, row: &Row) {
-        self.rights.remove(key);
+        if let Some(Held { answers, left, is_firm }) = self.rights.remove(key) {
+            self.left_units -= u128::from(left);
+            self.firm_units -= u128::from(if is_firm { left } else { 0 });
+            if let Some(count @ 2..) = self.answered.remove(&answers) {
+                self.answered.insert(answers, count - 1);
+            }
+        }
         if let Some((Right { grant, firm, .. }, left)) = Right::from_row(row) {
             self.asked.remove(&(grant.holder, grant.claim));
             if !left.is_empty() {
                 let held = Held { answers: (grant.holder, grant.claim), left: left.len(), is_firm: firm };
+                self.left_units += u128::from(held.left);
+                self.firm_units += u128::from(if firm { held.left } else { 0 });
+                *self.answered.entry(held.answers).or_default() += 1;
                 self.rights.insert(key.to_owned(), held);
             }
         }
@@ -296,16 +309,17 @@ impl Holdings {
             }
             *asked_at = now;
             return Ok(Some(counted.clone()));
-        } else if self.rights.values().any(|held| held.answers == name) {
+        } else if self.answered.contains_key(&name) {
             return Ok(None);
         } else if self.asked.len() >= CLAIMS_MAX {
             return Err(Refusal::Unavailable);
         }
         let units_max = permissions.units_max.unwrap_or(u64::MAX);
-        let held = self.count(|_| true);
+        let held = self.with_asked(self.left_units, |_| true);
         let mut room = units_max.saturating_sub(held);
         if asked.is_firm() {
-            room = room.min(permissions.hold_max.saturating_sub(self.count(|is_firm| is_firm)));
+            let firm = self.with_asked(self.firm_units, Asked::is_firm);
+            room = room.min(permissions.hold_max.saturating_sub(firm));
         }
         if let Asked::TopUp(top_up) = &mut asked {
             let more = top_up.units_max().min(room.saturating_sub(units_max / RESERVE_DIVISOR));
@@ -322,11 +336,49 @@ impl Holdings {
         Ok(Some(asked))
     }
 
-    /// The units that are held or asked for, firmly or not as `is_counted` chooses.
-    fn count(&self, is_counted: impl Fn(bool) -> bool) -> u64 {
-        let held = self.rights.values().map(|held| (held.is_firm, held.left));
-        let asked = self.asked.values().map(|(asked, _)| (asked.is_firm(), asked.units_max()));
-        let counted = held.chain(asked).filter(|&(is_firm, _)| is_counted(is_firm));
-        counted.map(|(_, units)| units).fold(0, u64::saturating_add)
+    /// Adds some of what is asked for to so many units that are held.
+    fn with_asked(&self, held_units: u128, is_counted: impl Fn(&Asked) -> bool) -> u64 {
+        let asked = self.asked.values().map(|(asked, _)| asked).filter(|asked| is_counted(asked));
+        asked.map(Asked::units_max).fold(held_units.try_into().unwrap_or(u64::MAX), u64::saturating_add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::rights::{Grant, Want};
+    use seamline_core::{Dot, Op, WriterId, codec};
+
+    use super::*;
+
+    /// It would take many minutes if each claim went through the rights.
+    #[test]
+    fn claims_are_judged_by_running_sums_of_a_great_many_rights() {
+        const RIGHTS: u64 = 200_000;
+        let (scope, holder, mut holdings) =
+            ("north".parse().unwrap(), HolderId([0; 10]), Holdings::default());
+        for number in 0..RIGHTS {
+            let grant =
+                Grant { scope, item: "cap".into(), lender: scope, number, holder, claim: ClaimId(number) };
+            let (key, units, firm) = (grant.right_key(), (0..2).into(), number % 2 == 0);
+            let (device, seats) = (DeviceId(1), Vec::new());
+            let right = Right { grant, device, units, seats, for_later: true, recalled: false, firm };
+            let (mut row, dot) = (Row::default(), Dot { writer: WriterId::of_seam(scope), sequence: 1 });
+            let write = Op::Write { replaces: Vec::new(), value: codec::encode(&right).into() };
+            for op in [write, Op::Spend((0..1).into())] {
+                row.merge(dot, &op);
+                holdings.note(&key, &row);
+            }
+        }
+        let role =
+            Permissions { units_max: Some(RIGHTS + 2), hold_max: RIGHTS / 2 + 1, ..Permissions::default() };
+        let mut passes = |id, count, for_later| {
+            let claim = Claim { for_later, ..Claim::new(ClaimId(id), scope, "cap", Want::Count(count)) };
+            holdings.ask(holder, Asked::Claim(claim), &role, Moment::default()).map(|asked| asked.is_some())
+        };
+        assert!((RIGHTS..2 * RIGHTS).all(|id| passes(id, 3, false) == Err(Refusal::HoldsTooMany)));
+        assert_eq!(passes(7, 1, false), Ok(false));
+        assert_eq!(passes(RIGHTS, 2, true), Err(Refusal::HoldsTooMany));
+        assert_eq!(passes(RIGHTS, 1, true), Ok(true));
+        assert_eq!(passes(RIGHTS + 1, 1, false), Ok(true));
     }
 }
