@@ -285,6 +285,10 @@ fn without_stock(tag: &str, flaw: Flaw, sales: &Examples<SaleName>, fleet: &Flee
             "It made the sale up, or another device freed them, as by refunding a copy of the order.",
         ),
         Flaw::Limited => ("it sold an item of the catalog as if that had no stock limit", "Correct its app."),
+        Flaw::Namesake => (
+            "it sold one site's item for another's gates, which take it for a different item of that name",
+            "Revoke it, unless that was meant: then give the items different names.",
+        ),
         Flaw::BeyondStock => (
             "it names a grant from before the restore that no loan shows, and the item has more tickets than stock",
             "If stock was added after the backup, add it again. If not, a device that is named for this made sales up.",

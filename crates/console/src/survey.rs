@@ -15,7 +15,7 @@ use seamline_core::{DeviceId, Scope, Shape, Units, codec};
 use seamline_device::{Entry, Need, PendingRow, PendingState};
 use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
-use seamline_tickets::{Account, Ending, Landmark, SaleName, Sample, Scan, Ticket, Verdict};
+use seamline_tickets::{Account, Ending, Endings, Landmark, SaleName, Sample, Scan, Ticket, Verdict};
 use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -264,17 +264,21 @@ impl Surveyor<'_> {
     ) -> Result<BTreeMap<DeviceId, Examples<SaleName>>, Error> {
         let mut found = BTreeMap::<_, Examples<_>>::new();
         for prefixes in prefixes.chunks(STEP_TICKETS) {
-            // One sale may be on several days' lists, and each must be read by itself.
             let read = Read { scope: self.scope, keys: Vec::new(), prefixes: prefixes.to_vec(), after: None };
             let entries = self.console.read_all(read).await?;
-            for list in entries.chunk_by(|one, next| one.key.split('/').nth(1) == next.key.split('/').nth(1))
-            {
-                for Ticket { sale, scans, .. } in Ticket::read_all(list).flatten() {
-                    let unbacked =
-                        scans.into_iter().filter(|scan| scan.unbacked && scan.verdict == Verdict::Admitted);
-                    for signer in BTreeSet::from_iter(unbacked.filter_map(|scan| Some(scan.trust?.signer))) {
-                        found.entry(signer).or_default().add(sale.clone());
-                    }
+            // One sale may be on several days' lists, and each must be read by itself.
+            let ticket_of = |entry: &Entry| prefixes.iter().position(|prefix| entry.key.starts_with(prefix));
+            for rows in entries.chunk_by(|one, next| ticket_of(one) == ticket_of(next)) {
+                let (sale, scans) = match Ticket::read_all(rows).next() {
+                    Some(Ok(ticket)) => (ticket.sale, ticket.scans),
+                    // Otherwise a forger could end its alarm by writing nonsense where the sale belongs.
+                    Some(Err(broken)) => (broken.sale, Scan::read_all(rows)),
+                    None => continue,
+                };
+                let unbacked =
+                    scans.into_iter().filter(|scan| scan.unbacked && scan.verdict == Verdict::Admitted);
+                for signer in BTreeSet::from_iter(unbacked.filter_map(|scan| Some(scan.trust?.signer))) {
+                    found.entry(signer).or_default().add(sale.clone());
                 }
             }
             self.steps += 1;
@@ -286,16 +290,17 @@ impl Surveyor<'_> {
     /// The endings of one line have neighbouring keys, which differ only in their last part.
     async fn ended_twice(&mut self) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
         let (scope, mut sales) = (self.scope, Examples::default());
-        let (mut last_line, mut ended, mut last_found) = (String::new(), Ending::default(), None);
+        let (mut last_line, mut ended, mut last_found) = (String::new(), Endings::default(), None);
         self.walk_to(Landmark::Ending, |keyed| {
             let Some((sale, _)) = Landmark::Ending.at(scope, &keyed.0) else { return };
             let line = keyed.0.rsplit_once('/').map_or("", |(line, _)| line);
             let ending = keyed.1.value().map(|value| Ending::read(value)).unwrap_or_default();
-            let is_twice = line == last_line && ended.overlaps(&ending);
-            if is_twice && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
+            if line != last_line {
+                ended = Endings::default();
+            }
+            if ended.add(&ending) && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
                 sales.add(sale);
             }
-            ended = if line == last_line { ended.and(&ending) } else { ending };
             line.clone_into(&mut last_line);
         })
         .await?;

@@ -32,9 +32,9 @@ mod takings;
 mod till;
 
 pub use books::{
-    Account, Admission, Books, Broken, Customer, Ending, GateList, Landmark, Line, Listed, News, Order, Paid,
-    Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited, Verdict,
-    rows_around_line,
+    Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
+    Order, Paid, Parts, Payment, Purchase, Sample, Scan, Sold, State, Taken, Ticket, Trust, Unlimited,
+    Verdict, rows_around_line,
 };
 pub use catalog::{Catalog, Checked};
 pub use code::{BadCode, Code, Pass};

@@ -175,6 +175,13 @@ async fn a_dishonest_till_is_believed_only_for_what_it_may_sell_and_the_list_doe
     assert_eq!(says(&mut gate, forge(&invented, 1, "north")).await, "admitted");
     assert!(festival.alarms(1).await.contains("Ticket Without Sale: crook"));
 
+    // Nonsense in place of the sale does not end the alarm.
+    let spoil = till.transact(|tx| tx.put_greatest(north(), &format!("gate/fri/{invented}/"), "nonsense"));
+    receipt(&spoil.await.unwrap()).await;
+    let key = format!("gate/fri/{invented}/");
+    festival.office.until(json!({ "op": "fetch", "keys": [key] }), json!({ "rows": [{}] })).await;
+    assert!(festival.alarms(1).await.contains("Ticket Without Sale: crook"));
+
     // A gate that has not heard of a real sale believes any seat, until it does.
     gate.go_offline(&festival.cluster).await;
     let cheap = festival.office.sell("cheap", &[line("2A", 10)]).await["sale"].take();

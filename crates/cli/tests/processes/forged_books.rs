@@ -1,7 +1,7 @@
 //! A tampered till writes tickets that no unit stands behind, and the audit of the books names it.
 
 use seamline_core::rights::{ClaimId, Grant, Right};
-use seamline_core::{Edit, Op};
+use seamline_core::{Edit, Op, Units, codec};
 use seamline_device::{Basket, Device, Need, Outcome, Spend, Transaction};
 use seamline_tickets::{Answer, Error, Money, Offer, Sale, Till};
 use serde_json::json;
@@ -181,6 +181,60 @@ async fn an_entry_in_a_gate_list_that_no_order_backs_is_named() {
 
     let expected = [("printer", "In 2 sales"), ("doubler", "In 2 sales"), ("raw", "whom the order does not")];
     festival.assert_named(&expected).await;
+}
+
+#[tokio::test]
+async fn a_ticket_that_passes_for_another_sites_item_of_the_same_name_is_named() {
+    let festival = Festival::start().await;
+    let mut office = Staff::join(&festival.cluster, "south-office", south()).await;
+    let items = json!([{ "item": "arena", "seats": [["1A"]] }, { "item": "boat", "count": 1 }]);
+    office.until(json!({ "op": "create_items", "items": items }), json!({})).await;
+    let mut crook = Staff::join_as(&festival.cluster, "crook", south(), "till").await;
+    let boat = json!({ "item": "boat", "count": 1, "price": 5, "admits": true });
+    for (id, line) in [("boat", boat), ("twin", line("1A", 1))] {
+        let sale = format!("south/fri/main/{id}");
+        let sell = json!({ "op": "sell", "sale": sale, "lines": [line], "gate_site": "north" });
+        crook.until(sell, json!({ "outcome": "confirmed" })).await;
+    }
+    festival.assert_named(&[("crook", "In 1 sale, such as south/fri/main/twin~")]).await;
+}
+
+/// Each of these took time in proportion to the square of its size, so that a few megabytes hid every alarm.
+#[tokio::test]
+async fn finely_split_places_and_units_do_not_keep_the_search_from_ending() {
+    const RUNS: u64 = 20_000;
+    const LARGE_ROWS: u64 = 60;
+    const SMALL_ROWS: u64 = 20_000;
+    let festival = Festival::start().await;
+    let forger = festival.cluster.operator("forger", north()).await;
+    let tag = forger.identity().device.tag();
+    let scattered = |row: u64| Units::from_iter((row * RUNS..(row + 1) * RUNS).map(|run| 2 * run));
+    let grant = Grant { holder: forger.holder(), ..festival.real.grant.clone() };
+    let mut rows = Vec::new();
+    let mut order = |id: String, all_units: Vec<Units>| {
+        let spend = |units| Spend { grant: grant.clone(), units, seats: Vec::new() };
+        let purchase = codec::encode(&(Money(1), Vec::from_iter(all_units.into_iter().map(spend))));
+        rows.push((format!("order/fri/main/{id}~0000001{tag}/"), codec::encode(&vec![purchase])));
+    };
+    (0..LARGE_ROWS).for_each(|row| order(format!("large{row}"), vec![scattered(row)]));
+    (0..SMALL_ROWS / 1000).for_each(|row| order(format!("small{row}"), vec![(1..2).into(); 1000]));
+    order("whole".into(), vec![(0..1 << 40).into()]);
+    for row in 0..LARGE_ROWS + SMALL_ROWS {
+        let places = if row < LARGE_ROWS { scattered(row) } else { (1..2).into() };
+        let ending = format!("order/fri/main/whole~0000001{tag}/end/1/{row:07}{tag}");
+        rows.push((ending, codec::encode(&places)));
+        let scan = format!("gate/fri/north/fri/main/whole~0000001{tag}/scan/s~{row:07}{tag}");
+        rows.push((scan, codec::encode(&(row, places))));
+    }
+    let (large, small): (Vec<_>, Vec<_>) = rows.into_iter().partition(|(_, value)| value.len() > 100);
+    for group in large.chunks(4).chain(small.chunks(1000)) {
+        let write = forger.transact(|tx| {
+            group.iter().try_for_each(|(key, value)| tx.put_greatest(north(), key, value.clone()))
+        });
+        receipt(&write.await.unwrap()).await;
+    }
+    let shown = in_time("the search", festival.cluster.alarms()).await;
+    assert!(shown.contains("Ticket Without Stock: forger.") && shown.contains("Second Scan"), "{shown}");
 }
 
 #[tokio::test]

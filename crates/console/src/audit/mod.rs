@@ -62,6 +62,8 @@ pub(crate) enum Flaw {
     NotOut,
     /// A valid line has no stock limit, but its item is in the catalog.
     Limited,
+    /// A valid line is of one site's item, and admits at another, whose gates know a different item by that name.
+    Namesake,
     /// A valid line from before a restore is on no loan, and its item has more tickets than stock.
     BeyondStock,
 }

@@ -4,9 +4,10 @@
 //! either has ended. It takes a memory of every grant, so a *round* remembers only those whose hashes are in one range,
 //! and very large books take several rounds.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 
+use rangemap::RangeSet;
 use seamline_core::Units;
 use seamline_core::rights::Spend;
 use seamline_tickets::Sold;
@@ -22,7 +23,9 @@ const GRANTS_MAX: usize = 1 << 20;
 /// The units that lines have named so far, by the hash of their grant.
 pub(super) struct Repeats {
     hasher: RandomState,
-    named: BTreeMap<u64, Units>,
+    grants: BTreeSet<u64>,
+    /// A tree, since a forger can name one grant in any number of runs.
+    named: RangeSet<(u64, u64)>,
     grants_max: usize,
     /// This round's lowest hash.
     first: u64,
@@ -34,7 +37,8 @@ impl Default for Repeats {
     fn default() -> Self {
         Self {
             hasher: RandomState::new(),
-            named: BTreeMap::new(),
+            grants: BTreeSet::new(),
+            named: RangeSet::new(),
             grants_max: GRANTS_MAX,
             first: 0,
             next: None,
@@ -49,17 +53,23 @@ impl Repeats {
         if hash < self.first || self.next.is_some_and(|next| hash >= next) {
             return Units::default();
         }
-        let named = self.named.entry(hash).or_default();
-        let repeated = &*named & &spend.units;
-        *named = &*named | &spend.units;
-        if self.named.len() > self.grants_max {
-            self.next = self.named.pop_last().map(|(hash, _)| hash);
+        let runs = || spend.units.ranges().map(|run| (hash, run.start)..(hash, run.end));
+        let named = runs().flat_map(|run| self.named.overlapping(run)).map(|run| run.start.1..run.end.1);
+        let repeated = &named.collect::<Units>() & &spend.units;
+        self.named.extend(runs());
+        self.grants.insert(hash);
+        if self.grants.len() > self.grants_max
+            && let Some(last) = self.grants.pop_last()
+        {
+            self.named.remove((last, 0)..(last, u64::MAX));
+            self.next = Some(last);
         }
         repeated
     }
 
     /// Starts on the grants that were left out, if there are any.
     pub fn next_round(&mut self) -> bool {
+        self.grants.clear();
         self.named.clear();
         self.next.take().map(|next| self.first = next).is_some()
     }
@@ -91,8 +101,6 @@ impl Auditor<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use seamline_core::HolderId;
     use seamline_core::rights::{ClaimId, Grant};
 
@@ -110,7 +118,7 @@ mod tests {
         let (mut repeats, mut found) = (Repeats { grants_max: 7, ..Repeats::default() }, BTreeSet::new());
         loop {
             found.extend(spends.iter().filter(|it| !repeats.note(it).is_empty()).map(|it| it.grant.number));
-            assert!(repeats.named.len() <= 7);
+            assert!(repeats.grants.len() <= 7 && repeats.named.len() <= 2 * 7);
             if !repeats.next_round() {
                 break;
             }

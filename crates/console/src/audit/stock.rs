@@ -88,7 +88,7 @@ impl Auditor<'_> {
         } else if !sold.is_well_formed() {
             Some(Flaw::NotSpent)
         } else if self.catalog_places(sold).iter().any(|item| rows.get(item).and_then(Row::value).is_some()) {
-            Some(Flaw::Limited)
+            Some(if sold.line.detail.unlimited.is_some() { Flaw::Limited } else { Flaw::Namesake })
         } else {
             valid.iter().find_map(|spend| self.flaw_of_spend(case, spend, rows))
         }
@@ -125,12 +125,16 @@ impl Auditor<'_> {
         (!is_spent || !is_as_granted).then_some(Flaw::NotSpent)
     }
 
-    /// Where a valid line with no stock limit must not be in the catalog.
+    /// The items that a valid line would pass for without taking their units, and so must not be in the catalog.
     fn catalog_places(&self, sold: &Sold) -> Vec<RowKey> {
-        if sold.line.detail.unlimited.is_none() || sold.line.ended {
-            return Vec::new();
-        }
-        self.items_meant(sold).into_iter().map(|(scope, item)| (scope, Item::key(&item))).collect()
+        let meant = self.items_meant(sold);
+        let passed_for = match meant.split_first() {
+            _ if sold.line.ended => &[],
+            _ if sold.line.detail.unlimited.is_some() => &meant[..],
+            Some((own, at_gates)) if !at_gates.contains(own) => at_gates,
+            _ => &[],
+        };
+        passed_for.iter().map(|(scope, item)| (*scope, Item::key(item))).collect()
     }
 
     pub(super) fn loan_places(&self, grant: &Grant) -> Vec<RowKey> {

@@ -5,6 +5,7 @@
 //!
 //! A scan of a signed code needs nothing else of its sale, so an entry may have only scans until the sale arrives.
 
+use rangemap::RangeSet;
 use seamline_core::{DeviceId, Units, fail_point};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
@@ -129,7 +130,9 @@ impl Ticket {
 
     /// The places that have come in, and not gone out since.
     pub fn inside(&self) -> Units {
-        self.scans.iter().fold(Units::default(), |inside, scan| scan.verdict.moves(&scan.places, inside))
+        let mut inside = RangeSet::new();
+        self.scans.iter().for_each(|scan| scan.verdict.moves(&scan.places, &mut inside));
+        inside.into_iter().collect()
     }
 }
 
@@ -150,12 +153,12 @@ impl ScanRow {
 }
 
 impl Verdict {
-    /// Who is inside after this is said of some places.
-    fn moves(self, places: &Units, inside: Units) -> Units {
+    /// Changes who is inside, now that this is said of some places.
+    fn moves(self, places: &Units, inside: &mut RangeSet<u64>) {
         match self {
-            Self::Admitted => &inside | places,
-            Self::Left => &inside - places,
-            Self::Duplicate | Self::Void | Self::WrongItem => inside,
+            Self::Admitted => inside.extend(places.ranges()),
+            Self::Left => places.ranges().for_each(|run| inside.remove(run)),
+            Self::Duplicate | Self::Void | Self::WrongItem => {}
         }
     }
 }
@@ -172,28 +175,30 @@ impl Line<Admission> {
 }
 
 pub(crate) fn valid<'a>(lines: impl Iterator<Item = &'a Line<Admission>>) -> Units {
-    lines.filter(|line| line.detail.admits).fold(Units::default(), |all, line| &all | &line.valid_places())
+    let places = Vec::from_iter(lines.filter(|line| line.detail.admits).map(Line::valid_places));
+    places.iter().flat_map(Units::ranges).collect()
 }
 
 fn replay(page: &Page, lines: &[Line<Admission>]) -> Vec<Scan> {
     let mut rows: Vec<(Name, ScanRow)> = page.readable(Slot::Scan).into_iter().collect();
     // The sort is stable, so ids break ties.
     rows.sort_by_key(|(_, row)| row.clock_ms);
-    let (valid, mut inside) = (valid(lines.iter()), Units::default());
+    let (valid, mut inside) = (valid(lines.iter()), RangeSet::new());
     let scan = |(id, ScanRow { places, verdict, trust, .. }): (Name, ScanRow)| {
         let unbacked = trust.as_ref().is_some_and(|Trust { line: id, item, seat, .. }| {
             !lines.iter().any(|line| line.id == *id && line.backs(item, seat.as_ref(), &places))
         });
         let (repeats, is_void) = match verdict {
             Verdict::Admitted => (
-                !(&inside & &places).is_empty() && !fail_point!("second-admission-unflagged"),
+                places.ranges().any(|run| inside.overlaps(&run))
+                    && !fail_point!("second-admission-unflagged"),
                 !unbacked && !places.is_subset(&valid),
             ),
             Verdict::Duplicate => (true, false),
             Verdict::Void => (false, true),
             Verdict::Left | Verdict::WrongItem => (false, false),
         };
-        inside = verdict.moves(&places, std::mem::take(&mut inside));
+        verdict.moves(&places, &mut inside);
         let flagged = repeats || is_void;
         Scan { id: id.unstamped(), stamped_id: id, verdict, places, trust, unbacked, repeats, flagged }
     };

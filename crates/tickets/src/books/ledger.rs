@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use seamline_core::codec::Malformed;
-use seamline_core::{Dot, Scope};
+use seamline_core::{Dot, Scope, Units};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::key::{self, is_outside_payment};
 use super::pages::{Page, original};
-use super::{Broken, Ending, Slot, row};
+use super::{Broken, Ending, Endings, Slot, row};
 use crate::name::TAG_BYTES;
 use crate::{Drawer, Money, Name, SaleName};
 
@@ -161,17 +161,19 @@ impl Account {
 
     /// The credit that is due for what has ended of each line, however many tills gave it.
     pub fn ended(&self) -> BTreeMap<Name, Money> {
-        let mut due = BTreeMap::<Name, (Money, Ending)>::new();
+        // The credit is for the whole line if that has ended, and otherwise for each place.
+        let mut due = BTreeMap::<Name, (Money, Endings)>::new();
         for (line, (credit, ending)) in self.later.iter().flat_map(|payment| &payment.ended) {
-            let (all_credit, all) = due.entry(line.clone()).or_insert_with(|| (*credit, ending.clone()));
-            *all = all.and(ending);
-            match (ending.part(), all.part()) {
-                (None, _) => *all_credit = *credit,
-                (Some(part), Some(parts)) => *all_credit = credit.each_of(part.len()).times(parts.len()),
-                (Some(_), None) => {}
+            let (due_credit, all) = due.entry(line.clone()).or_default();
+            all.add(ending);
+            match ending.part() {
+                None => *due_credit = *credit,
+                Some(_) if all.is_whole() => {}
+                Some(part) => *due_credit = credit.each_of(part.len()),
             }
         }
-        due.into_iter().map(|(line, (credit, _))| (line, credit)).collect()
+        let total = |(credit, all): (Money, Endings)| credit.times(all.joined().part().map_or(1, Units::len));
+        due.into_iter().map(|(line, due)| (line, total(due))).collect()
     }
 
     /// What the customer was credited beyond that, because a place was ended twice.

@@ -4,6 +4,7 @@
 //! each can be admitted or refunded by itself. An upgrade's new line takes over the old line's places, so whoever has
 //! come in on the old ticket has come in on the new one too.
 
+use rangemap::RangeSet;
 use seamline_core::Units;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,15 @@ pub struct Line<Detail> {
 pub struct Ending {
     /// Empty for the usual case: all of them.
     part: Units,
+}
+
+/// What several endings of one line have ended between them.
+///
+/// A device can write any number of rows, so what is gathered from rows is kept in a tree. Adding to [`Units`] copies it.
+#[derive(Debug, Default)]
+pub struct Endings {
+    is_whole: bool,
+    part: RangeSet<u64>,
 }
 
 /// The row of a line that an upgrade added.
@@ -89,20 +99,6 @@ impl Ending {
         Self { part: if *places == line.places { Units::default() } else { places.clone() } }
     }
 
-    /// Whether both ended one place, which was then credited twice.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.is_whole() || other.is_whole() || !(&self.part & &other.part).is_empty()
-    }
-
-    /// What this and another ended between them.
-    pub fn and(&self, other: &Self) -> Self {
-        if self.is_whole() || other.is_whole() {
-            Self::default()
-        } else {
-            Self { part: &self.part | &other.part }
-        }
-    }
-
     /// The places, unless it ended the whole line.
     pub fn part(&self) -> Option<&Units> {
         (!self.is_whole()).then_some(&self.part)
@@ -110,5 +106,26 @@ impl Ending {
 
     fn is_whole(&self) -> bool {
         self.part.is_empty()
+    }
+}
+
+impl Endings {
+    /// Adds one. Returns whether it ends a place again, which was then credited twice.
+    pub fn add(&mut self, ending: &Ending) -> bool {
+        let is_again = self.is_whole
+            || (ending.is_whole() && !self.part.is_empty())
+            || ending.part.ranges().any(|run| self.part.overlaps(&run));
+        self.is_whole |= ending.is_whole();
+        self.part.extend(ending.part.ranges());
+        is_again
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    /// All of them as one. There must have been some.
+    pub(super) fn joined(&self) -> Ending {
+        Ending { part: self.part.iter().filter(|_| !self.is_whole).cloned().collect() }
     }
 }

@@ -1,6 +1,7 @@
 //! The order book: who bought what. It alone has what a refund needs, so a till watches nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::slice;
 
 use seamline_core::rights::{Refusal, Spend};
@@ -176,11 +177,11 @@ impl Line<Purchase> {
         let (places, mut detail) = (places & &self.places, self.detail.clone());
         if places != self.places {
             // The nth place has the nth unit.
-            let (all, mut units) = (detail.units(), Units::default());
-            for run in places.ranges() {
-                let before = (&self.places & &Units::from(0..run.start)).len();
-                units = &units | &(&all.lowest(before + (run.end - run.start)) - &all.lowest(before));
-            }
+            let ranks =
+                with_ranks(&self.places).flat_map(|(run, ranks)| carry(&places, run, ranks.start)).collect();
+            let all = detail.units();
+            let units: Units =
+                with_ranks(&all).flat_map(|(run, its)| carry(&ranks, its, run.start)).collect();
             for spend in &mut detail.spends {
                 let labelled = spend.units.iter().zip(spend.seats.drain(..));
                 let seats =
@@ -193,6 +194,21 @@ impl Line<Purchase> {
         }
         Self::new(self.id.clone(), places, detail)
     }
+}
+
+/// Each run of a set, with where its members come in the whole set, counted from 0.
+fn with_ranks(set: &Units) -> impl Iterator<Item = (Range<u64>, Range<u64>)> {
+    set.ranges().scan(0, |rank, run| {
+        let first = *rank;
+        *rank += run.end - run.start;
+        Some((run, first..*rank))
+    })
+}
+
+/// The runs of a set that are within a range, as they would be if that range began at `to`.
+fn carry(set: &Units, from: Range<u64>, to: u64) -> Vec<Range<u64>> {
+    let moved = |number| to + (number - from.start);
+    (set & &from.clone().into()).ranges().map(|run| moved(run.start)..moved(run.end)).collect()
 }
 
 impl Purchase {

@@ -7,7 +7,7 @@ use seamline_device::Entry;
 use serde::de::DeserializeOwned;
 
 use super::line::AddedRow;
-use super::{Ending, Line, Slot, key, row};
+use super::{Ending, Endings, Line, Slot, key, row};
 use crate::{Name, SaleName};
 
 /// Rows that ticketing cannot have written, half a sale, or notes that were written without seeing the sale.
@@ -112,19 +112,18 @@ impl Page {
 
     /// The basket's lines, from the count of units and the detail of each, and then those that upgrades added.
     pub fn lines<T: DeserializeOwned>(&self, basket: impl Iterator<Item = (u64, T)>) -> Vec<Line<T>> {
-        let mut endings = BTreeMap::<_, Ending>::new();
+        let mut endings = BTreeMap::<_, Endings>::new();
         for (slot, version) in &self.slots {
             if let Some(line) = slot.ended_line() {
-                let ending = Ending::read(&version.value);
-                endings.entry(line).and_modify(|all| *all = all.and(&ending)).or_insert(ending);
+                endings.entry(line).or_default().add(&Ending::read(&version.value));
             }
         }
         let mut lines = Line::basket(basket);
         let added = self.readable::<AddedRow<T>>(Slot::Added).into_iter();
         lines.extend(added.map(|(id, row)| Line::new(id, row.places, row.detail)));
         for line in &mut lines {
-            if let Some(ending) = endings.get(&line.id) {
-                line.end(ending);
+            if let Some(endings) = endings.get(&line.id) {
+                line.end(&endings.joined());
             }
         }
         lines
