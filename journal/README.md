@@ -114,3 +114,4 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [The TypeScript SDK stands on the JSON requests](typescript-sdk.md)
 - [What one device could still do](second-attack.md)
 - [An audit of the tickets against the rights](ticket-audit.md)
+- [A second attack: work that no budget saw, and ways round the audit](second-attack.md)

@@ -1,44 +1,30 @@
-# What one device could still do, once it had budgets and create-only roles
+# A second attack: work that no budget saw, and ways round the audit
 
-Someone who had written none of the defences attacked them from the source, on three real servers. The machine was busy, and each figure is of one run.
+One enrolled device with a shipped role, sending any bytes, was set against top-ups, pending claims, credit and the audit of the tickets. Each finding was read in the source, and then run against three
+real servers on loopback. The machine was very busy, so the times show only the size of each thing.
 
-| who | what it sent | before | after | the fix |
-| --- | --- | --- | --- | --- |
-| a `till` | 800,000 removals of keys that never were, and then 3 KB of reads of their prefix | servers frozen for 4.6 s | 0.2 s | Scans are charged for the deleted keys that they step over. Files that are dense with those are compacted at once. |
-| a `member` | 200 claims a second for seats that do not exist | 3 of 6 honest sales of that item `unavailable` | none, and 40 ms at most | The device that asks for most parks only its own claims. |
-| a `supervisor` | sales of 2 million units, and refunds of every other one | sales of *other* items took 0.24 s at the median | 0.05 s | Returns wait while an item's free units are in 32,768 runs. |
-| a `supervisor` | one senseless `add/` row in another till's sale | no order, no admission, no alarm | all read as before | Rows that others may add cannot break a sale. |
-| any role | 32 MB of empty seat labels, while being slowed | 876 MiB | 374 MiB | A held message is weighed by its parts. |
-| a `supervisor` | returns that name versions to replace, or another scope | taken | refused | Two devices' returns can share a key, so one could have erased the other. |
+## Work that no budget saw
 
-Two more were found by reading. After a restore, a run could rewrite a key that it may only create, under a lower sequence number. And the limit on claims under way was each life's, which a device names itself.
+| the device | what it did | before | after |
+| --- | --- | --- | --- |
+| a till with 4,000 loans of one item | pending claims for a seat that it held. Each made the leader read all those loans | two servers answered nothing for 6 s, and an honest till went offline | honest sales took at most 80 ms |
+| the same | top-ups from two lives in turn, which read them too | 0.7 s, which the machine's noise could explain | at most 50 ms |
+| a gateway with some 40,000 rights | claims that its role's limit refuses. Each went through all the rights | honest sales took 3 s or were refused | at most 40 ms |
+| a gate | claims that had expired when they came, and were dropped before they were charged | 0.84 of a core on the store's thread | INTAKE |
 
-## What they have in common
-Each defence counted what a message *says*, or what a read *returns*. The holes were in work that shows in neither: a scan that finds nothing, a claim that gets nothing, a set that is small in units and large in runs.
+For the scans, a cap on the number of loans would have missed deleted keys and large loans. Charging the decision alone would have kept the leader scanning all the time. So a scan that reads more than a request's
+allowance leaves a debt, which the device's next requests pay off by doing without (`escrow/src/scan_debts.rs`). It needs no clock, and a pending sale that keeps trying still gets its answer.
 
-## Options that were not taken
-- **Timing scans** in place of counting their deleted keys. A busy machine would blame devices, and RocksDB keeps the count anyway.
-- **A limit on how long a claim is parked.** A slow leader would then be sent a whole rush.
-- **Dropping the refunds that scatter an item.** Honest ones would go too. Only a return that splits *one loan* into 65,536 runs is dropped.
+Charging for expired claims would have left the copies, the heartbeats and the floods that end a connection. So frames are counted before they are decoded (`server/src/net/intake.rs`).
 
-## A wrong guess
-One device with many lives was expected to fill a desk and have every claim refused. It only slowed honest sales to about 60 ms.
+## Ways round the audit
 
-## Left open
-- **A copied order.** A tampered till copied another's order under a name of its own. An honest supervisor refunded the copy, the seat was sold again, and the gate admitted both tickets, with no alarm.
-  Checking that a spend's holder is the order's author would not close it, since the till can copy its own orders. It is [a ticket with no spend](create-only-roles.md#a-ticket-with-no-spend) by another way, and needs the same audit, which [came later](ticket-audit.md).
-- **Scattered slices.** By reading, what a site gives back to the root is remembered as one set, which only grows. A `member` that has a plentiful item gathered again and again can scatter that without limit.
-  Postponing returns would not help, since no grant shrinks that set.
-  It was reproduced later: one refund of every other unit left 20,001 runs there. Now `given_back` and `dealt` take only long runs once they have 16,384. The short ones stay where they are, and a gathered site
-  reports them as out, so the root says "none now" and not "sold out". Refusing the refunds instead would have lost honest customers' units for good. The price is that such units do not sell while the slice is gathered,
-  which gives a `member` no more than selling them to nobody does.
+- A till signed a ticket that it never uploaded, and the gate's scan raised the alarm. It then wrote nonsense under the sale's key, and `seamline status alarms` said `Alarms: 0`: the search skipped what it could not read.
+- A till spent its own site's seat 1A of `arena`, and listed it at another site that has an `arena` too. That gate admitted two people to 1A. Every link of the chain held, since a gate list has only an item's name.
+- Sets of places and units were gathered by repeated union, which copies them. With 2 to 10 MiB of finely split rows, a gate, a till and a supervisor each kept the search from ending within 40 s. They are now gathered in a tree,
+  and the same searches took 4 to 9 s.
 
-## After the redesigns
+## What held
 
-`cargo bench --workspace --bench hostile` at `6f78fe9`, on 16 cores of a machine that was also compiling: the longest turn of any attack took 49 ms of CPU, and median sales 13 to 19 ms against 14 with none.
-One sale took 109 ms, during frames of empty groups whose longest turn was 22 ms. No other took over 66 ms. It was one run.
-
-Each fuzzer ran for 20 s. One found that an outbox whose stored sequence numbers were too low underflowed a subtraction. That is now reported as damage.
-
-The frames of empty seat labels took a server to 525 and 574 MiB. Each connection decoded its frame, to 24 times the size, and only then waited for room in the inbox.
-It now waits first, and four runs peaked at 303 to 323 MiB.
+Two runs of 90 s, with and without a stock scope, each sent about 25,000 messages of claims, top-ups, cancellations and backlogs with extreme numbers, from two lives of four roles. Each also made about 5,900 spends, hand-backs and
+refunds of the rights that came of them. No server stopped, and no item's books failed their check.

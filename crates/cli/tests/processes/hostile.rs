@@ -1,6 +1,6 @@
 //! What one device sends costs only itself. `benches/hostile` measures how long others wait meanwhile.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use seamline_core::limits::{
     FRAME_BYTES_MAX, GROUP_DOTS_MAX, GROUP_EDITS_MAX, KEY_BYTES_MAX, READ_TARGETS_MAX,
@@ -9,7 +9,7 @@ use seamline_core::limits::{
 use seamline_core::protocol::{
     Bookmark, Goodbye, Hello, Read, RequestId, ShapeId, ToDevice, ToServer, Watched,
 };
-use seamline_core::rights::{StockChange, Want};
+use seamline_core::rights::{Claim, ClaimId, StockChange, Want};
 use seamline_core::{Dot, Edit, Op, Row, Shape, WriterId};
 use seamline_device::{Device, Error};
 
@@ -199,4 +199,24 @@ async fn a_device_over_its_budget_is_named_and_loses_nothing() {
     assert!(
         cluster.log(1).lines().any(|line| line.contains("over its budget") && line.contains(&id.to_string()))
     );
+}
+
+/// A slow machine only makes it take longer.
+#[tokio::test]
+async fn what_is_thrown_away_unserved_is_still_read_no_faster_than_twice_the_budget() {
+    let cluster = Cluster::start_tuned(3, "device_bytes_per_s = 2000000").await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    let claim = Claim::new(ClaimId(1), north(), "x".repeat(1_000_000), Want::Count(1));
+    let expired = ToServer::Claims(vec![Claim { time_left: Duration::ZERO, ..claim }]);
+    let read = Read { scope: north(), keys: Vec::new(), prefixes: Vec::new(), after: None };
+    let began = Instant::now();
+    // No one connection sends as much as a device may at once.
+    for _ in 0..5 {
+        let mut session = raw.welcomed(&cluster, 1).await;
+        for _ in 0..4 {
+            session.sender.send(&expired).await.unwrap();
+        }
+        session.ask(ToServer::Read(RequestId(1), read.clone()), |it| matches!(it, ToDevice::Read(..))).await;
+    }
+    assert!(began.elapsed() > Duration::from_millis(2500), "20 MB were read in {:?}", began.elapsed());
 }

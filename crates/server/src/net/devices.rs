@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::feeds::{Connection, Feed};
+use super::intake::Intake;
 use super::lobby::Place;
 use super::outlet;
 use crate::Event;
@@ -56,7 +57,7 @@ pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, feed
     feed.inbox.post_from_caller(Input::Event(event), 0).await;
     let outcome = tokio::select! {
         outcome = drain.run() => outcome,
-        Err(error) = read(session, &mut receiver, &feed.inbox) => Err(error),
+        Err(error) = read(session, &mut receiver, feed.intakes.open(device), &feed.inbox) => Err(error),
     };
     feed.connections.lock().remove(&session);
     feed.inbox.post_from_caller(Input::Ended(session), 0).await;
@@ -76,10 +77,12 @@ pub(super) async fn serve(session: SessionId, renewal: Renewal, link: Link, feed
 async fn read(
     session: SessionId,
     receiver: &mut Receiver<ToServer>,
+    mut intake: Intake,
     inbox: &Inbox,
 ) -> Result<Infallible, LinkError> {
     loop {
         let bytes = receiver.next_size().await?;
+        intake.admit(bytes).await;
         let input =
             async { receiver.receive().await.map(|message| Input::Event(Event::Device(session, message))) };
         inbox.post_when_made(bytes, input).await?;

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 
 use super::devices::Renewal;
 use super::encoder::Encoder;
+use super::intake::Intakes;
 use super::outlet::Outlet;
 use crate::shell::{Inbox, RealTime, Urgency};
 
@@ -61,6 +62,7 @@ pub(super) struct Feed {
     /// What is posted here wakes the store only when the feed has read all its sockets.
     pub inbox: Inbox,
     pub connections: Connections,
+    pub intakes: Intakes,
     handovers: mpsc::Sender<Handover>,
     thread: Thread,
 }
@@ -75,10 +77,10 @@ pub(super) struct Connection {
 }
 
 impl FeedThreads {
-    pub fn start(inbox: &Inbox, real_time: RealTime) -> io::Result<Self> {
+    pub fn start(inbox: &Inbox, intakes: &Intakes, real_time: RealTime) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let started = (0..(cores / CORES_PER_FEED).clamp(1, FEEDS_MAX))
-            .map(|_| Feed::start(inbox.gathering(), real_time));
+            .map(|_| Feed::start(inbox.gathering(), intakes.clone(), real_time));
         let (feeds, threads): (Vec<_>, _) = started.collect::<io::Result<_>>()?;
         Ok(Self { feeds: Feeds(feeds.into()), threads })
     }
@@ -115,7 +117,7 @@ impl Feeds {
 }
 
 impl Feed {
-    fn start(inbox: Inbox, real_time: RealTime) -> io::Result<(Self, JoinHandle<()>)> {
+    fn start(inbox: Inbox, intakes: Intakes, real_time: RealTime) -> io::Result<(Self, JoinHandle<()>)> {
         let gathered = inbox.clone();
         let rest_if_busy = move || {
             if gathered.announce() {
@@ -131,7 +133,10 @@ impl Feed {
             real_time.enter(Urgency::Feed);
             runtime.block_on(serving);
         })?;
-        Ok((Self { runtime: handle, inbox, connections, handovers, thread: thread.thread().clone() }, thread))
+        Ok((
+            Self { runtime: handle, inbox, connections, intakes, handovers, thread: thread.thread().clone() },
+            thread,
+        ))
     }
 
     fn hand_over(&self, handover: Handover) {

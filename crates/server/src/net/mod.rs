@@ -7,6 +7,7 @@ mod encoder;
 mod feeds;
 mod handshakes;
 pub mod http;
+mod intake;
 mod lobby;
 mod operators;
 mod outlet;
@@ -17,6 +18,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub(crate) use feeds::{Delivery, FeedThreads, Feeds};
+pub(crate) use intake::Intakes;
 use nix::sys::resource::{Resource, getrlimit};
 pub(crate) use peers::SharedPeerLinks;
 use seamline_cluster::SessionId;

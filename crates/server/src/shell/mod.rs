@@ -120,6 +120,7 @@ pub fn run(
     on_serving: impl FnOnce(Addresses),
 ) -> Result<(), Error> {
     let Options { identity, topology, tuning, data, found, listen, admin, proxy, real_time } = options;
+    let intakes = net::Intakes::new(&tuning);
     let id = identity.id();
     if identity.incarnation() != topology.incarnation {
         return Err(Error::OtherIncarnation);
@@ -147,7 +148,7 @@ pub fn run(
     let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let handshakes = runtime("handshakes", (cores / 2).clamp(1, HANDSHAKE_THREADS_MAX)).build()?;
     let log_thread = runtime("log", 1).on_thread_start(move || real_time.enter(Urgency::Log)).build()?;
-    let feed_threads = FeedThreads::start(&inbox, real_time)?;
+    let feed_threads = FeedThreads::start(&inbox, &intakes, real_time)?;
     let threads = Threads {
         log: log_thread.handle().clone(),
         peers: SharedPeerLinks::new(dialer, log_thread.handle().clone()),
