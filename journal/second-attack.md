@@ -10,12 +10,12 @@ real servers on loopback. The machine was very busy, so the times show only the 
 | a till with 4,000 loans of one item | pending claims for a seat that it held. Each made the leader read all those loans | two servers answered nothing for 6 s, and an honest till went offline | honest sales took at most 80 ms |
 | the same | top-ups from two lives in turn, which read them too | 0.7 s, which the machine's noise could explain | at most 50 ms |
 | a gateway with some 40,000 rights | claims that its role's limit refuses. Each went through all the rights | honest sales took 3 s or were refused | at most 40 ms |
-| a gate | claims that had expired when they came, and were dropped before they were charged | 0.84 of a core on the store's thread | INTAKE |
+| a gate | claims that had expired when they came, and were dropped before they were charged | 0.84 of a core on the store's thread | 0.35 |
 
 For the scans, a cap on the number of loans would have missed deleted keys and large loans. Charging the decision alone would have kept the leader scanning all the time. So a scan that reads more than a request's
 allowance leaves a debt, which the device's next requests pay off by doing without (`escrow/src/scan_debts.rs`). It needs no clock, and a pending sale that keeps trying still gets its answer.
 
-Charging for expired claims would have left the copies, the heartbeats and the floods that end a connection. So frames are counted before they are decoded (`server/src/net/intake.rs`).
+Charging for expired claims would have left the copies, the heartbeats and the floods that end a connection. So frames are counted before they are decoded (`server/src/net/intake.rs`). A connection that has been ended is still read for up to 5 s, to deliver its goodbye. Flooding that took 0.3 of a core on the feeds, and is not counted.
 
 ## Ways round the audit
 
