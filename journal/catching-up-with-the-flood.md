@@ -22,7 +22,7 @@ That a server takes no lead while it is behind is part of [health](../docs/tour/
 | before | 32 s | 18 s | 12 s | 12 s |
 | after | 20 s | 10 s | 14 s | 14 s |
 
-So the slowest gained and the quickest did not. That world did not reproduce the endless lag, and the gain rests on one run.
+So the slowest gained and the quickest did not. That world did not reproduce the endless lag, and the gain rests on one run. At [full size](sellout-at-full-size.md), with less than half the flood as well, all four caught up.
 
 **Not built.** Keeping live batches on disk while the gap before them is fetched would let any rate of pulling converge, but writes each twice. Several replies in flight need a cursor at the supplier.
 Sending a far server only the groups for its scopes would remove nine tenths of the problem, and [lost once](bodies-to-hosts.md) on other grounds.
