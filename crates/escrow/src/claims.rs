@@ -84,6 +84,14 @@ impl Draft<'_> {
         }
     }
 
+    /// Whether [`Self::claim`] would make a new loan for a sale.
+    pub fn would_lend(&mut self, claimant: Claimant, claim: &Claim) -> bool {
+        let seating = self.seating(&claim.item);
+        let Ok(wanted) = Wanted::resolve(&claim.want, seating.as_deref()) else { return false };
+        self.item(&claim.item).is_some_and(|item| wanted.among(&item.free).is_some())
+            && self.screen(claimant, &claim.item, claim.id).is_none()
+    }
+
     /// Whether a pending sale lacks only what was lent for its own till's earlier baskets. One of those may be the
     /// very try that left it pending, granted late. The till will soon sell those units or hand them back.
     /// If its loans cannot be read just now, that may be so.

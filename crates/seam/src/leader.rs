@@ -105,7 +105,7 @@ impl Leader {
         self.book = self.book.sharing_every(tuning.share_interval);
         self.leisurely_interval = tuning.share_interval / 2;
         self.requests.recalls = RecallWaits::new(tuning);
-        self.requests.publisher = Publisher::new(near, spell);
+        self.requests.publisher = Publisher::new(near, tuning.offer_interval, spell);
         self
     }
 
@@ -400,6 +400,11 @@ impl Requests {
         claimant: Claimant,
         claim: &Claim,
     ) -> Outcome {
+        let goes_last = claim.is_pending || (claim.is_slow && claim.is_live());
+        if goes_last && self.publisher.is_contested(now, &claim.item) && draft.would_lend(claimant, claim) {
+            // "None now" would decline a pending sale for good.
+            return Outcome::Refused(if claim.is_pending { Refusal::Unavailable } else { Refusal::NoneNow });
+        }
         let outcome = draft.claim(claimant, claim);
         if draft.recalls_item(&claim.item) {
             self.recalls.note_recall(now, &claim.item);

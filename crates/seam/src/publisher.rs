@@ -7,7 +7,11 @@
 //!
 //! When only a few units come free, every router with a crowd would send a claim, and most of those customers would
 //! cross the backbone to hear "no". So the leader gives *credit* for them to no more far routers than there are units
-//! to spare, and the others leave the units alone for one turn. Nothing here bears on safety: only a decision grants.
+//! to spare, and the others leave the units alone for one turn.
+//!
+//! Such units are also *contested* for a few turns, in which the leader grants them only to prompt tills' customers.
+//! A slow till would take seconds to sell one or hand it back. And the pending sales of a site that has come back would
+//! pass it from one doomed basket to the next. Nothing here bears on safety: only a decision grants.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,6 +26,8 @@ use super::message::{RequestNumber, Update};
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A subscription this old ends with its item's next change. A router that still cares subscribes again.
 const SUBSCRIPTION_TIME: Duration = Duration::from_secs(10);
+/// Five turns for a waitlist to wake every till, and as many for a customer to come.
+const CONTESTED_TURNS: u32 = 10;
 /// Bounds the items that are watched, here and so in every router's cache.
 const ITEMS_MAX: usize = 1 << 17;
 
@@ -29,6 +35,7 @@ const ITEMS_MAX: usize = 1 << 17;
 pub(super) struct Publisher {
     /// The servers in the leader's region. A claim from one of them is refused quickly, so they always have credit.
     near: BTreeSet<ServerId>,
+    turn: Duration,
     /// What every stream's version starts from.
     first_version: u64,
     items: BTreeMap<String, Topic>,
@@ -41,6 +48,9 @@ pub(super) struct Publisher {
 struct Topic {
     subscribers: BTreeMap<ServerId, Subscriber>,
     published: Availability,
+    /// Whether it was last published with nothing free.
+    was_empty: bool,
+    contested_until: Moment,
 }
 
 #[derive(Default)]
@@ -74,12 +84,17 @@ pub(super) struct News {
 impl Publisher {
     /// A voter can stop deciding and begin again within one term, and routers then see no new leader. So each of its
     /// `spell`s as leader numbers its messages above all of the last one's, which routers take for a gap.
-    pub fn new(near: BTreeSet<ServerId>, spell: u32) -> Self {
-        Self { near, first_version: u64::from(spell) << 40, ..Self::default() }
+    pub fn new(near: BTreeSet<ServerId>, turn: Duration, spell: u32) -> Self {
+        Self { near, turn, first_version: u64::from(spell) << 40, ..Self::default() }
     }
 
     pub fn is_watched(&self, item: &str) -> bool {
         self.items.contains_key(item)
+    }
+
+    /// Whether any units that are free have only just come to an item that customers were refused.
+    pub fn is_contested(&self, now: Moment, item: &str) -> bool {
+        self.items.get(item).is_some_and(|topic| topic.was_empty || now < topic.contested_until)
     }
 
     /// Starts or renews a subscription. `seats` is given if the router has said how much of the seat map it has.
@@ -138,6 +153,9 @@ impl Publisher {
             });
             !is_last
         });
+        if std::mem::replace(&mut topic.was_empty, availability.free() == 0) {
+            topic.contested_until = now + self.turn * CONTESTED_TURNS;
+        }
         topic.published = availability;
         if topic.subscribers.is_empty() {
             self.items.remove(item);

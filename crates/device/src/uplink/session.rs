@@ -96,9 +96,9 @@ impl Session {
         self.receipt_times = [now - self.progress_at; 2];
     }
 
-    /// Whether answers take long on this connection. One late answer is chance.
+    /// Whether answers take long on this connection, or a group would wait behind a backlog. One late answer is chance.
     pub fn is_slow(&self) -> bool {
-        self.receipt_times.iter().all(|&time| time > SLOW_TIME)
+        self.room() == 0 || self.receipt_times.iter().all(|&time| time > SLOW_TIME)
     }
 
     pub fn is_welcome(&self) -> bool {

@@ -14,10 +14,6 @@ use seamline_escrow::{Availability, Seating, Verdict};
 
 use crate::message::{RequestNumber, Update};
 
-/// Units that come free when there were none are kept from slow tills for so many turns: five for the waitlist to wake
-/// every till, and as many for a customer to come. A slow till would keep such a unit from all of them for seconds.
-const SLOW_TURNS: u32 = 10;
-
 pub(super) struct AvailabilityCache {
     /// How long other routers have the first turn at free units. Customers who come closer together are a crowd.
     turn: Duration,
@@ -34,8 +30,6 @@ pub(super) struct Entry {
     is_in_step: bool,
     /// From when this router has credit for the units that are free.
     credit_at: Moment,
-    /// From when a till with a slow link may have them.
-    slow_tills_at: Moment,
     /// Until when there is a crowd, unless more customers are refused.
     crowded_until: Moment,
 }
@@ -59,11 +53,6 @@ impl AvailabilityCache {
         let was_free = earlier.as_ref().filter(|entry| entry.availability.free() > 0);
         let credit_at =
             if update.has_credit { now } else { was_free.map_or(now + self.turn, |entry| entry.credit_at) };
-        let slow_tills_at = match &earlier {
-            Some(_) if was_free.is_none() && update.availability.free() > 0 => now + self.turn * SLOW_TURNS,
-            Some(entry) => entry.slow_tills_at,
-            None => now,
-        };
         let crowded_until = earlier.as_ref().map(|entry| entry.crowded_until).unwrap_or_default();
         let seating = update.seat_map.map(Seating::new).or(earlier.and_then(|entry| entry.seating));
         let entry = Entry {
@@ -74,7 +63,6 @@ impl AvailabilityCache {
             is_current: true,
             is_in_step: true,
             credit_at,
-            slow_tills_at,
             crowded_until,
         };
         Some(self.entries.entry(update.item).or_insert(entry))
@@ -147,7 +135,6 @@ impl Entry {
         }
         let none_now = Some(Verdict::Refuse(Refusal::NoneNow));
         let is_spoken_for = ahead.saturating_add(claim.want.count()) > self.availability.within_reach();
-        let must_yield = is_spoken_for || (claim.is_slow && now < self.slow_tills_at);
         match self.availability.judge(&claim.want, self.seating.as_ref()) {
             // A seat that was added just now, perhaps.
             Verdict::Refuse(Refusal::UnknownSeat) => None,
@@ -161,8 +148,8 @@ impl Entry {
             Verdict::Refuse(_) if !self.is_current => none_now,
             verdict @ Verdict::Refuse(_) => Some(verdict),
             verdict if claim.for_later => Some(verdict),
-            _ if must_yield && claim.is_pending => Some(Verdict::Refuse(Refusal::Unavailable)),
-            _ if must_yield => none_now,
+            _ if is_spoken_for && claim.is_pending => Some(Verdict::Refuse(Refusal::Unavailable)),
+            _ if is_spoken_for => none_now,
             verdict if claim.is_pending => Some(verdict),
             Verdict::Available if is_crowded && now < self.credit_at => none_now,
             Verdict::Recalled if !self.is_recall_recent => none_now,

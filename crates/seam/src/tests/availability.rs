@@ -145,16 +145,28 @@ fn every_till_is_woken_while_units_last_although_some_are_being_bought() {
 }
 
 #[test]
-fn a_slow_till_gets_a_refunded_unit_only_when_the_others_have_had_their_turn() {
-    let mut fleet = sold_out(Supply::Count(1), 100);
-    fleet.close(0, true);
-    for (wait_ms, answer) in [(500, refused(Refusal::NoneNow)), (500, Some(Answer::Granted))] {
-        fleet.run(wait_ms);
-        let number = fleet.customers.len();
-        fleet.submit(Claim { is_slow: true, ..claim_of(number, Want::Count(1)) });
-        fleet.run(300);
-        assert_eq!(fleet.told(number), answer);
+fn a_slow_till_or_a_pending_sale_gets_a_refunded_unit_only_when_customers_have_had_their_turn() {
+    for (is_pending, refusal) in [(false, Refusal::NoneNow), (true, Refusal::Unavailable)] {
+        let mut fleet = sold_out(Supply::Count(1), 100);
+        fleet.close(0, true);
+        for answer in [refused(refusal), Some(Answer::Granted)] {
+            fleet.run(500);
+            let number = fleet.customers.len();
+            fleet.submit(Claim { is_pending, is_slow: !is_pending, ..claim_of(number, Want::Count(1)) });
+            fleet.run(300);
+            assert_eq!(fleet.told(number), answer);
+        }
     }
+}
+
+#[test]
+fn a_slow_till_is_served_at_once_from_an_item_that_has_not_run_out() {
+    let mut fleet = Fleet::with_seats(2);
+    fleet.ask(seat(0));
+    fleet.claim(seat(0));
+    fleet.submit(Claim { is_slow: true, ..claim_of(2, seat(1)) });
+    fleet.run(500);
+    assert_eq!([fleet.told(1), fleet.told(2)], [refused(Refusal::NoneNow), Some(Answer::Granted)]);
 }
 
 #[test]
