@@ -12,7 +12,7 @@ The logging costs CPU, so none is given. No run had a violation or a leaked unit
 | --- | --- | --- |
 | The waitlist went back to its smallest share whenever anybody bought. | A site came back with over 300 units. They sold for 4 s while grey tills turned customers away. | The shares grow until a round finds nothing to offer. That deletes a rule. |
 | A pending sale held its other lines while one waited 1.5 s for a recall. | Pending sales had had 14 of a sample of 25 such units, in world 9116. | It waits as long as a customer, lets go, and tries again until the recall is over. A router forwards no more of them than there are units. |
-| A till on a slow link took 1 to 6 s to sell a unit or hand it back. | 6 of that sample, judging by those times, with 8% of devices slow | A claim says whether its till's receipts are slow. For a second after units come free, the router refuses such a till. |
+| A till on a slow link took 1 to 6 s to sell a unit or hand it back. | 6 of that sample, judging by those times, with 8% of devices slow | A claim says whether its till's receipts are slow. For a second after units come free, such a till is refused. |
 
 | the baseline → `813822c` → now | world 9116 | world 518169 | world 977321 |
 | --- | ---: | ---: | ---: |
@@ -23,6 +23,10 @@ The logging costs CPU, so none is given. No run had a violation or a leaked unit
 | `due_fill` | 45 → 74 → 73% | 30 → – → 78% | 46 → – → 75% |
 
 A dash was not run. "Now" also has the servers' real-time threads, which the other two lack. It is noisy: another run of world 9116, with one constant changed, passed refunds over for 2,163 ms.
+
+**Letting pending sales try again uncovered the next cause.** When a site came back, hundreds of pending baskets each took whichever line was free, failed on another, and handed the unit on. So for that first second the leader
+now refuses pending sales too, and the rule for slow tills moved there from the router. With a server fault, world 754338 went from 1,983 to 1,153 ms, and from 39 to 17 refunds over a second. World 931465 did not move: 1,206 and 1,230 ms.
+The second runs also had other changes to the servers. In that world, customers at tills that had just come back still kept units for up to 2 s.
 
 **What is left** is mostly beyond a seam's reach. A slow till's refund counts a second after it was made, and may arrive much later. And where an item has about one customer a second, a refund often lies for a second
 with nobody asking. If two customers then come within one claim's flight, the second is refused, and the whole wait counts. World 754821 has thousands of such items. With a server killed, 41 of its 2,227 refunds were passed over for more than a second, and the p99 was 1,279 ms.

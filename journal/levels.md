@@ -72,3 +72,5 @@ That is a tie on what it had to win, in one run each, and a loss on most else. I
 - The look that follows a trim was a timer, which any earlier look replaced. A silent till was then not found out until something else happened. An item is now looked at every interval while a trim is owed.
 - Every claim first counted as demand, so a device could have had all tills trimmed by claiming more than there is. Now only a claim that can be met counts.
 - Trims hand back parts of loans, and we think that is what showed an older fault in forced seams: a loan that the new voters were removing could be brought back by the old ones' last decisions.
+- **Units never came to rest.** On a whole fleet they were still going round between tills six minutes after the last sale, which failed the check for leaks. From the code: rates fade, targets are rounded, and a till counts for more while it asks.
+  A dead band could only make that rarer, and [costs fill](last-units.md#what-was-tried-against-it-and-lost). Units go round only by trims, so trims and reports now need a recent cause that no trim can bring about.

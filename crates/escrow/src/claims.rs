@@ -54,7 +54,7 @@ impl Draft<'_> {
         if let Some(units) = wanted.among(&item.free).filter(|units| !units.is_empty()) {
             let terms = if claim.for_later { Terms::Firm } else { Terms::ForNow };
             self.lend(claimant, &claim.item, claim.id, units, terms);
-            self.book.tallies.touch(&claim.item);
+            self.book.tallies.stir(&claim.item);
             return Outcome::Granted;
         }
         let missing = claim.want.count().saturating_sub(item.free.len());

@@ -36,6 +36,8 @@ pub(super) struct Parent {
     /// How fast it and its children sell, all together.
     pub units_per_s: f64,
     pub reserve: Reserve,
+    /// Whether it may trim for its own sake, and not only to pay what it owes.
+    pub may_trim: bool,
 }
 
 /// A till or a site, as its parent knows it.
@@ -125,7 +127,7 @@ pub(super) fn share(parent: Parent, children: &[Child]) -> Plan {
 
     let coming = children.iter().map(|child| child.returning).fold(parent.free, u64::saturating_add);
     let shortfall = reserve.saturating_add(lacking).saturating_add(parent.owed).saturating_sub(coming);
-    if shortfall > reserve / 2 {
+    if shortfall > reserve / 2 && (parent.may_trim || parent.owed > 0) {
         trim(children, &targets, shortfall, &mut moves);
     }
     Plan { level, repaid, moves }
@@ -195,7 +197,7 @@ mod tests {
     use super::*;
 
     fn parent(free: u64) -> Parent {
-        Parent { free, owed: 0, units_per_s: 0.0, reserve: Reserve::OVER_TILLS }
+        Parent { free, owed: 0, units_per_s: 0.0, reserve: Reserve::OVER_TILLS, may_trim: true }
     }
 
     fn asking(units_per_hour: u64, want: u64, stock: u64) -> Child {

@@ -39,6 +39,7 @@ mod stock;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod unrest;
 
 pub use availability::{Availability, Verdict, check_claim, check_top_up};
 pub use book::{Book, Draft, decided_value};

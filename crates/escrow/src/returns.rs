@@ -137,7 +137,7 @@ impl Draft<'_> {
         let left = if is_open { loan.out.len() } else { 0 };
         self.book.tallies.note_left(name, &loan.grant, loan.device, left);
         if !freed.is_empty() {
-            self.book.tallies.touch(name);
+            self.book.tallies.refill(name);
         }
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);

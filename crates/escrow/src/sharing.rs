@@ -53,7 +53,12 @@ impl Book {
             && right.for_later
             && right.grant.lender == self.scope
         {
-            self.tallies.note_left(&right.grant.name_at_lender(), &right.grant, right.device, left.len());
+            let name = right.grant.name_at_lender();
+            self.tallies.note_left(&name, &right.grant, right.device, left.len());
+            // The change may be a hand-back after an earlier sale. But rights that were sold from do not come again.
+            if row.usage.as_ref().is_some_and(|usage| !usage.spent.is_empty()) {
+                self.tallies.note_sale(&name);
+            }
         }
     }
 }
@@ -77,11 +82,16 @@ impl Draft<'_> {
             self.scan_for(claimant.device, |draft| draft.count_loans(name, &prefix));
         }
         let till = self.tally(name).tills.entry(claimant.device).or_insert_with(|| Till::new(claimant));
+        let is_cause = till.note_news(top_up.demand, top_up.stock);
         let replaced = till.ask(now, top_up.demand, Asking { id: top_up.id, stock: top_up.stock, until });
         if let Some(replaced) = replaced.filter(|replaced| replaced.id != top_up.id) {
             self.shared.answers.push(((claimant.holder, replaced.id), Err(Refusal::Unavailable)));
         }
-        self.book.tallies.touch(name);
+        if is_cause {
+            self.book.tallies.stir(name)
+        } else {
+            self.book.tallies.touch(name)
+        }
         Ok(())
     }
 
@@ -99,7 +109,7 @@ impl Draft<'_> {
         } else if item.slice.is_some() || item.idle.count > 0 {
             self.tally(name).customers.note(now, count);
         }
-        self.book.tallies.touch(name);
+        self.book.tallies.stir(name);
     }
 
     /// Shares the items that are due, as far as the decision has room. Customers' claims should have gone first.
@@ -127,12 +137,6 @@ impl Draft<'_> {
             let want = survey.want.saturating_sub(own.want);
             stock.saturating_sub(claim.want.count()) >= want.saturating_add(want / 2)
         })
-    }
-
-    /// Has an item shared soon, since its units or its sites' demand have changed.
-    pub(super) fn stir(&mut self, name: &str) {
-        self.tally(name);
-        self.book.tallies.touch(name);
     }
 
     pub(super) fn interval(&self) -> Duration {
@@ -169,14 +173,16 @@ impl Draft<'_> {
 
         let tally = self.tally(name);
         let demand = children.iter().map(|child| child.demand).sum::<Demand>() + tally.customers.demand(now);
+        let (may_trim, may_deal) = (tally.unrest.may_trim(now), tally.unrest.may_lend(now));
         let stock = level::total_stock(free, &children);
-        if children.len() > tills && self.gather_if_ending(name, stock, demand) {
+        if children.len() > tills && (!may_deal || self.gather_if_ending(name, stock, demand)) {
             children.truncate(tills);
         }
 
         let reserve = if children.len() > tills { Reserve::OVER_SITES } else { Reserve::OVER_TILLS };
         let owed = self.owed_to_owner(name, stock, demand);
-        let plan = level::share(Parent { free, owed, units_per_s: demand.units_per_s(), reserve }, &children);
+        let parent = Parent { free, owed, units_per_s: demand.units_per_s(), reserve, may_trim };
+        let plan = level::share(parent, &children);
         let is_trimming = plan.moves.iter().any(|step| matches!(step, Move::TrimTo(_)));
         if is_trimming || children.iter().any(|child| child.returning > 0) {
             // If a child does not answer, others must make up for it.
@@ -201,7 +207,7 @@ impl Draft<'_> {
         let want = tills_demand.want.saturating_add(sites_want);
         self.tally(name).survey = Some(Survey { stock, free, want });
         self.remind_tills(now, name);
-        self.report_to_owner(name, stock, demand, plan.repaid);
+        self.report_to_owner(name, stock, demand, plan.repaid, may_trim);
     }
 
     /// The tills that the rule is to count.
@@ -209,7 +215,11 @@ impl Draft<'_> {
         let patience = self.interval() * TRIM_PATIENCE_INTERVALS;
         let tally = self.tally(name);
         let usual = tally.usual_units_per_hour();
-        let child = |till: &mut Till| Some((Who::Till(till.claimant), till.as_child(now, patience, usual)?));
+        let child = |till: &mut Till| {
+            let mut child = till.as_child(now, patience, usual)?;
+            child.is_asking &= tally.unrest.may_lend(till.asked_before_at);
+            Some((Who::Till(till.claimant), child))
+        };
         tally.tills.values_mut().filter_map(child).unzip()
     }
 

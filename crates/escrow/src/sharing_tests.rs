@@ -171,6 +171,27 @@ fn no_till_is_lent_anything_long_after_it_asked() {
 }
 
 #[test]
+fn with_no_sale_and_no_new_forecast_units_come_to_rest_until_there_is_one() {
+    let mut site = Site::with(60);
+    let ask_all = |site: &mut Site, round: u64| {
+        for till in 1..=12 {
+            // Some rates fade, and some are forecasts.
+            let units_per_hour = if till % 2 == 0 { 2000 * till } else { 200_000 * till / (10 + round) };
+            site.ask(till, units_per_hour, 5000);
+            site.run_obeying(3, &[]);
+        }
+    };
+    (0..3).for_each(|round| ask_all(&mut site, round));
+    let at_rest = site.book.sequence();
+    (3..60).for_each(|round| ask_all(&mut site, round));
+    assert_eq!(site.book.sequence(), at_rest);
+
+    site.ask(13, 50_000, 5000);
+    site.run_obeying(3, &[]);
+    assert!(site.stock(13) > 0);
+}
+
+#[test]
 fn a_new_leader_counts_what_tills_have_from_their_rights() {
     let mut site = Site::with(1000);
     site.ask(1, 100, 900);

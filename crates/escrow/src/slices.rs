@@ -87,12 +87,20 @@ impl Draft<'_> {
         }
     }
 
-    /// Answers a trim by giving `repaid` free units back. Otherwise a site speaks only if it is low, and has news.
-    pub(super) fn report_to_owner(&mut self, name: &str, stock: u64, demand: Demand, repaid: u64) {
+    /// Answers a trim by giving `repaid` free units back. Otherwise a site speaks only if it is low, and has news
+    /// and a [cause](super::unrest).
+    pub(super) fn report_to_owner(
+        &mut self,
+        name: &str,
+        stock: u64,
+        demand: Demand,
+        repaid: u64,
+        has_cause: bool,
+    ) {
         let Some(item @ Item { slice: Some(slice), .. }) = self.item(name) else { return };
         let totals = item.totals();
         let report = Report { demand, used: item.stock.saturating_sub(stock) };
-        let is_news = is_news(slice, report, stock);
+        let is_news = has_cause && is_news(slice, report, stock);
         if matches!(slice.call.mode, Mode::Trim(_)) && !slice.has_reply() {
             let item = self.item_mut(name);
             // The highest were dealt last, so what stays keeps to few runs.
@@ -127,6 +135,11 @@ impl Draft<'_> {
             self.balances.waive();
         }
         let Some(item) = self.item(&name) else { return };
+        // Only a site that speaks unasked has had a cause.
+        let is_cause = item.slice.is_none() && {
+            let slice = item.deal.slice(from);
+            slice.call.mode == Mode::Lend || slice.has_reply()
+        };
         match &item.slice {
             None => {
                 take_back(self.item_mut(&name), from, &copy);
@@ -144,7 +157,8 @@ impl Draft<'_> {
                 }
             }
         }
-        self.stir(&name);
+        self.tally(&name);
+        if is_cause { self.book.tallies.stir(&name) } else { self.book.tallies.refill(&name) }
     }
 
     /// Tells the other seam of a slice all that this decision has done to it so far.

@@ -147,7 +147,7 @@ impl Draft<'_> {
                 self.write(SeatMap::key(name), &staged.map);
             }
             if staged.item.keeper.is_none() {
-                self.book.tallies.touch(name);
+                self.book.tallies.stir(name);
             }
             self.put_item(name, staged.item);
         }

@@ -14,6 +14,7 @@ use seamline_core::{DeviceId, Moment, Scope};
 
 use super::Claimant;
 use super::level::Child;
+use super::unrest::Unrest;
 
 /// Customers' demand fades by a factor of e in this time.
 const CUSTOMER_MEMORY: Duration = Duration::from_secs(10);
@@ -47,6 +48,7 @@ pub(super) struct Tally {
     pub customers: Customers,
     /// How things stood when the item was last shared, if it ever was.
     pub survey: Option<Survey>,
+    pub unrest: Unrest,
     sold_since: u64,
     shared_at: Option<Moment>,
     due_at: Option<Moment>,
@@ -69,6 +71,10 @@ pub(super) struct Till {
     pub asking: Option<Asking>,
     pub trimmed: Option<Trimmed>,
     heard_at: Moment,
+    /// When it made the top-up before its last.
+    pub asked_before_at: Moment,
+    /// How far its last top-up's stock was under the count here. The sales of a till with another home show only so.
+    sold_unseen: u64,
     /// What is left of each loan that it may keep, by the grant's number.
     loans: BTreeMap<u64, u64>,
 }
@@ -131,7 +137,28 @@ impl Tallies {
         self.schedule(name, Moment::default());
     }
 
-    /// The same, but no sooner than `at`, unless something else happens.
+    /// The same, for a [cause](super::unrest) that may call for trims.
+    pub fn stir(&mut self, name: &str) {
+        self.by_item.get_mut(name).into_iter().for_each(|tally| tally.unrest.note_cause());
+        self.touch(name);
+    }
+
+    /// The same, because units have come free.
+    pub fn refill(&mut self, name: &str) {
+        self.by_item.get_mut(name).into_iter().for_each(|tally| tally.unrest.note_units());
+        self.touch(name);
+    }
+
+    /// Notes that a till may have sold something. With plenty, that can wait for the next look.
+    pub fn note_sale(&mut self, name: &str) {
+        let Some(tally) = self.by_item.get_mut(name) else { return };
+        tally.unrest.note_cause();
+        if tally.survey.is_some_and(|survey| survey.stock < survey.want) {
+            self.touch(name);
+        }
+    }
+
+    /// Has an item shared no sooner than `at`, unless something else happens.
     pub fn schedule(&mut self, name: &str, at: Moment) {
         let Some(tally) = self.by_item.get_mut(name) else { return };
         let at = tally.shared_at.map_or(at, |shared_at| at.max(shared_at + self.interval));
@@ -151,6 +178,7 @@ impl Tallies {
         tally.due_at = None;
         tally.shared_at = Some(now);
         tally.sold_since = 0;
+        tally.unrest.date(now);
         tally.forget_tills(now);
         Some(name)
     }
@@ -222,13 +250,27 @@ impl Tally {
 
 impl Till {
     pub fn new(claimant: Claimant) -> Self {
-        let (demand, asking, trimmed, heard_at, loans) = Default::default();
-        Self { claimant, demand, asking, trimmed, heard_at, loans }
+        let (demand, asking, trimmed, heard_at, asked_before_at, sold_unseen, loans) = Default::default();
+        Self { claimant, demand, asking, trimmed, heard_at, asked_before_at, sold_unseen, loans }
+    }
+
+    /// Whether a top-up that has just come shows a higher demand, or sales that this seam has not seen.
+    pub fn note_news(&mut self, demand: Demand, stock: u64) -> bool {
+        let has_risen = self.demand.is_none_or(|earlier| {
+            demand.units_per_hour > earlier.units_per_hour || demand.want > earlier.want
+        });
+        let counted = self.loans.values().copied().fold(0, u64::saturating_add);
+        let unseen = counted.saturating_sub(stock);
+        let has_sold = unseen > std::mem::replace(&mut self.sold_unseen, unseen) && self.trimmed.is_none();
+        has_risen || has_sold
     }
 
     /// Takes a top-up, and returns any earlier one that it replaces.
     pub fn ask(&mut self, now: Moment, demand: Demand, asking: Asking) -> Option<Asking> {
         self.demand = Some(demand);
+        if self.asking.is_none() {
+            self.asked_before_at = self.heard_at;
+        }
         self.heard_at = now;
         self.asking.replace(asking)
     }
