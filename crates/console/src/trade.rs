@@ -327,3 +327,24 @@ impl From<Paid> for PaymentLine {
         Self { clock_ms, sale, is_sale, amount, cashier: drawer.cashier, tender: drawer.tender }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seamline_tickets::Drawer;
+
+    use super::*;
+
+    #[test]
+    fn a_wrong_clock_keeps_a_payment_off_the_chart_but_not_out_of_its_day() {
+        let (now_ms, mut tally) = (1_800_000_000_000, Tally::default());
+        for clock_ms in [0, now_ms - 1000, now_ms + 30_000, now_ms + 3_600_000, u64::MAX] {
+            let (day, tag, drawer) = ("fri".to_owned(), "abcdef".to_owned(), Drawer::default());
+            tally.add(
+                Paid { sale: None, is_sale: true, day, tag, amount: Money(5), drawer, clock_ms },
+                now_ms,
+            );
+        }
+        let charted: u64 = tally.spans[&Span::Day].steps.values().map(|step| step.sales).sum();
+        assert_eq!((charted, tally.misdated, tally.days.0["fri"].takings), (2, 2, Money(25)));
+    }
+}

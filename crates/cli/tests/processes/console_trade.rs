@@ -7,6 +7,7 @@ use seamline_core::protocol::ToServer;
 use serde_json::{Value, json};
 
 use crate::console::until_shown;
+use crate::forged_books::{forge, sell};
 use crate::harness::*;
 
 const ALL: &[u16] = &[1, 2, 3];
@@ -144,4 +145,18 @@ async fn a_devices_page_has_its_stock_and_tells_its_quarantine_as_sales() {
     cluster.order("accept stolen").await;
     until_shown(&cluster, 2, &format!("/api/device?id={id}"), json!({ "quarantined": [] })).await;
     until_shown(&cluster, 2, "/api/trade", takings(9600)).await;
+}
+
+#[tokio::test]
+async fn a_quarantined_sale_that_spends_nothing_is_shown_with_a_doubt() {
+    let cluster = Cluster::start(3).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let till = cluster.device("stolen", north()).await;
+    let spend = sell(&till, "real", "1A").await;
+    cluster.order("revoke stolen").await;
+    eventually("the revocation", async || till.status().unwrap().barred.is_some()).await;
+    forge(&till, "copy", spend).await;
+    let copy = json!({ "sales": [sale("copy")], "doubts": ["The units that it spends are not those in its order."] });
+    let page = format!("/api/device?id={}", till.identity().device);
+    until_shown(&cluster, 2, &page, json!({ "quarantined": [copy] })).await;
 }

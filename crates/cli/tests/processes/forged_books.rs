@@ -47,7 +47,7 @@ fn seat_sale(id: &str, seat: &str) -> Sale {
     Sale::new(sale(id).parse().unwrap(), [Offer::new(Need::seats(north(), "arena", [seat]), Money(100))])
 }
 
-async fn sell(till: &Device, id: &str, seat: &str) -> Spend {
+pub async fn sell(till: &Device, id: &str, seat: &str) -> Spend {
     let mut sold = None;
     eventually("a sale", async || {
         let answer = Till::new(till.clone()).sell(seat_sale(id, seat)).await.unwrap();
@@ -66,7 +66,7 @@ async fn until_received(till: &Device) {
 }
 
 /// Writes a sale in all four books, and spends nothing.
-async fn forge(till: &Device, id: &str, spend: Spend) {
+pub async fn forge(till: &Device, id: &str, spend: Spend) {
     let write = till.transact(|tx| seat_sale(id, "1A").write(tx, till.identity(), vec![vec![spend]]));
     in_time("a receipt", write.await.unwrap().received()).await.unwrap();
 }
