@@ -23,6 +23,7 @@ The machine's load average was over 100, and there was no added network delay. O
 
 The median is low by about 2 ms. The estimate drops fractions of a millisecond, and leaves out the gate's own work and the script's pipes. The p99 is a quarter to a third high, since the worst of both legs
 seldom falls on one sale, and buckets round up. Without the gates' leg it would have been 63, 59 and 71 ms here, but the figure would be blind to gates that fall behind, as they do under a backlog.
+After fifteen minutes the true p99s were 75, 73 and 84 ms, and the estimates 98, 88 and 94. One site's only gate was then frozen for 1.5 s in every 1.6: its points' p99s went from under 200 ms to between 0.9 and 2.5 s.
 It was not compared with the lab's figure, or over slow links.
 
 **What it costs.** A sale gains no bytes. A till sends a report at most every 5 s, in a packet that was leaving anyway. A report of three sales is 7.7 bytes before framing, and decoding and recording

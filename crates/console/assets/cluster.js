@@ -74,7 +74,7 @@ function sparkline(values) {
 const servers = (cluster) => table(cluster.servers, [
   ["Server", ({ id, address, region }) => [make("b", id), " ", make("span.faint", { title: address }, region || address)]],
   ["State", ({ condition, trouble }) =>
-    [state(...(CONDITIONS[condition] ?? ["bad", "no answer"])), trouble && make(".faint.wide", trouble)]],
+    [state(...(CONDITIONS[condition] ?? ["bad", "no answer"])), condition && trouble && make(".faint.wide", trouble)]],
   ["~Leads", (server) => server.leads.join(", ")],
   ["#Lag, batches", (server) => server.condition && count(server.lag_batches)],
   ["#Devices", (server) => server.condition && count(server.sessions)],
