@@ -33,6 +33,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [Levels: one rule shares stock among tills and sites](levels.md)
 - [Stock scopes: the tour's items leave the root](stock-scopes.md)
 - [The last units, traced one by one](last-units.md)
+- [A decision's size follows what it changes](size-of-a-decision.md)
 - [Claims that outlive their customers](claims-that-outlive.md)
 - [Telling a restart from a restore](device-witness.md)
 - [Damage on a device must not read as absence](device-damage.md)

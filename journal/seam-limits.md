@@ -14,7 +14,7 @@ A device may also have only 10,000 open loans of an item. Only the last of these
 - *Keep a count in a row.* It is one more write for every grant and every closing.
 - **Count in the leader's memory, once an item has 10,000 open loans.** Most items never do, and pay nothing.
 
-**Not bounded:** an item's own row, which lists its free units. Scattered refunds can make that as many runs as half its stock.
+**Not bounded:** an item's own row, which lists its free units. Scattered refunds can make that as many runs as half its stock. (It is [in pages](size-of-a-decision.md) now.)
 
 ## "No such item"
 
