@@ -11,6 +11,7 @@ real servers on loopback. The machine was very busy, so the times show only the 
 | the same | top-ups from two lives in turn, which read them too | 0.7 s, which the machine's noise could explain | at most 50 ms |
 | a gateway with some 40,000 rights | claims that its role's limit refuses. Each went through all the rights | honest sales took 3 s or were refused | at most 40 ms |
 | a gate | claims that had expired when they came, and were dropped before they were charged | 0.84 of a core on the store's thread | 0.35 |
+| a gate | reports of timings, which were exempt from the budget. They are now charged | 0.55 of a core on the store's thread | 0.04, and its connection ends |
 
 For the scans, a cap on the number of loans would have missed deleted keys and large loans. Charging the decision alone would have kept the leader scanning all the time. So a scan that reads more than a request's
 allowance leaves a debt, which the device's next requests pay off by doing without (`escrow/src/scan_debts.rs`). It needs no clock, and a pending sale that keeps trying still gets its answer.

@@ -19,6 +19,8 @@ const LOOKUP_NS: usize = 4_000;
 const SCAN_NS: usize = 20_000;
 /// To start or stop following a shape.
 const SHAPE_NS: usize = 100_000;
+/// To add the largest report of timings to each of the charts.
+const TIMINGS_NS: usize = 40_000;
 /// To find one seat by its label.
 const SEAT_NS: usize = 400;
 /// To search a seat map for seats side by side.
@@ -79,12 +81,12 @@ impl Cost {
                 let time = request.changes.iter().map(|(_, change)| LOOKUP_NS + change.seats() * SEAT_NS);
                 Self::of_time(time.sum()) + Self::of_bytes(codec::encoded_len(request))
             }
+            ToServer::Timings(_) => Self::of_time(TIMINGS_NS),
             ToServer::Applied(_)
             | ToServer::Heartbeat
             | ToServer::Cancel(..)
             | ToServer::Backlog(_)
-            | ToServer::Insist
-            | ToServer::Timings(_) => Self::default(),
+            | ToServer::Insist => Self::default(),
         };
         content + Self::MESSAGE
     }

@@ -286,3 +286,13 @@ fn what_waits_is_bounded() {
     let mut credit = Credit::new(&Tuning::default());
     assert!((0..100).any(|_| credit.offer(till(1), upload(1, 1, VALUE_BYTES_MAX), START).is_err()));
 }
+
+#[test]
+fn reports_of_timings_count_against_the_budget() {
+    let mut credit = Credit::new(&Tuning::default());
+    let goes_in = |_: &u32| {
+        credit.end_turn(START);
+        is_live(&mut credit, 1, ToServer::Timings(Default::default()))
+    };
+    assert!((1..1000).contains(&(0..10_000).take_while(goes_in).count()));
+}
