@@ -24,7 +24,7 @@ A beat of 20 ms would cost a sale from held rights nothing, since gates get only
 | --- | --- | --- |
 | Should Raft's entries go in the lane log, and leave with the batch? | No. All seams decide in shared rounds, and only the leader's heir is hurried. | An entry that left with one batch could be emitted only in the next, so every claim would wait a whole beat and not half. That was reasoned, and not built. |
 | Which voter is hurried? | The next in the order of succession, while it is near, healthy and not behind. | If it were whichever answers first, as for batches, the voter that stands first after a crash would often have the shorter log, and lose. |
-| When does a busy feed read? | After each step, and 1 ms before each seal. | A longer rest on its own clock makes every upload later. |
+| When does a busy feed read? | After each step, and at the beat. The log seals what that brings at once. | A longer rest on its own clock makes every upload later. Reading 1 ms before the log's own timer was the commit "Wake a thread only for what a customer waits for": it wasted that millisecond and the timer's lateness. |
 | How does a sale avoid waiting for a far batch? | A batch names all that its server holds, and an acknowledger that lacks a cause pulls it at once. | [Naming only what the acknowledger had confirmed](one-beat.md) made every grant from another server a beat later, to guard against a rare loss. |
 | How long is a batch held back from far servers? | Until a bundle has one batch for each ten of them. | It was 20 ms, except beside the root's leader. Since stock scopes, far grants come from every region. |
 | When is a till sent its own sales? | With a receipt, or as its heartbeat. | Exactly 500 ms after its last cut was often a write of its own. |
@@ -37,3 +37,29 @@ Half the devices and rate of `peak.toml`, on all its six servers. Thread time an
 | --- | ---: | ---: | ---: | ---: | ---: |
 | before | 158 ms, 598 | 87 ms, 948 | 76 ms, 539 | 18 ms, 344 | 1,200 µs |
 | rounds, the heir, the feed's rest and the till's cut | 131 ms, 480 | 71 ms, 795 | 59 ms, 329 | 15 ms, 297 | 1,064 µs |
+
+The rest was measured one run after another, with the servers on cores of their own. One binary's CPU moves by a tenth between such runs, and the later builds also have that hour's work on merging and on the books.
+
+| | held rights, p50 / p99 | claimed, p50 / p99 | CPU for a sale | sleeps a second |
+| --- | ---: | ---: | ---: | ---: |
+| **Half of `peak.toml`, on three servers** | | | | |
+| `04e259e`, starved 12% | 52.2 / 77.1 ms | 97 / 144 ms | 963 µs | 5,449 |
+| before | 44.6 / 63.8 | 86 / 113 | 895 | 2,612 |
+| reading 1 ms before the seal | 44.8 / 64.8 | 87 / 113 | 660 | 1,827 |
+| sealing after the reading, and feeds that write without a task | 43.6 / 63.5 | 87 / 132 | 690 | 1,801 |
+| **Drawn world 245263, cut to 1,200 devices and 25 s, with no faults** | | | | |
+| before | 44.2 / 64.0 | 95 / 217 | 4,004 | 2,814 |
+| all but the last change, and rounds that did not give way | 46.3 / 68.7 | 102 / 207 | 3,977 | 2,211 |
+| rounds give way to cuts and parcels | 44.3 / 65.8 | 96 / 196 | 3,609 | 2,272 |
+| sealing after the reading, and feeds that write without a task | 44.8 / 69.0 | 97 / 200 | 3,872 | 2,324 |
+
+So the drawn world's far claims are about 20 ms sooner, and it is **hardly cheaper**: side by side, 3,772 µs became 3,610. The writes of unbundled batches took back some of the gain. Neither does the feeds' writing
+show above the noise. Top-ups, trims and word of a grant were made riders afterwards, and that was not measured by itself.
+
+## What did not help, and what is left
+
+- **Thirty servers, nearly idle** (400 devices): sleeps fell from 1,941 a second to 1,606, and CPU not at all, 236 ms a second against 238. Two thirds of it is the log's thread, which each far socket wakes. The lab's proxy was 50 to 70 ms late in both runs,
+  so they say nothing of times. Reading far sockets only at the beat would save those wakes, but an acknowledger would then lack most far causes.
+- **An idle server** sleeps 176 times a second where it slept 230, and costs the same: a fortieth of a core.
+- **Overwriting a log's file instead of appending** took a sync from 430 to 510 µs down to 350, on ext4 without a journal. That is not worth a harder recovery.
+- **The store's thread writing to peers itself** would spare the log's a wake for each such message. But the log could then wait for a lock that the store holds. Not built.
