@@ -84,6 +84,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [A rush on one machine](a-rush-on-one-machine.md)
 - [What a sale costs a server](server-cost.md)
 - [The server's parts, and their threads](parts-and-threads.md)
+- [A hot site: the cost of each sale](a-hot-site.md)
 - [Comparing with PostgreSQL](comparing-with-postgres.md)
 - [Bodies to hosts only](bodies-to-hosts.md)
 - [A returning backlog, and the gates behind it](backlog-at-the-gates.md)

@@ -59,7 +59,7 @@ One site is still bound by the store's thread. A profile of it at a seam's leade
 | the allocator, mostly waiting for memory, within all of those | 13% |
 
 Twice the rate needs the seams on a thread of their own, and a merge that does not read new rows. That a ticket's key carries its writer's stamp is no proof that the row is new, since
-a dishonest device may write it first, and every host must then merge the same.
+a dishonest device may write it first, and every host must then merge the same. [What came of that](a-hot-site.md).
 
 ## What did not help
 
