@@ -49,7 +49,7 @@ A share of the credit for bulk did not cure that, since it was claims and not up
 | Universal compaction | 10.8, against 9.9 for levels with the same eight files |
 | Writing a layer as a file, and ingesting that | Not built. It might save 2 µs a host, but ingestion escapes the write stalls and the compaction of deleted keys. |
 
-We had guessed that the load generator or the one gate would be the limit. The generator used under three of its eight cores at every rate, and its one gate took 29,667 sales a second, while the lead host's store thread was 85 to 94% busy in every profile.
+We had guessed that the load generator or the one gate would be the limit. The generator used under three of its eight cores at every rate, and its one gate took 29,667 sales a second, while the lead host's store thread was 85 to 94% busy in every profile from 18,000 a second up.
 
 ## Where it stands
 
