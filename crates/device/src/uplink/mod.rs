@@ -389,10 +389,10 @@ impl Uplink {
 
     pub fn send_claims(&mut self, now: Moment, io: &mut Io<impl Storage>, claims: &[Claim]) {
         let largest_bytes = claims.iter().map(codec::encoded_len).max().unwrap_or(1);
-        // A server puts off the claims for which no customer is waiting, so those have messages of their own.
-        let (live, others): (Vec<_>, _) = claims.iter().cloned().partition(Claim::is_live);
+        // A server puts off the claims of pending sales, so those have messages of their own.
+        let (pending, awaited): (Vec<_>, _) = claims.iter().cloned().partition(|claim| claim.is_pending);
         let count_max = CLAIMS_MAX.min(MESSAGE_BYTES_MAX / largest_bytes);
-        for frame in live.chunks(count_max).chain(others.chunks(count_max)) {
+        for frame in awaited.chunks(count_max).chain(pending.chunks(count_max)) {
             self.send(now, io, ToServer::Claims(frame.to_vec()));
         }
     }

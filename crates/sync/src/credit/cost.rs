@@ -45,7 +45,7 @@ impl Cost {
     /// What a message of this cost takes of the credit.
     pub fn price(self, message: &ToServer) -> Duration {
         let restockings = match message {
-            ToServer::Claims(claims) => claims.iter().filter(|claim| !claim.is_live()).count(),
+            ToServer::Claims(claims) => claims.iter().filter(|claim| claim.is_pending).count(),
             ToServer::TopUps(top_ups) => top_ups.len(),
             _ => 0,
         };
@@ -53,7 +53,7 @@ impl Cost {
     }
 
     pub fn price_of_claim(claim: &Claim) -> Duration {
-        Self::of_claim(claim).time + RESTOCKING * u32::from(!claim.is_live())
+        Self::of_claim(claim).time + RESTOCKING * u32::from(claim.is_pending)
     }
 
     pub fn price_of_top_up(top_up: &TopUp) -> Duration {

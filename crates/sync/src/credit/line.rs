@@ -32,10 +32,10 @@ pub(super) struct LineId {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Traffic {
-    /// Greetings, reads, customers' claims, and all else that somebody is waiting for.
+    /// Greetings, reads, holds, customers' claims, and all else that somebody is waiting for.
     Requests,
     Uploads,
-    /// Top-ups, holds, and the claims of pending sales.
+    /// Top-ups, and the claims of pending sales.
     Restocking,
 }
 
@@ -78,8 +78,8 @@ impl Traffic {
     pub fn of(message: &ToServer) -> Self {
         match message {
             ToServer::Upload(_) => Self::Uploads,
-            ToServer::TopUps(_) => Self::Restocking,
-            ToServer::Claims(claims) if !claims.iter().any(|claim| claim.is_live()) => Self::Restocking,
+            ToServer::TopUps(top_ups) if !top_ups.is_empty() => Self::Restocking,
+            ToServer::Claims(claims) if are_all(claims, |claim| claim.is_pending) => Self::Restocking,
             _ => Self::Requests,
         }
     }
@@ -151,7 +151,7 @@ impl Line {
         loop {
             let Waiting { mut message, bytes, arrived_at } = self.messages.pop_front()?;
             let is_expired = |claim: &Claim| claim.time_left <= now - arrived_at;
-            let is_of_use = !matches!(&message, ToServer::Claims(claims) if claims.iter().all(is_expired));
+            let is_of_use = !matches!(&message, ToServer::Claims(claims) if are_all(claims, is_expired));
             let rest = if is_of_use { split_turn(&mut message) } else { None };
             let cost = Cost::of_message(&message);
             self.bytes -= bytes;
@@ -204,6 +204,11 @@ impl Line {
         let is_for_it = |top_up: &TopUp| top_up.scope == claim.scope && top_up.item == claim.item;
         places.take(SEARCHED_MAX).find(|(_, top_up)| is_for_it(top_up)).map(|(place, _)| place)
     }
+}
+
+/// False if there are none. An empty message is judged like any other, and a barred device is sent away for it.
+fn are_all(claims: &[Claim], is_so: impl Fn(&Claim) -> bool) -> bool {
+    !claims.is_empty() && claims.iter().all(is_so)
 }
 
 /// Keeps some of a message's claims or top-ups, and returns whether any are left.
