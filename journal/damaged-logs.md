@@ -32,8 +32,23 @@ With its own server wiped and the other logs rotten, a device that had been show
 The new timing failed an older test, and showed a worse bug. A server that was about to give up its scopes checked the peer's *gossip*, which could be half a second old. One host of three gave a scope up, skipped further,
 and then stood in for the other two, so that nobody had it. The answer to a pull now lists the scopes as of the very cut that it names. And a batch that is in the stored tail no longer costs a server its scopes.
 
+## A batch in one state
+
+Outage seed 8000005138, one of 2,200, never healed. A quiet cluster had raised its floor, and every server was killed 6.6 s later, with checkpoints 8.3 s apart. Only server 3's state had kept that decree, and then every log rotted.
+The other three host south, which server 3 does not, so they rightly kept their states. They went on without it, and never counted as repaired.
+
+| option, each only reasoned about | why not |
+| --- | --- |
+| Keep south as it is, and copy the other scopes | Nobody knows that the lost batch left south alone. If it had a sale there, its till would be let in and get its rights back unspent. |
+| The same, with proof: each state notes the last batches that touched each scope | It would cover a busy cluster too. But it costs every step, and changes the state, the log and a message. |
+| Have the server that is ahead give way | It has the last copy of those edits. |
+| **Let the tail have groups, and store it ahead of the step** | Chosen. The batch goes back into the log, so nobody gives anything up, and no format changes. |
+
+The tail is now the log's last 128 batches, within 32 KiB of groups. It goes ahead of the step because a crash keeps any prefix of the state's writes. That happens only for 128 batches after a pause of a second, so not during trade.
+
 ## What is left
 
+- If a *busy* cluster crashes and the same batch then rots in every log, the states can differ by more than a tail. The hosts of a scope that are all behind keep their data and never catch up.
 - A batch that is lost from every log less than a checkpoint after it was sealed is gone, whether or not it was empty. Devices that were shown it then wait, which keeps them from selling a right twice. A backup and a restore lets them in.
 - A power cut that garbles the middle of an unsynced tail looks like damage. It raises the alert, and rules out a vouch. In the simulator, whose power cuts often do that, 43 of 400 Outage seeds needed a force.
 - Damage to the same seam in the logs of two voters is two old disks at once, which the restart rule does not promise to survive. The seam goes on with the best log that is left.

@@ -154,7 +154,7 @@ impl Lanes {
         is_state_spare: bool,
         context: &mut Context,
     ) -> Result<()> {
-        self.recover_tail_through(base, context)?;
+        self.recover_tail_before(base, context)?;
         let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
         if !is_state_spare && !base.positions().all(is_at_hand) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
@@ -187,6 +187,7 @@ impl Lanes {
 
     pub(super) fn append(&mut self, batch: &Arc<Batch>, context: &Context) -> Result<()> {
         self.log.append(batch)?;
+        self.tail.on_appended(batch, context.now);
         self.own.add_cause(batch, context.state);
         self.needs_sync |= self.acks_owed.contains(&batch.position.lane);
         Ok(())

@@ -110,17 +110,18 @@ impl Lanes {
         id: LaneId,
         files: Box<dyn Files>,
         state: &StoreSummary,
-        tail: Vec<Arc<Batch>>,
+        stored_tail: Vec<Arc<Batch>>,
         tuning: Tuning,
         now: Moment,
     ) -> Result<Self> {
         let mut own = OwnLane::new(id, state.frontier().clone(), &tuning, now);
         let mut has_skipped = false;
-        let mut held = Frontier::default();
+        let (mut held, mut tail) = (Frontier::default(), Tail::default());
         let log = LaneLog::open(files, tuning.segment_bytes, |entry| match entry {
             Entry::Batch(batch) => {
                 held.advance(batch.position);
                 own.add_cause(batch, state);
+                tail.on_appended(batch, now);
             }
             Entry::Noted(_) => {}
             Entry::Base(base) | Entry::Skip(base) => {
@@ -128,6 +129,7 @@ impl Lanes {
                 held.extend(base.positions());
             }
         })?;
+        tail.on_opened(stored_tail, log.held());
         Ok(Self {
             log,
             own,
@@ -135,7 +137,7 @@ impl Lanes {
             peers: Peers::new(&tuning, id.nonce),
             repair: Repair::default(),
             refill: (Frontier::default(), now),
-            tail: Tail::new(tail),
+            tail,
             lag: Lag::new(now),
             monitor: Monitor::new(&tuning, now),
             health: Health::default(),
@@ -171,6 +173,7 @@ impl Lanes {
             self.own.seal((groups, contents.bytes as usize), &floor.frontier, context.now);
         let batch = Arc::new(Batch { position, after, contents });
         self.log.append(&batch)?;
+        self.tail.on_appended(&batch, context.now);
         self.needs_sync = true;
 
         if context.topology.servers.keys().all(|&server| server == context.me) {

@@ -1,6 +1,6 @@
 //! The store's end of its [mail](crate::mail) with the log: what it has heard, and what it has yet to read or send.
 //!
-//! How the log and the peers are doing counts as soon as it comes. All else is read in its place among the steps.
+//! How the log and the peers are doing counts as soon as it comes, as does the tail. All else is read in its place among the steps.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -71,9 +71,16 @@ impl Default for LogLink {
 
 impl LogLink {
     pub fn on_mail(&mut self, mail: FromLog) {
-        let FromLog::Summary(summary) = mail else { return self.unread.push_back(mail) };
-        self.log = *summary;
-        self.replays.retain(|_, replay| !matches!(replay, Request::Fruitless));
+        match mail {
+            FromLog::Summary(summary) => {
+                self.log = *summary;
+                self.replays.retain(|_, replay| !matches!(replay, Request::Fruitless));
+            }
+            FromLog::Tail(tail) => {
+                self.unstored_tail = Some(tail).filter(|_| !fail_point!("tail-only-in-logs"))
+            }
+            _ => self.unread.push_back(mail),
+        }
     }
 
     /// Reads on as far as the next step. What it learns must be acted on before that step is taken.
@@ -84,16 +91,13 @@ impl LogLink {
                     self.base = Some(base);
                     self.has_skipped |= has_skipped && !fail_point!("skip-unheard");
                 }
-                Some(FromLog::Tail(tail)) => {
-                    self.unstored_tail = Some(tail).filter(|_| !fail_point!("tail-only-in-logs"))
-                }
                 Some(FromLog::Replayed(scope, replayed)) => {
                     let is_within = |(_, through): &(_, Frontier)| state.frontier().covers(through);
                     invariant!(replayed.page.iter().all(is_within), "a replay never passes the store's cut");
                     self.replays.insert(scope, Request::Answered(replayed));
                 }
                 Some(FromLog::Scrubbed { is_done }) => self.scrub = Some(Request::Answered(is_done)),
-                _ => unreachable!("steps stay in the queue, and summaries never join it"),
+                _ => unreachable!("steps stay in the queue, and summaries and tails never join it"),
             }
         }
     }
@@ -193,7 +197,7 @@ impl LogLink {
         self.unstored_tail.is_some()
     }
 
-    /// Has the state keep the empty batches that end the log. Call it just before a checkpoint.
+    /// Has the state keep the batches that end the log. Call it just before a step or a checkpoint.
     pub fn store_tail(&mut self, state: &mut State) -> Result<()> {
         self.unstored_tail.take().map_or(Ok(()), |tail| state.store_log_tail(&tail))
     }

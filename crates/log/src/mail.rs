@@ -35,7 +35,7 @@ pub enum FromLog {
         base: Frontier,
         has_skipped: bool,
     },
-    /// The empty batches that the log holds beyond the steps so far, for the next checkpoint.
+    /// The log's last batches, to be stored before the next step or checkpoint.
     Tail(Vec<Arc<Batch>>),
     Replayed(Scope, Replayed),
     Scrubbed {

@@ -208,12 +208,10 @@ impl OwnLane {
         (position, after.positions().collect())
     }
 
-    /// The batches that are in the log and in no step, if there are some and nothing will cause them to be named.
-    pub fn tail(&self) -> Option<impl Iterator<Item = Position>> {
+    /// Whether there are batches in the log and in no step, and nothing will cause them to be named.
+    pub fn has_tail(&self) -> bool {
         let is_empty_batch = |cause: &Cause| !cause.has_groups && !cause.is_skipped;
-        let is_quiet =
-            self.sealed.is_empty() && !self.unnamed.is_empty() && self.unnamed.iter().all(is_empty_batch);
-        is_quiet.then(|| self.unnamed.iter().map(|cause| cause.position))
+        self.sealed.is_empty() && !self.unnamed.is_empty() && self.unnamed.iter().all(is_empty_batch)
     }
 
     /// When the oldest batch after this number that nobody has acknowledged was sealed, and the number of the latest.

@@ -222,6 +222,7 @@ impl LogPart {
             let sealed = self.sealed_by_batch.pop_front().expect("it was noted when the batch was sealed");
             safe.parcel = if fail_point!("receipt-for-unsealed-parcel") { self.received } else { sealed };
             self.stepped.extend(safe.causes.iter().copied().chain([safe.position]));
+            self.mail.extend(self.lanes.tail.for_step().map(FromLog::Tail));
             self.mail.push(FromLog::Safe(safe));
         }
         Ok(())
@@ -281,7 +282,7 @@ impl LogPart {
             counts: context.output.counters,
         };
         self.tell_base();
-        self.mail.extend(self.lanes.take_tail()?.map(FromLog::Tail));
+        self.mail.extend(self.lanes.take_tail_of_lull().map(FromLog::Tail));
         self.mail.push(FromLog::Summary(Box::new(summary)));
         Ok(())
     }

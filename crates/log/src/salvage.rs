@@ -66,6 +66,7 @@ impl Lanes {
             tracing::error!(?lost, "no log has these batches, so this server goes on from its state");
             let counts = lost.positions().map(|last| last.number - held.number(last.lane));
             context.output.counters.lost_batches += counts.sum::<u64>();
+            self.recover_tail_before(&lost, context)?;
             self.skip_to(&lost)?;
         }
         Ok(())

@@ -367,6 +367,7 @@ impl StorePart {
         let Some(step) = self.log.take_step(&self.state, STEP_CREDITS * self.tuning.causes_bytes)? else {
             return Ok(false);
         };
+        self.log.store_tail(&mut self.state)?;
         let applied = self.state.apply_showing(step, |stamp, applied| {
             self.sessions.take_rows(stamp, applied).into_iter().for_each(&self.helper);
         })?;

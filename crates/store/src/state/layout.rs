@@ -6,7 +6,7 @@
 //! | `cut` | the latest cut: see [`super::history`] |
 //! | `earlier` | the frontier as of this server's last start |
 //! | `atlas` | the latest placement and charters heard of. It outlasts a rebuild of the root |
-//! | `tail` | the empty batches that ended the log when the cluster was last quiet |
+//! | `tail` | the batches that ended the log when the cluster was last quiet |
 //! | `kept/<scope>` | how far a scope is from being hosted: see [`super::kept`] |
 //! | `/<scope>/r<key>` | a row, and the stamp of its last change |
 //! | `/<scope>/m<writer>` | a mark |

@@ -39,6 +39,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("lost-batch-never-skipped", Outage, &[Progress]),
     // A checkpoint keeps the empty batches that end the log.
     Guard::scene("tail-only-in-logs", disks::a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten_logs, &[Progress]),
+    // And a quiet server stores a step's batches ahead of the step.
+    Guard::scene("tail-has-no-groups", disks::a_batch_that_is_left_in_one_state_reaches_the_hosts_of_other_scopes, &[Progress]),
     // A server gives its scopes up only for a peer that had them at the cut that it names.
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.

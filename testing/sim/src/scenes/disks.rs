@@ -174,6 +174,33 @@ pub(crate) fn a_device_gets_in_although_its_cut_was_on_a_lost_disk_and_in_rotten
     Ok(())
 }
 
+/// A crash takes a quiet cluster's last edit from every state but one, and then the logs rot. South's hosts cannot copy
+/// that state, which has only north.
+#[cfg_attr(test, test)]
+pub(crate) fn a_batch_that_is_left_in_one_state_reaches_the_hosts_of_other_scopes() -> Verdict {
+    let ahead = ServerId(3);
+    for (seed, crash_after_ms) in (0..).zip([60, 100, 500]) {
+        let mut world = stage(Plan { homes: vec![scope("north")], ..Plan::calm(1) }, seed)?;
+        for _ in 0..200 {
+            edit(&mut world, 0)?;
+            world.run_for(ms(20))?;
+        }
+        world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
+        let others = all_but(&world, ahead);
+        let mut states: Vec<_> = others.into_iter().map(|it| (it, world.snapshot(it).state)).collect();
+        edit(&mut world, 0)?;
+        world.run_for(ms(crash_after_ms))?;
+        states.push((ahead, world.hosts[&ahead].volumes.copy().state));
+        for (server, state) in states {
+            rot_log(&mut world, server);
+            world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
+        }
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
 /// Every log is rotten, and south's hosts all have old states. The one with the oldest gives its scopes up, and then skips
 /// as far as north's hosts have. Its last gossip still says that it hosts south.
 #[cfg_attr(test, test)]
