@@ -35,7 +35,8 @@ pub(crate) fn a_receipt_outlasts_its_server_its_device_and_a_power_cut_to_the_re
             world.run_for(ms(4))?;
         }
         catch_moment(&mut world, "a receipt is given", |world| !world.is_ambush_set)?;
-        // Threads would go on stalling, and a server whose log has stalled rightly turns the audit away.
+        // It must recover while threads go on stalling. But the audit gives a server no time to end a stall.
+        heal(&mut world)?;
         world.has_faults = false;
         heal(&mut world)?;
         audit(&mut world, false)?;
