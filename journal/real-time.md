@@ -34,3 +34,6 @@ With fewer than two cores each, servers now share a pool, since three threads th
 was preempted in mid-message. The store's inbox and the requests for syncs now use a lock and a counter.
 
 **Measured** on the same half of `peak.toml`, one run each: the share went from 0.117 to 0.026, and a sale from held rights from 46.4 / 71.1 ms (p50 / p99) to 44.6 / 63.8.
+
+**Three priorities, or one?** With three, a woken log or feed displaces the store about 500 times a second. We switched running servers back and forth every 4 s. With one priority, the store's thread took 230 to 251 ms a second against 245 to 296,
+and no thread waited over 6. We kept three: with one, a log would wait for a core whenever the store and the feed were both busy, and a late log makes its neighbours' sales late and moves leads.

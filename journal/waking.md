@@ -56,6 +56,22 @@ The rest was measured one run after another, with the servers on cores of their 
 So the drawn world's far claims are about 20 ms sooner, and it is **hardly cheaper**: side by side, 3,772 µs became 3,610. The writes of unbundled batches took back some of the gain. Neither does the feeds' writing
 show above the noise. Top-ups, trims and word of a grant were made riders afterwards, and that was not measured by itself.
 
+**All of `peak.toml`'s fleet,** for 45 s after 100,000 past sales, with two cores for each server and disks in memory. One run each, on the same seed:
+
+| | starved | held rights, p50 / p99 | claimed | worst site, p99 | CPU for a sale |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `04e259e` | 16.7% | 56.8 / 96.2 ms | 135 / 351 ms | 237 ms | 1,161 µs |
+| `b6b9599` | 2.9% | 44.0 / 69.7 | 90 / 209 | **195** | **892** |
+| the target | 5% | 45 / 70 | | 150 | 813 |
+
+Two targets are missed. In 33 of the 45 seconds the p99 was under 125 ms. From 8 s to 15 s it was 146 to 312, all of it in waiting for rights, and the baseline had such a spell on real disks too. We did not find its cause.
+A sale that claims from the other region spends 120 ms on the wire alone, so a p99 of 150 needs fewer than one such sale in a hundred.
+Of a server's 517 ms a second, the store's thread had 269, the log's 107 and the feed 106. The last two are mostly the kernel's: in a profile, switching threads and writing to sockets were about half of each.
+
+With real disks, an earlier pair gave 1,061 µs against 1,190. The tills' own syncs filled that disk, and they took 15 to 30 ms to answer, so the times say nothing: our p99 was 3.4 s, and the baseline's 0.4. The lab's proxy was 72 ms late in ours and 9 in the other, but we did not establish that this was why.
+
+`saturate --rate 2000 --step-s 15 --against postgres`, on four cores and a real disk, gave 585 µs against PostgreSQL's 592 to 771 in its steps. It had been 642 against 577.
+
 ## What did not help, and what is left
 
 - **Thirty servers, nearly idle** (400 devices): sleeps fell from 1,941 a second to 1,606, and CPU not at all, 236 ms a second against 238. Two thirds of it is the log's thread, which each far socket wakes. The lab's proxy was 50 to 70 ms late in both runs,
