@@ -28,6 +28,8 @@ A dash was not run. "Now" also has the servers' real-time threads, which the oth
 now refuses pending sales too, and the rule for slow tills moved there from the router. With a server fault, world 754338 went from 1,983 to 1,153 ms, and from 39 to 17 refunds over a second. World 931465 did not move: 1,206 and 1,230 ms.
 The second runs also had other changes to the servers. In that world, customers at tills that had just come back still kept units for up to 2 s.
 
+With that, and with [units that come to rest](levels.md#what-we-got-wrong), world 9116 had a tap to gate of 187 ms, served 211, live answer 139, passed over 1,378, a due fill of 72% and 2.7% due refused.
+
 **What is left** is mostly beyond a seam's reach. A slow till's refund counts a second after it was made, and may arrive much later. And where an item has about one customer a second, a refund often lies for a second
 with nobody asking. If two customers then come within one claim's flight, the second is refused, and the whole wait counts. World 754821 has thousands of such items. With a server killed, 41 of its 2,227 refunds were passed over for more than a second, and the p99 was 1,279 ms.
 Baskets that take a unit and are then refused for another line add to that, since they keep it for a far round trip.
@@ -76,3 +78,6 @@ Each gives up far more fill than it gains. Fill depends on who has at least one 
 
 With 2.5% of devices on slow links and 2.5% asleep, the others' tap-to-gate p99 was 209 ms, against 210 with none. But **13% fewer sales were confirmed**. A sleeping till has a unit of most best-sellers,
 so those are "none now" and never "sold out". The lab's tills then keep them in their assortments, and each customer who asks for one loses a whole basket. World 518169 confirmed 12% fewer than the baseline for the same reason.
+
+On `flash.toml` cut to 1,000 devices and 15,000 requests a second, winners waited 267 ms and losers 33, and no refusal was false. **The rise in others' p99 was 61 ms, against 25.** It came from the first half second, in which all 3,000 seats sold.
+Tills then took up to 153 ms to answer from rights that they held, which involves no server. So we infer that the lab's devices were short of CPU.
