@@ -93,6 +93,7 @@ Figures here are of their day. Current ones are in [docs/benchmarks.md](../docs/
 - [A server must catch up faster than the fleet writes](catching-up-with-the-flood.md)
 - [The first run at full size](full-size.md)
 - [Full size, to a verdict](full-size-again.md)
+- [Half-way through the redesigns, nothing was faster](half-way-figures.md)
 - [The sell-out at full size, twice](sellout-at-full-size.md)
 
 **For others to use**
