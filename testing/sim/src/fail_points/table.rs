@@ -1,7 +1,7 @@
 //! Every fail point, under the rule that it breaks, and what must catch it.
 
 use super::Guard;
-use crate::scenes::{books, bulk, catching_up, devices, disks, leads, orders, schisms, slowness};
+use crate::scenes::{books, bulk, catching_up, devices, disks, last_units, leads, orders, schisms, slowness};
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
@@ -230,6 +230,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("root-changes-listed-stock", StockScopes, &[NoLeak]),
     // A site heeds a call that a stock scope makes in its first decision.
     Guard::scene("first-call-ties-with-deal", books::a_stock_scope_can_gather_the_slices_in_its_very_first_decision, &[NoLeak]),
+    // A claim that waits for a keeper that is cut off tries its site's slice again.
+    Guard::scene("claim-stays-with-keeper", last_units::a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end, &[NoLeak]),
+    // And then only for what the till's own top-up has not met.
+    Guard::scene("claim-never-shrinks", last_units::a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end, &[NoLeak]),
+    // A till sends no top-up that could take units from under its own customer's large order.
+    Guard::scene("top-up-races-own-order", books::a_lone_customer_can_buy_all_that_is_left, &[NoLeak]),
     // A restore freezes the units that were free at a stock scope.
     Guard::seeds("restore-skips-stock-scope", StockScopes, &[NoOversell]),
 
