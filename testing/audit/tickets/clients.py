@@ -6,7 +6,7 @@ import json
 import time
 
 from ..rig.clients import Gateway, Handheld
-from .history import BOOKS, DAY
+from .history import BOOKS, BULK_WRITTEN, DAY
 
 
 def bulk_value(number):
@@ -31,15 +31,22 @@ class Till(Handheld):
     def __init__(self, *arguments, is_gate):
         super().__init__(*arguments)
         self.is_gate = is_gate
+        self.awaits_bulk = is_gate
 
     def open(self, lines):
         books = dict(op="watch", prefix="", events=True) if self.kind == "json" else dict(op="watch_books")
         requests = [books, dict(op="watch_gate", day=DAY, events=False)] + [dict(op="watch", scope="tour", prefix="bulk/")] * self.is_gate
+        requests += [dict(op="watch", scope="tour", prefix=BULK_WRITTEN)] * self.awaits_bulk
         for request in requests:
             while lines.call(**request) is None:
                 if lines.is_dead:
                     return
                 time.sleep(0.5)
+        while self.awaits_bulk and not (lines.call("read", prefixes=[{"scope": "tour", "prefix": BULK_WRITTEN}]) or {}).get("rows"):
+            if lines.is_dead:
+                return
+            time.sleep(0.1)
+        self.awaits_bulk = False
         self.link = lines
         if self.is_gate:
             lines.call("read", prefixes=[{"scope": "tour", "prefix": "bulk/"}])

@@ -8,6 +8,8 @@ import dataclasses
 import math
 
 DAY, BOOKS, BULK_ROWS = "fri", ("order/", "stock/", "ledger/", "gate/"), 1000
+# A row that follows the first `BULK_ROWS`. Until a gate has once shown it, fewer rows are a true state too.
+BULK_WRITTEN = "bulk-written"
 SEATS = [f"A{number}" for number in range(16)]
 STOCK = {"count": 40, "last": 40, "seats": len(SEATS), "plenty": 1_000_000}
 WRITES = ("sell", "upgrade", "refund", "note", "scan")

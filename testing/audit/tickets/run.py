@@ -9,7 +9,7 @@ from ..rig.processes import SCOPES, Device, make_token
 from ..rig.record import Recorder
 from ..rig.threads import spawn, together, wait_until
 from .clients import Shop, Till, digest, keys
-from .history import BULK_ROWS, SEATS
+from .history import BULK_ROWS, BULK_WRITTEN, SEATS
 from .workload import SEASON_S, Workload, catalog
 
 SMALL_LOGS = {"segment_bytes": 1 << 18, "log_bytes_min": 1 << 19, "log_bytes_max": 1 << 21, "checkpoint_interval_ms": 1000,
@@ -47,6 +47,7 @@ class Run:
         assert self.operators["east"].call("watch", scope="tour", prefix="bulk/") is not None
         for _ in range(BULK_ROWS):
             self.workload.add_bulk(self.operators["east"])
+        assert self.operators["east"].call("commit", edits=[{"scope": "tour", "set": BULK_WRITTEN, "value": "yes"}])
         for client in self.clients:
             client.start()
         together([(client.wait_until_open,) for client in self.clients])
