@@ -57,7 +57,9 @@ fn device_code(error: &DeviceError) -> Code {
     match error {
         E::NotHeld { .. } => Code::NotHeld,
         E::InvalidArgument(_) => Code::BadRequest,
-        E::Offline | E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_)) => Code::Unavailable,
+        E::Offline | E::TimedOut | E::Busy | E::Read(ReadError::Unavailable(_) | ReadError::Changing) => {
+            Code::Unavailable
+        }
         E::Stock(StockError::KeyReused) => Code::KeyReused,
         E::Storage(_) | E::Stopped(_) => Code::Failed,
         _ => Code::Rejected,

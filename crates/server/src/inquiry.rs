@@ -69,7 +69,7 @@ pub enum Sieve {
 
 impl Search {
     pub(crate) fn step(&self, state: &State, page_bytes: usize) -> Result<Page> {
-        let mut page = Page { rows: Vec::new(), stopped_at: None, marks: Vec::new() };
+        let mut page = Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing: None };
         let (mut seen, mut bytes) = (0, 0);
         state.scan(self.scope, &self.prefix, self.after.as_deref(), |stored| {
             let found = match &self.sieve {

@@ -18,7 +18,8 @@ fn add(bench: &mut Bench, key: &str, amount: i64) -> Dot {
 
 fn page(counts: &[(&str, i64)], stopped_at: Option<&str>, mark: Dot) -> Page {
     let row = |&(key, count): &(&str, i64)| (key.to_owned(), Row { count, ..Row::default() }).into();
-    Page { rows: counts.iter().map(row).collect(), stopped_at: stopped_at.map(Into::into), marks: vec![mark] }
+    let rows = counts.iter().map(row).collect();
+    Page { rows, stopped_at: stopped_at.map(Into::into), marks: vec![mark], standing: None }
 }
 
 fn counts(rows: &DetachedRows) -> Vec<i64> {
@@ -54,4 +55,20 @@ fn each_page_has_its_own_marks() {
     assert_eq!(counts(&rows), [11]);
     rows.add_page(page(&[("far/b", 100)], None, last));
     assert_eq!(counts(&rows), [11, 100]);
+}
+
+/// The next greeting does not name a run that has left the outbox, so the page has no mark for it.
+#[test]
+fn an_earlier_runs_edit_shows_once_if_the_device_reconnects_during_the_read() {
+    let mut bench = Bench::online();
+    let earlier = add(&mut bench, "far/a", 100);
+    bench.restart();
+    bench.connect();
+    let current = add(&mut bench, "elsewhere", 1);
+    let mut rows = open(&mut bench);
+    bench.cut(&[earlier], Vec::new());
+    bench.go_offline();
+    bench.connect();
+    rows.add_page(page(&[("far/a", 100)], None, current));
+    assert_eq!(counts(&rows), [100]);
 }

@@ -167,7 +167,7 @@ fn a_detached_read_follows_a_failover_and_fails_offline() {
     bench.wait_ms(1000);
     bench.connect();
     assert!(bench.sent.contains(&ToServer::Read(request, read.clone())));
-    let page = Page { rows: vec![register("k", "x")], stopped_at: None, marks: Vec::new() };
+    let page = Page { rows: vec![register("k", "x")], stopped_at: None, marks: Vec::new(), standing: None };
     bench.receive(ToDevice::Read(request, Ok(page.clone())));
     assert_eq!(bench.replica.take_reply(request), Some(Ok(Reply::Page(page))));
 
