@@ -71,7 +71,7 @@ async fn salvage(cluster: &Cluster, directory: &str) -> i64 {
 async fn a_flipped_bit_in_the_journal_costs_one_sale() {
     let cluster = Cluster::start(3).await;
     let till = sell_offline(&cluster).await;
-    // What a kill would leave, but without the witness, which has a copy of the latest sales.
+    // What a kill would leave, but without the witness.
     fs::create_dir(cluster.path("killed")).unwrap();
     for file in fs::read_dir(cluster.path("till")).unwrap().map(Result::unwrap) {
         if file.file_name() != "witness" {
