@@ -1,5 +1,7 @@
 # One sync for a sale
 
+The copy in the witness was later given up, since a power cut could tear it: see [device-7](device-7-torn-witness.md).
+
 ## The problem
 
 `peak.toml` had a p99 of half a second on one machine and of ten seconds on another, and we did not know why. Then the first machine had a bad minute, and showed both within five:

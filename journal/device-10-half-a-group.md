@@ -1,0 +1,14 @@
+# device-10: a large `fetch_for_update` showed half a group
+
+**How it showed.** Two counters that every group changed by −1 and +1 added up to 12, with over 256 KiB between them.
+
+**Cause.** Pages from different cuts were joined.
+
+**Fix.** Each page says since which of its server's cuts it has stood unchanged, which the stamps of its rows and tombstones show. If every later page stood so at the first page's cut,
+they are that one state. Otherwise the read begins again, and after eight tries it fails with `ReadError::Changing`. One session's reads now go to one host first, since stamps are a host's own.
+
+Reading until two passes agree would have needed no new message, but is not sound: a counter can go down and up again between them.
+
+**Cost.** About 15 bytes in each page, and a new format. A prefix of several pages that is written without pause cannot be read for an update. `fetch` still can, and says how many pages it joined.
+
+**Test.** `a_large_fetch_for_update_has_no_half_group` in `crates/testkit/tests/kit/detached.rs`.
