@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seamline_core::Moment;
 use seamline_core::protocol::{Goodbye, Page, ToDevice, ToServer};
+use seamline_core::{Moment, ServerId, ServerInfo};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -196,4 +196,36 @@ fn a_read_outlasts_a_hiccup_of_the_only_host_that_is_up() {
     bench.sent.clear();
     bench.connect();
     assert!(bench.sent.contains(&ToServer::Read(request, read)));
+}
+
+/// Its hosts may be cut off from the others, and would keep it waiting if it knew of a later topology than they do.
+#[test]
+fn a_server_that_was_only_asked_the_way_is_believed_only_if_it_names_other_hosts() {
+    let mut bench = Bench::online();
+    let mut topology = bench.replica.topology().clone();
+    let (stranger, info) = (ServerId(4), topology.servers[&ServerId(1)].clone());
+    topology.servers.insert(stranger, ServerInfo { address: "server-4".into(), ..info });
+    topology.version = 2;
+    bench.receive(ToDevice::Topology(topology.clone()));
+
+    for (hosts, believed) in [([1, 2, 3], 2), ([1, 2, 5], 3)] {
+        while bench
+            .dialled
+            .last()
+            .is_none_or(|&(id, server)| server != stranger || bench.closed.contains(&id))
+        {
+            bench.wait_ms(10);
+            assert!(bench.now.0 < Duration::from_secs(600), "it never asks another server the way");
+        }
+        bench.connection = bench.dialled.last().unwrap().0;
+        bench.replica.connected(bench.now, bench.connection);
+        bench.poll();
+        topology.version = 3;
+        topology
+            .servers
+            .insert(ServerId(5), ServerInfo { address: "server-5".into(), region: String::new() });
+        topology.scopes.insert(home(), hosts.map(ServerId).into());
+        bench.receive(ToDevice::Topology(topology.clone()));
+        assert_eq!(bench.replica.topology().version, believed);
+    }
 }
