@@ -22,6 +22,13 @@ groups:
         expr: up{job="seamline"} == 0 or seamline_serving == 0
         for: 2m
         labels: { severity: page }
+      - alert: LogNotPruned
+        expr: seamline_log_overlong == 1
+        labels: { severity: page }
+      - alert: ScopeSetAside
+        expr: seamline_scopes_set_aside > 0
+        for: 30m
+        labels: { severity: ticket }
       - alert: ServerLagging
         expr: max by (instance) (seamline_batches_missing) > 1000
         for: 2m

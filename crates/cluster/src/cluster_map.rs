@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::charter::{CHARTER_KEY, Charter, Epoch};
 use crate::majority::Mandate;
 use crate::placement::{PLACEMENT_KEY, Placement};
+use crate::settings::Settings;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -34,12 +35,20 @@ impl Edition {
 }
 
 impl ClusterMap {
-    /// What the disk remembers, or if the cluster has never changed as far as it knows, what was configured.
-    pub fn open(state: &State, configured: Topology) -> Result<Self> {
-        Ok(state.cluster_map()?.unwrap_or_else(|| {
-            let placement = Placement::seed(configured);
-            Self { charters: placement.births.clone(), placement }
-        }))
+    /// What the disk remembers. Failing that, the file counts only at the founding, since it may have been edited later.
+    /// At any other start it gets version 0, and serves to find the peers that know.
+    pub fn open(state: &State, settings: &Settings) -> Result<Self> {
+        let is_believed = settings.found || fail_point!("edited-file-is-believed");
+        let version = if is_believed { settings.topology.version } else { 0 };
+        Ok(state
+            .cluster_map()?
+            .unwrap_or_else(|| Self::seed(Topology { version, ..settings.topology.clone() })))
+    }
+
+    /// What a configuration file amounts to.
+    pub fn seed(configured: Topology) -> Self {
+        let placement = Placement::seed(configured);
+        Self { charters: placement.births.clone(), placement }
     }
 
     pub fn topology(&self) -> &Topology {

@@ -92,6 +92,13 @@ impl Placement {
         (self.topology.version != FOUNDING_VERSION).then(|| codec::encode(self).into())
     }
 
+    /// Stands for the members and the scopes' hosts while those rest on each server's own file, and are not agreed.
+    pub fn founding_fingerprint(&self) -> Option<u32> {
+        let Topology { version, servers, scopes, .. } = &self.topology;
+        let fingerprint = || crc32c::crc32c(&codec::encode(&(Vec::from_iter(servers.keys()), scopes)));
+        (*version == FOUNDING_VERSION).then(fingerprint)
+    }
+
     /// The hosts that a scope will have once it has stopped moving. For the root, its voters.
     pub fn destination(&self, scope: Scope) -> &[ServerId] {
         self.moves.get(&scope).map_or(self.topology.voters(scope), Vec::as_slice)

@@ -16,8 +16,8 @@ mod retention;
 #[cfg(feature = "rocksdb")]
 pub use backup::Writer;
 pub use backup::{
-    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Course, GroupsPage, Label, Piece,
-    RowsPage, genesis,
+    Backup, BackupAnswer, BackupError, BackupRequest, BackupStep, Backups, Census, Course, GroupsPage, Label,
+    Piece, RowsPage, Shortfall, genesis,
 };
 pub use bulk::{BulkJob, BulkResult};
 pub use placement::{

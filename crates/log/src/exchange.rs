@@ -145,7 +145,7 @@ impl Lanes {
 
     /// Ends a pull that the peer's log cannot answer, by skipping to `base`.
     ///
-    /// If that is beyond the state, every scope here is given up, so it must be known that others have all that they do.
+    /// If that is beyond the state, every scope here is set aside, so it must be known that others have all that they do.
     /// If not, the pull times out, and some other peer may do better.
     fn skip_if_safe(
         &mut self,
@@ -222,10 +222,11 @@ impl Lanes {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let bytes_max = if !pull.is_sequel || fail_point!("sequels-are-single-pages") {
             self.tuning.page_bytes
-        } else if context.topology.are_near(context.me, to) {
-            NEAR_SEQUEL_BYTES_MAX
         } else {
-            FAR_SEQUEL_BYTES_MAX
+            let is_near = context.topology.are_near(context.me, to);
+            let usual = if is_near { NEAR_SEQUEL_BYTES_MAX } else { FAR_SEQUEL_BYTES_MAX };
+            let halvings = if fail_point!("sequels-ignore-thin-link") { 0 } else { pull.doublings };
+            usual.unbounded_shr(halvings).max(self.tuning.page_bytes)
         };
         let mut unsupplied: Vec<_> = lacking.meet(self.log.held()).beyond(have).collect();
         while bytes < bytes_max

@@ -38,6 +38,8 @@ pub struct Status {
     pub slowed: Vec<SlowedDevice>,
     /// The size of its lane log.
     pub log_bytes: u64,
+    /// Whether that has stayed beyond its limit, since the floor cannot rise. It is an alarm.
+    pub log_overlong: bool,
     /// How it sees the other servers.
     pub peers: Vec<PeerStatus>,
     /// The seams that it votes in.
@@ -65,6 +67,7 @@ impl Status {
             pressure_percent: 0,
             slowed: Vec::new(),
             log_bytes: 0,
+            log_overlong: false,
             peers: Vec::new(),
             seams: Vec::new(),
             forgers: Vec::new(),

@@ -56,6 +56,9 @@ fn server_state(overview: &Overview, server: ServerId) -> String {
         Some(_) => "catching up".to_owned(),
         None => format!("silent for {} s", overview.absent.get(&server).map_or(0, |it| it.as_secs() / 5 * 5)),
     };
+    if overview.dissenter() == Some(server) {
+        return format!("{state}; FOUNDED WITH ANOTHER cluster.toml than the server that was asked");
+    }
     match overview.placement.draining.contains_key(&server) {
         true if overview.duties(server).is_empty() => format!("{state}; drained"),
         true => format!("{state}; draining"),
@@ -79,6 +82,10 @@ pub fn scope_state(overview: &Overview, scope: Scope) -> String {
             Some(Some((_, percent))) => format!("{server} has copied {percent}%"),
             Some(None) => format!("{server} is not ready"),
         });
+    }
+    let is_hosted = overview.present.values().any(|standing| standing.hosted.contains(&scope));
+    if let Some(keeper) = overview.keeper_of_set_aside(scope).filter(|_| !is_hosted) {
+        remarks.push(format!("no host in reach has it, and {keeper} has OLD ROWS set aside: keep that disk"));
     }
     let waiting = overview.to_vouch_for(scope);
     if !waiting.is_empty() {

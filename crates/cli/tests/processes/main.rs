@@ -19,6 +19,7 @@ mod harness;
 mod hostile;
 mod identity;
 mod judged;
+mod last_copies;
 mod moving;
 mod newer_app;
 mod on_site;

@@ -31,6 +31,9 @@ pub(super) fn render(
     )?;
     metrics.gauge("lanes", "How many lanes its cut lists, live or dead", status.lanes as f64)?;
     metrics.gauge("log_bytes", "The size of its lane log", status.log_bytes as f64)?;
+    metrics.gauge("log_overlong", "Whether its log stays beyond its limit", status.log_overlong)?;
+    let set_aside = status.scopes.iter().filter(|it| it.set_aside_bytes.is_some()).count();
+    metrics.gauge("scopes_set_aside", "Scopes whose old rows wait for a copy", set_aside as f64)?;
     metrics.gauge("placement_version", "The placement that it knows", status.placement as f64)?;
 
     let scopes = status.scopes.iter().map(|it| (it.scope, it.bytes as f64));

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use seamline_control::{BackupAnswer, BackupError, BackupRequest, Course, Label, Overview, Piece, Writer};
+use futures::future::{join_all, try_join_all};
+use seamline_control::{
+    BackupAnswer, BackupError, BackupRequest, Census, Course, Label, Overview, Piece, Shortfall, Writer,
+};
 use seamline_core::{Scope, ServerId, codec};
 use seamline_link::{Dialer, Receiver, Sender};
 use tokio::time::{sleep, timeout};
@@ -14,6 +16,8 @@ use crate::{OperatorAnswer, OperatorCall};
 
 /// Less than a server waits on an idle connection, so that one slow host is named before the others hang up.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A member that takes longer to say what it holds counts as silent.
+const CENSUS_PATIENCE: Duration = Duration::from_secs(10);
 /// A host that is not ready needs one more step, which takes a beat or two.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -26,18 +30,47 @@ struct Line {
     answers: Receiver<OperatorAnswer>,
 }
 
+/// A backup that was written.
+pub struct BackedUp {
+    /// What it is of.
+    pub label: Label,
+    /// Why it may lack edits that had receipts when it began, if it may.
+    pub shortfall: Option<Shortfall>,
+    /// The scopes of which it has only the old rows that a server had set aside.
+    pub set_aside: Vec<(Scope, ServerId)>,
+}
+
 /// Writes a backup of a running cluster to `path`. `dialer` must be an operator's.
 pub async fn take_backup(
     dialer: &Dialer,
     overview: &Overview,
     path: &Path,
     bytes_per_s: u64,
-) -> Result<Label> {
+    accepts_missing_edits: bool,
+) -> Result<BackedUp> {
     let topology = &overview.placement.topology;
-    let opened =
-        try_join_all(topology.scopes.keys().map(|&scope| Line::open(dialer, overview, scope))).await?;
+    let (mut course, mut sources, mut set_aside) = (Course::new(topology.clone()), Vec::new(), Vec::new());
+    for &scope in topology.scopes.keys() {
+        let host = topology.servers.keys().copied().find(|&server| overview.serves(server, scope));
+        sources.push(match (host, overview.keeper_of_set_aside(scope)) {
+            (Some(host), _) => host,
+            (None, Some(keeper)) if accepts_missing_edits => {
+                course.take_set_aside(scope);
+                set_aside.push((scope, keeper));
+                keeper
+            }
+            (None, Some(keeper)) => return Err(BackupError::OnlySetAside(scope, keeper)),
+            (None, None) => return Err(BackupError::NoHost(scope)),
+        });
+    }
+    let census = take_census(dialer, overview).await;
+    let shortfall = census.shortfall();
+    if let Some(shortfall @ Shortfall::Silent(_)) = shortfall.clone().filter(|_| !accepts_missing_edits) {
+        return Err(BackupError::Incomplete(shortfall));
+    }
+    course.include(&census);
+    let opened = try_join_all(sources.into_iter().map(|server| Line::open(dialer, overview, server))).await?;
     let mut lines: Lines = topology.scopes.keys().copied().zip(opened).collect();
-    let mut course = Course::new(topology.clone());
     let Ok(label) = timeout(PATIENCE, take_snapshots(&mut course, &mut lines)).await else {
         let (laggard, _) = course.requests()[0];
         return Err(lines[&laggard].failed("it did not catch up with the others"));
@@ -53,7 +86,22 @@ pub async fn take_backup(
     }
     course.finish().try_for_each(|piece| writer.write(&piece))?;
     writer.finish()?;
-    Ok(label)
+    Ok(BackedUp { label, shortfall, set_aside })
+}
+
+/// A member that is cut off from the rest counts as silent, since no cut of theirs will include what it holds.
+async fn take_census(dialer: &Dialer, overview: &Overview) -> Census {
+    let topology = &overview.placement.topology;
+    let ask = async |server| {
+        let exchange = async { Line::open(dialer, overview, server).await?.ask(Census::request()).await };
+        Some((server, timeout(CENSUS_PATIENCE, exchange).await.ok()?.ok()?))
+    };
+    let present = topology.servers.keys().copied().filter(|server| overview.present.contains_key(server));
+    let mut census = Census::new(topology);
+    for (server, answer) in join_all(present.map(ask)).await.into_iter().flatten() {
+        census.on_answer(server, answer);
+    }
+    census
 }
 
 async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<Label> {
@@ -81,10 +129,9 @@ async fn exchange(course: &mut Course, lines: &mut Lines) -> Result<Vec<Piece>> 
 }
 
 impl Line {
-    async fn open(dialer: &Dialer, overview: &Overview, scope: Scope) -> Result<Self> {
-        let servers = &overview.placement.topology.servers;
-        let host = servers.iter().find(|(server, _)| overview.serves(**server, scope));
-        let (&server, info) = host.ok_or(BackupError::NoHost(scope))?;
+    async fn open(dialer: &Dialer, overview: &Overview, server: ServerId) -> Result<Self> {
+        let member = overview.placement.topology.servers.get(&server);
+        let info = member.ok_or_else(|| BackupError::Interrupted(server, "it is no member".into()))?;
         let connected = dialer.connect(server, &info.address).await;
         let (calls, answers) =
             connected.map_err(|error| BackupError::Interrupted(server, error.to_string()))?;

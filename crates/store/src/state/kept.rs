@@ -34,6 +34,9 @@ pub enum Readiness {
     Hosted,
     /// Its rows and marks are arriving from its own [spare](super::spare), which is whole as of `frontier`.
     Installing { through: Bytes, frontier: Frontier },
+    /// It is whole as of this frontier, and the log no longer reaches back that far. It may be the last copy, so it stays
+    /// until a whole spare replaces it.
+    SetAside(Frontier),
 }
 
 /// Marks and rows as they are stored, less the stamps, which mean nothing on another disk.
@@ -62,6 +65,11 @@ impl Kept {
 
     pub fn is_hosted(&self) -> bool {
         matches!(self.readiness, Readiness::Hosted)
+    }
+
+    /// The frontier of its rows, if they are set aside.
+    pub fn set_aside_at(&self) -> Option<&Frontier> {
+        if let Readiness::SetAside(frontier) = &self.readiness { Some(frontier) } else { None }
     }
 }
 
@@ -150,7 +158,10 @@ impl State {
                 Some(Readiness::Copying { total_bytes, .. }) => Some(*total_bytes),
                 _ => self.spares.get(&scope).map(|spare| spare.digest.bytes()),
             };
-            ScopeStatus { scope, hosted: kept.is_hosted(), bytes: kept.digest.bytes(), copying_bytes }
+            let set_aside_bytes = kept.set_aside_at().map(|_| kept.digest.bytes());
+            let live = if set_aside_bytes.is_some() { self.copy_digest(scope) } else { Some(kept.digest) };
+            let bytes = live.map_or(0, |digest| digest.bytes());
+            ScopeStatus { scope, hosted: kept.is_hosted(), bytes, copying_bytes, set_aside_bytes }
         })
     }
 
@@ -172,6 +183,36 @@ impl State {
             frontier: self.frontier.clone(),
             digest,
         })
+    }
+
+    /// The frontier of a scope's rows, if they are set aside.
+    pub fn set_aside_at(&self, scope: Scope) -> Option<&Frontier> {
+        self.scopes.get(&scope)?.set_aside_at()
+    }
+
+    /// None unless the scope is set aside. The snapshot is named after the batch of its longest lane.
+    pub fn snapshot_of_set_aside(&self, scope: Scope) -> Option<ScopeSnapshot> {
+        let (frontier, digest) = (self.set_aside_at(scope)?.clone(), self.digest(scope)?);
+        let at = frontier.positions().max_by_key(|position| position.number)?;
+        Some(ScopeSnapshot { store: self.store.snapshot(), scope, at, frontier, digest })
+    }
+
+    /// Stops merging into a scope, since the log lacks what comes next. Only a part of a copy is deleted.
+    ///
+    /// A spare that is being installed goes on, and is set aside once its replay fails.
+    pub fn set_aside(&mut self, scope: Scope) -> Result<()> {
+        let frontier = match self.readiness(scope) {
+            Some(Readiness::Hosted) => self.frontier.clone(),
+            Some(Readiness::Replaying(frontier) | Readiness::SetAside(frontier)) => frontier.clone(),
+            Some(Readiness::Copying { .. }) => return self.drop_scope(scope),
+            Some(Readiness::Installing { .. }) | None => return Ok(()),
+        };
+        if self.digest(scope) == Some(Digest::default()) {
+            return self.drop_scope(scope);
+        }
+        self.drop_spare(scope)?;
+        self.kept_mut(scope).readiness = Readiness::SetAside(frontier);
+        self.store.write(Changes::from_iter([self.kept_change(scope)]))
     }
 
     /// Deletes a scope from this disk.

@@ -1,7 +1,8 @@
 //! Where a copy goes as it arrives.
 //!
 //! Usually that is the scope's own place, which is empty. But a scope that is hosted must go on serving, whatever
-//! becomes of the copy's source. So its copy is a *spare*, stored beside it. Once whole, the spare is *installed*: moved
+//! becomes of the copy's source, and one that is set aside may then be the last. So the copy of either is a *spare*,
+//! stored beside it. Once whole, the spare is *installed*: moved
 //! over the old rows a page at a time. That needs no other server, and goes on after a restart. A spare that a restart
 //! finds before then is deleted.
 
@@ -16,8 +17,12 @@ use crate::disk::{Changes, Result};
 use crate::frontier::Frontier;
 
 impl State {
+    fn needs_spare(&self, scope: Scope) -> bool {
+        self.hosts(scope) || self.set_aside_at(scope).is_some()
+    }
+
     fn copy(&self, scope: Scope) -> Option<&Kept> {
-        if self.hosts(scope) { &self.spares } else { &self.scopes }.get(&scope)
+        if self.needs_spare(scope) { &self.spares } else { &self.scopes }.get(&scope)
     }
 
     pub fn copy_readiness(&self, scope: Scope) -> Option<&Readiness> {
@@ -29,7 +34,7 @@ impl State {
     }
 
     pub fn start_copy(&mut self, scope: Scope, readiness: Readiness) -> Result<()> {
-        if !self.hosts(scope) {
+        if !self.needs_spare(scope) {
             return self.start_scope(scope, readiness);
         }
         self.drop_spare(scope)?;
@@ -50,7 +55,7 @@ impl State {
     }
 
     pub fn drop_copy(&mut self, scope: Scope) -> Result<()> {
-        if self.hosts(scope) { self.drop_spare(scope) } else { self.drop_scope(scope) }
+        if self.needs_spare(scope) { self.drop_spare(scope) } else { self.drop_scope(scope) }
     }
 
     pub(super) fn drop_spare(&mut self, scope: Scope) -> Result<()> {

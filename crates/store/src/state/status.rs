@@ -14,4 +14,6 @@ pub struct ScopeStatus {
     pub bytes: u64,
     /// While it is being copied, also to replace rows that were outvoted, how much there is in all.
     pub copying_bytes: Option<u64>,
+    /// The size of its old rows, while those are set aside until a copy can replace them.
+    pub set_aside_bytes: Option<u64>,
 }

@@ -1,7 +1,10 @@
 //! Every fail point, under the rule that it breaks, and what must catch it.
 
 use super::Guard;
-use crate::scenes::{books, bulk, catching_up, devices, disks, last_units, leads, orders, schisms, slowness};
+use crate::scenes::{
+    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, pruning,
+    rebuilding, schisms, slowness,
+};
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
 
@@ -222,6 +225,32 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("no-alarm-for-overruled", Ousting, &[NoOversell]),
     // The root keeps off sale what a forced site has lent, although its old voters gave it back.
     Guard::seeds("root-sells-what-site-lent", Ousting, &[NoOversell]),
+    // A host's silence counts only since its scope has had a quorum.
+    Guard::scene("outage-counts-as-silence", orders::no_host_is_replaced_because_its_sites_uplink_returns, &[Soundness]),
+    // A removed server makes each placement that it hears of durable.
+    Guard::scene("removed-server-forgets", orders::a_removed_server_remembers_the_latest_members_through_a_crash, &[Durability]),
+
+    // == Keeping and forgetting ==
+    // A server stores the founding placement, and drops nothing for a file that is only a list of addresses.
+    Guard::scene("any-file-drops-scopes", last_copies::a_site_that_is_cut_off_keeps_its_scope_when_it_starts_with_a_newer_file, &[Durability]),
+    // A file says who the members are only at the founding.
+    Guard::scene("edited-file-is-believed", last_copies::an_edited_file_changes_nothing_even_on_an_empty_disk, &[Durability]),
+    // No decree rests on a founding file that another server's differs from.
+    Guard::scene("founding-files-uncompared", last_copies::a_server_that_was_founded_with_another_file_raises_no_floor_and_takes_no_order, &[Durability]),
+    // A server whose log skips ahead keeps its rows until it has a whole copy.
+    Guard::scene("skip-deletes-scopes", last_copies::the_last_host_keeps_its_old_rows_and_a_backup_brings_them_back, &[Durability]),
+    // Long logs leave behind a server that lags, as they do one that is absent.
+    Guard::scene("laggard-pins-the-floor", pruning::one_server_that_lags_does_not_keep_the_others_from_pruning, &[Progress]),
+    // A log deletes one file in a tick, and rests if that held it up.
+    Guard::scene("prunes-pile-up", pruning::sales_go_on_while_slow_disks_prune_a_long_log, &[Progress]),
+    // A copy counts its source's silence in its own store's ticks.
+    Guard::scene("own-stall-blamed-on-source", rebuilding::a_copy_outlasts_a_stall_of_the_server_that_takes_it, &[Progress]),
+    // A copy asks less often once pages come twice.
+    Guard::scene("copy-ignores-thin-link", rebuilding::a_copy_gets_through_a_thin_link, &[Progress]),
+    // A pull waits longer once answers come late.
+    Guard::scene("pulls-ignore-thin-link", rebuilding::a_catch_up_gets_through_a_thin_link, &[Progress]),
+    // And its answers then get smaller.
+    Guard::scene("sequels-ignore-thin-link", rebuilding::a_catch_up_gets_through_a_thin_link, &[Progress]),
 
     // == Stock scopes ==
     // The root lends nothing of an item that a stock scope keeps.
@@ -244,6 +273,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("restore-leaves-units-free", General, &[NoOversell]),
     // A backup brings each site's snapshot to the cut of the root's.
     Guard::seeds("backup-of-several-cuts", General, &[Causality, Exactness]),
+    // A backup's cut includes all that the members' logs held when it began.
+    Guard::scene("backup-of-any-cut", backups::a_backup_from_a_host_that_lags_has_every_receipt, &[Durability]),
+    // A backup fails if two members are silent.
+    Guard::scene("backup-ignores-silent-pair", backups::no_backup_is_taken_of_one_side_of_a_partition, &[Durability]),
+    // Only a server that serves gives a snapshot.
+    Guard::scene("unfit-server-gives-backup", disks::a_server_that_was_wiped_gives_no_backup_until_it_has_caught_up, &[Durability]),
     // A right that a restore lost is not taken for a retired one.
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
     // A device is given a late group's mark only once all before it in its outbox are merged.

@@ -48,6 +48,10 @@ pub(crate) struct Machine {
     pub slow_link: SlowLink,
     /// Added to each sync of a server's seam log, so that a scene can lose that log's last writes alone.
     pub seam_sync_delay: Duration,
+    /// The same for its state, so that a scene can hold up its checkpoints alone.
+    pub state_sync_delay: Duration,
+    /// For how long deleting a file holds up a server's log.
+    pub deletion_time: Duration,
     pub starvation: Option<Starvation>,
     /// How many times as long as a fast machine it takes over its work.
     pub slowness: u32,
@@ -68,6 +72,8 @@ impl Machine {
             full_until,
             slow_link: SlowLink::default(),
             seam_sync_delay: Duration::ZERO,
+            state_sync_delay: Duration::ZERO,
+            deletion_time: Duration::ZERO,
             starvation,
             slowness: 1,
             slice_ends_at,
@@ -127,7 +133,7 @@ impl Machine {
     /// Ends every fault. A clock that has leapt stays ahead.
     pub fn recover(&mut self, now: Duration) {
         (self.paused_until, self.slow_until, self.full_until, self.starvation) = Default::default();
-        self.seam_sync_delay = Duration::ZERO;
+        (self.seam_sync_delay, self.state_sync_delay, self.deletion_time) = Default::default();
         self.slow_link = SlowLink::default();
         self.clock.keep_true_pace(now);
     }

@@ -33,6 +33,8 @@ pub(crate) struct Oracle {
     pub sales: Sales,
     /// What must outlive any device: all that got a receipt, or was shown to anyone but its author.
     promised: Past,
+    /// The part of that which was promised when the last backup began.
+    due_in_backup: Past,
     /// After a restore, groups may show without their causes.
     has_lost_causes: bool,
 }
@@ -52,6 +54,10 @@ impl Oracle {
         if let Some(past) = self.history.past_through(dot) {
             self.promised.join(past);
         }
+    }
+
+    pub fn on_backup_begun(&mut self) {
+        self.due_in_backup.clone_from(&self.promised);
     }
 
     /// Adds what a device with these writers has just read to what it knows.
@@ -118,7 +124,14 @@ impl Oracle {
         for (_, rows) in copies.values_mut().flatten() {
             rows.retain(|key, _| !key.starts_with(key::SYSTEM));
         }
-        self.check_scopes(&agreed_scopes(copies)?)?;
+        let kept = self.check_scopes(&agreed_scopes(copies)?)?;
+        // An earlier restore has lost some of what was promised.
+        if let Some(dot) = self.history.missing(&self.due_in_backup, &kept).filter(|_| !self.has_lost_causes)
+        {
+            return Err(
+                Rule::Durability.broken(format!("{dot} had a receipt before the backup, which lacks it"))
+            );
+        }
         self.has_lost_causes = true;
         Ok(())
     }

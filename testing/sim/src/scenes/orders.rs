@@ -5,10 +5,11 @@ use std::time::Duration;
 use seamline_core::ServerId;
 use seamline_server::Order;
 
-use super::{ids, machine, ms, one_site, show, stage};
+use super::last_copies::two_sites;
+use super::{catch_moment, ids, machine, ms, one_site, show, stage};
 use crate::ousting::insist;
 use crate::plan::scope;
-use crate::steps::{RECOVERY_TIME_MAX, finish_changes, heal, unfit_server, wait};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, finish_changes, heal, unfit_server, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -70,4 +71,46 @@ pub(crate) fn a_wiped_server_that_knows_no_member_is_told_of_them() -> Verdict {
     world.replace_disk(first, Default::default(), ms(100));
     world.run_for(ms(1000))?;
     wait(&mut world, RECOVERY_TIME_MAX, unfit_server)
+}
+
+/// The site's hosts have all been silent for longer than the delay. When the uplink returns, one is heard last.
+#[cfg_attr(test, test)]
+pub(crate) fn no_host_is_replaced_because_its_sites_uplink_returns() -> Verdict {
+    let (mut world, south) = (stage(two_sites(1 << 30), 0)?, scope("south"));
+    replace_after(&mut world, Duration::from_secs(20))?;
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5]), false, world.now + ms(30_000));
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[6]), false, world.now + ms(33_000));
+    world.run_for(ms(60_000))?;
+    let is_unmoved = show(&mut world, ServerId(1)).placement.destination(south) == ids(&[4, 5, 6]);
+    Rule::Soundness.require(is_unmoved, || "a site has lost a host to an outage that has ended".into())?;
+
+    world.stop_server(ServerId(6), FOR_GOOD);
+    insist(&mut world, ServerId(1), &Order::Show, |it| {
+        !it.placement.destination(south).contains(&ServerId(6))
+    })
+}
+
+/// It gets no more cuts, and after a crash nobody calls it. Devices that know only it can go only where it says.
+#[cfg_attr(test, test)]
+pub(crate) fn a_removed_server_remembers_the_latest_members_through_a_crash() -> Verdict {
+    let (mut world, removed) = (stage(one_site(5, 1), 0)?, ServerId(5));
+    for leaver in [removed, ServerId(4)] {
+        insist(&mut world, ServerId(1), &Order::RemoveServer(leaver), |it| {
+            it.placement.removed.contains_key(&leaver)
+        })?;
+        world.run_for(2 * world.plan.tuning.checkpoint_interval)?;
+    }
+    let before = show(&mut world, removed).placement.topology.version;
+    replace_after(&mut world, Duration::from_secs(1000))?;
+    catch_moment(&mut world, "it hears of the change", |world| {
+        show(world, removed).placement.topology.version > before
+    })?;
+    world.links.divide(&[removed], &ids(&[1, 2, 3, 4]), false, FOR_GOOD);
+    world.run_for(ms(1000))?;
+    let volumes = world.hosts[&removed].volumes.copy();
+    volumes.state.borrow_mut().lose_unsynced();
+    world.replace_disk(removed, volumes, Duration::ZERO);
+    world.run_for(ms(1000))?;
+    let is_kept = show(&mut world, removed).placement.topology.version > before;
+    Rule::Durability.require(is_kept, || "a removed server has forgotten the latest placement".into())
 }

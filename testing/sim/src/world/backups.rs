@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId, Topology};
-use seamline_server::{Backup, Course, Event, FOUNDING_VERSION, Label, Piece, SessionId};
+use seamline_server::{
+    Backup, Census, Course, Event, FOUNDING_VERSION, Finding, Inquiry, Label, Piece, Server, SessionId,
+};
 use seamline_store::disk::Store;
 
 use super::servers::Volumes;
@@ -42,6 +44,16 @@ impl World {
     }
 
     pub(super) fn continue_backup(&mut self, mut attempt: Box<Attempt>) {
+        if attempt.rounds == 0 {
+            self.oracle.on_backup_begun();
+            let (asked, _) = attempt.lines[&self.plan.topology.root];
+            let census = self.take_census(asked);
+            if census.shortfall().is_some() {
+                self.coverage.note("backup: might have lacked edits");
+                return self.begin_backup();
+            }
+            attempt.course.include(&census);
+        }
         let requests = attempt.course.requests();
         let is_over = requests.is_empty();
         let is_answered = requests.into_iter().all(|(scope, request)| {
@@ -68,6 +80,27 @@ impl World {
             self.coverage.note("backup: interrupted");
             self.begin_backup();
         }
+    }
+
+    /// Asks the members that one server hears from, as the command does.
+    fn take_census(&mut self, asked: ServerId) -> Census {
+        let (mut census, now) = (Census::new(&self.plan.topology), self.now);
+        let host = self.host(asked);
+        let clock_now = host.machine.clock.read(now);
+        let finding = host.server.as_mut().and_then(|it| it.inquire(&Inquiry::Overview, clock_now).ok());
+        let Some(Finding::Overview(overview)) = finding else { return census };
+        for &member in overview.present.keys() {
+            let host = self.host(member);
+            let clock_now = host.machine.clock.read(now);
+            let ask = |it: &mut Server| it.back_up(SessionId(u64::MAX), Census::request(), clock_now).ok();
+            host.server
+                .as_mut()
+                .and_then(ask)
+                .into_iter()
+                .for_each(|answer| census.on_answer(member, answer));
+            self.wake(Node::Server(member), now);
+        }
+        census
     }
 
     /// Gives every server, all of which must be down, a new disk that is made from a backup. Starts them.

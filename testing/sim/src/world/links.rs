@@ -19,6 +19,30 @@ pub(crate) struct Links {
     /// By sender and receiver.
     links: BTreeMap<(ServerId, ServerId), Link>,
     pub weather: Weather,
+    /// By receiver.
+    thin: BTreeMap<ServerId, ThinLink>,
+}
+
+/// The one link over which all bulk comes to a server. Other messages pass it, as they do on connections of their own.
+struct ThinLink {
+    bytes_per_s: f64,
+    busy_until: Duration,
+}
+
+impl ThinLink {
+    /// As in the shell: what a sender queues, and how long a receiver waits for a frame.
+    const QUEUED_BYTES_MAX: f64 = (4 << 20) as f64;
+    const FRAME_TIME_MAX: Duration = Duration::from_secs(30);
+
+    /// When a frame that is sent now has come through, unless it is dropped.
+    fn carry(&mut self, bytes: usize, now: Duration) -> Option<Duration> {
+        if self.busy_until.saturating_sub(now).as_secs_f64() * self.bytes_per_s > Self::QUEUED_BYTES_MAX {
+            return None;
+        }
+        let time = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        self.busy_until = self.busy_until.max(now) + time.min(Self::FRAME_TIME_MAX);
+        (time < Self::FRAME_TIME_MAX).then_some(self.busy_until)
+    }
 }
 
 #[derive(Default)]
@@ -62,6 +86,11 @@ impl Links {
         }
     }
 
+    /// Limits the bulk that a server receives.
+    pub fn throttle(&mut self, to: ServerId, bytes_per_s: u32) {
+        self.thin.insert(to, ThinLink { bytes_per_s: bytes_per_s.into(), busy_until: Duration::ZERO });
+    }
+
     pub fn rejoin(&mut self) {
         self.links.values_mut().for_each(|link| link.cut_until = Duration::ZERO);
     }
@@ -101,6 +130,10 @@ impl World {
         let slowness: Duration = ends.map(|host| host.machine.link_delay(now, dice)).sum();
         link.last_arrival = link.last_arrival.max(now + delay + dice.up_to(delay / 2) + slowness);
         let mut arrival = link.last_arrival;
+        if let Some(thin) = self.links.thin.get_mut(&to).filter(|_| message.is_bulk()) {
+            let Some(through_at) = thin.carry(frame.len(), now) else { return Ok(()) };
+            arrival = arrival.max(through_at + delay);
+        }
         if dice.percent(weather.repeated_percent) {
             let again = Happening::PeerMessage { from, to, message: message.clone() };
             self.agenda.schedule(arrival + dice.millis(1..=3000), again);

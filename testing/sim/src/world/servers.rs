@@ -9,7 +9,7 @@ use atomic_refcell::AtomicRefCell;
 use seamline_core::protocol::{Goodbye, ToDevice};
 use seamline_core::{ServerId, Topology, codec};
 use seamline_server::{
-    Action, Condition, Event, FOUNDING_VERSION, SeamCondition, Server, SessionId, Settings, Status,
+    Action, Condition, Event, FOUNDING_VERSION, Part, SeamCondition, Server, SessionId, Settings, Status,
 };
 use seamline_store::disk::{Disk, DiskError, Volume};
 
@@ -218,11 +218,14 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the server exists");
         host.set_fullness(self.now, &mut self.dice);
         let Some(server) = &mut host.server else { return Ok(()) };
+        let removed_before = host.volumes.lanes.borrow().removed;
         let (actions, wake_at) =
             match host.threads.run(server, &host.machine, self.now, self.has_faults, &mut self.dice) {
                 Ok(turns) => turns,
                 Err(error) => return self.on_disk_error(id, &error),
             };
+        let removed = host.volumes.lanes.borrow().removed - removed_before;
+        host.threads.hold_up(Part::Log, self.now + host.machine.deletion_time * removed as u32);
         host.idle_turns = if wake_at <= self.now { host.idle_turns + 1 } else { 0 };
         Rule::Quiet.require(host.idle_turns < IDLE_TURNS_MAX, || format!("server {id} is spinning"))?;
         self.wake(Node::Server(id), wake_at);
@@ -272,7 +275,11 @@ impl World {
             Action::Sync(volume) => {
                 let Host { machine, volumes, .. } = &self.hosts[&id];
                 volumes.begin_sync(volume);
-                let delay = if volume == Volume::Seams { machine.seam_sync_delay } else { Duration::ZERO };
+                let delay = match volume {
+                    Volume::Lanes => Duration::ZERO,
+                    Volume::Seams => machine.seam_sync_delay,
+                    Volume::State => machine.state_sync_delay,
+                };
                 let done_at =
                     self.now + delay + machine.sync_time(self.now, self.plan.sync_time, &mut self.dice);
                 self.agenda.schedule(

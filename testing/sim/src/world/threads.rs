@@ -35,7 +35,7 @@ impl Threads {
     }
 
     /// Keeps one part from running, while the others go on.
-    fn hold_up(&mut self, part: Part, until: Duration) {
+    pub fn hold_up(&mut self, part: Part, until: Duration) {
         let thread = self.0.entry(part).or_default();
         thread.busy_until = thread.busy_until.max(until);
     }

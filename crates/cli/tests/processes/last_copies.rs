@@ -1,0 +1,137 @@
+//! The commands that an operator's last copy rests on lose nothing, and claim no success that they have not had.
+
+use std::fs;
+
+use seamline_core::ServerId;
+use seamline_device::Device;
+use seamline_server::Overview;
+use serde_json::json;
+
+use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
+
+const SHORT_LOGS: &str =
+    "segment_bytes = 4096\nlog_bytes_min = 1\nlog_bytes_max = 16384\ncheckpoint_interval_ms = 100";
+
+/// Writes until the floor has risen three more times at these servers, and they have deleted all their earlier logs.
+async fn write_past_floor(cluster: &Cluster, device: &Device, servers: &[u16]) {
+    let status = async |server| cluster.report(server).await.unwrap().status;
+    let floor = status(servers[0]).await.floor;
+    let files = |server| {
+        let entries = fs::read_dir(cluster.path(&format!("data-{server}/lanes"))).unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect::<Vec<_>>()
+    };
+    for &server in servers {
+        let earlier = files(server);
+        eventually("the floor to rise", async || {
+            receipt(&bump(device, device.home(), "padding").await).await;
+            status(server).await.floor >= floor + 3 && !earlier.iter().any(|file| file.exists())
+        })
+        .await;
+    }
+}
+
+/// Runs a backup that must succeed, and returns its warnings.
+async fn back_up_regardless(cluster: &Cluster) -> String {
+    let mut command = cluster.command("backup", "backup.bin --cluster . --accept-missing-edits");
+    let output = in_time("a backup", command.output()).await.unwrap();
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{warnings}");
+    warnings
+}
+
+async fn overview(cluster: &Cluster) -> Overview {
+    serde_json::from_str(&cluster.order("show --json").await).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_directory_is_refused_by_the_old_cluster_and_by_any_other_server() {
+    let mut cluster = Cluster::start(3).await;
+    back_up(&cluster).await;
+    output_of(&mut cluster.command("restore", "backup.bin --cluster . --into new")).await;
+    cluster.kill(3).await;
+    for files in ["cluster.toml --identity server-3.pem", "new/cluster.toml --identity new/server-2.pem"] {
+        let mut command = cluster.command("server", &format!("--config {files} --data new/data-3"));
+        assert_fails(&mut command, "it belongs to").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_of_one_side_of_a_partition_fails_or_says_what_it_may_lack() {
+    let cluster = Cluster::start(5).await;
+    back_up(&cluster).await;
+    let before = fs::read(cluster.path("backup.bin")).unwrap();
+    // Each side has a host of every scope, and most of each scope's voters are on the first.
+    cluster.order("move south --to 1,3,4").await;
+    cluster.order("move north --to 2,3,5").await;
+    cluster.set_linked(&[1, 2, 3], &[4, 5], false);
+    eventually("both sides to miss each other", async || overview(&cluster).await.absent.len() >= 2).await;
+    for server in 1..=5 {
+        let is_split = async || {
+            let peers = cluster.report(server).await.unwrap().status.peers;
+            peers.iter().filter(|peer| peer.silent_ms > Some(3000)).count() >= 2
+        };
+        eventually("every server to miss the other side", is_split).await;
+    }
+    assert_fails(&mut cluster.command("backup", "backup.bin --cluster ."), "--accept-missing-edits").await;
+    assert_eq!(fs::read(cluster.path("backup.bin")).unwrap(), before);
+    assert!(back_up_regardless(&cluster).await.contains("may lack edits"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
+    let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
+    cluster.order("replace-after --never").await;
+    let (till, other) = tokio::join!(cluster.device("till", south()), cluster.device("other", north()));
+    cluster.move_to(&till, 6).await;
+    receipt(&bump(&till, south(), "sold").await).await;
+    write_past_floor(&cluster, &other, &[6]).await;
+    cluster.stop(6).await;
+    write_past_floor(&cluster, &other, &[1, 2, 3]).await;
+    for server in [4, 5] {
+        cluster.kill(server).await;
+        fs::remove_dir_all(cluster.path(&format!("data-{server}"))).unwrap();
+    }
+    [4, 5, 6].into_iter().for_each(|server| cluster.restart(server));
+    cluster.until_all_serve().await;
+    let is_known = async || overview(&cluster).await.keeper_of_set_aside(south()) == Some(ServerId(6));
+    eventually("the last host to set its rows aside", is_known).await;
+
+    eventually("show to say so", async || cluster.order("show").await.contains("6 has OLD ROWS set aside"))
+        .await;
+    assert_fails(&mut cluster.command("backup", "backup.bin --cluster ."), "has only old rows").await;
+    assert!(back_up_regardless(&cluster).await.contains("Of south it has only the old rows"));
+    restore(&mut cluster, 6, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+    until_count(&cluster.device("reader", south()).await, south(), "sold", 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mistyped_exception_releases_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    let arguments = "--cluster . --except north:arena --accept-selling-twice";
+    assert_fails(&mut cluster.command("release-frozen", arguments), "nothing was released").await;
+    office.until_stock("north", "arena", json!({ "frozen": 8 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_that_is_called_off_is_not_reported_as_done() {
+    // At this rate the newcomer's copy never ends.
+    let mut cluster =
+        Cluster::start_tuned(4, &format!("{SHORT_LOGS}\ncopy_bytes_per_s = 1\npage_bytes = 1")).await;
+    let till = cluster.device("till", north()).await;
+    for row in 0..40 {
+        bump(&till, north(), &format!("row/{row}")).await;
+    }
+    write_past_floor(&cluster, &till, &[4]).await;
+    let mut command = cluster.command("cluster", "--cluster . move north --to 1,2,4");
+    let moving = tokio::spawn(async move { assert_fails(&mut command, "was not moved to server 4").await });
+    eventually("the move to be agreed", async || !overview(&cluster).await.placement.moves.is_empty()).await;
+    cluster.kill(4).await;
+    cluster.order("replace-after 1").await;
+    moving.await.unwrap();
+}

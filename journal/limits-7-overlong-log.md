@@ -1,0 +1,14 @@
+# limits-7: while a site has no uplink, no server prunes, and nothing says so
+
+**How it showed.** With a site's three hosts cut off, every log passed 2.6 times `log_bytes_max`, which the runbook gave as the limit. Only a full disk would have ended it.
+
+**Cause.** The floor needs two hosts of every scope. That keeps the site's sales safe: its hosts can go on from their rows only with all of the log.
+
+**Fix.** The log is **not** bounded. A server whose log has stayed beyond the limit for a minute logs an alarm, shows it in its status and the console, and pages through `LogNotPruned`. The runbook says how to size disks.
+
+To bound it, the floor would have to pass the site while keeping every batch that touches the root or that site, with its causes. Those hosts would then skip the rest without giving up their rows.
+That is a second kind of log, and we did not attempt it.
+
+**Cost.** The status has one more field.
+
+**Test.** The scene `a_log_that_cannot_be_pruned_for_a_site_with_no_uplink_raises_an_alarm`.

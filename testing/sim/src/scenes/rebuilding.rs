@@ -1,0 +1,88 @@
+//! A server that is far behind must get there, also with a slow disk or a thin link.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_server::Tuning;
+
+use super::last_copies::{status, write_for};
+use super::{catch_moment, machine, ms, one_site, put_value, stage};
+use crate::dice::Dice;
+use crate::plan::{Plan, scope};
+use crate::steps::{FOR_GOOD, heal, wait};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const ROW_BYTES: usize = 50_000;
+
+fn write_noise(world: &mut World, rows: usize) -> Verdict {
+    let mut dice = Dice::new(0);
+    for row in 0..rows {
+        let noise = (0..ROW_BYTES).map(|_| dice.within(0..=255) as u8).collect();
+        put_value(world, 0, &format!("noise/{row}"), noise)?;
+        world.run_for(ms(50))?;
+    }
+    Ok(())
+}
+
+/// Three servers with so many rows, which are in no log any more. Server 3 has just lost its disk.
+fn begin_rebuild(rows: usize, tuning: Tuning) -> Verdict<World> {
+    let tuning = Tuning { segment_bytes: 64 << 10, log_bytes_min: 1, checkpoint_interval: ms(500), ..tuning };
+    let mut world = stage(Plan { tuning, ..one_site(3, 1) }, 0)?;
+    write_noise(&mut world, rows)?;
+    write_for(&mut world, 20)?;
+    heal(&mut world)?;
+    world.replace_disk(ServerId(3), Default::default(), Duration::ZERO);
+    world.run_for(ms(1))?;
+    Ok(world)
+}
+
+fn require_fit_within(world: &mut World, server: ServerId, limit: Duration) -> Verdict {
+    wait(world, limit, |world| {
+        (!world.hosts[&server].is_fit(world.now))
+            .then(|| format!("server {server} is not back after {limit:?}"))
+    })
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_copy_outlasts_a_stall_of_the_server_that_takes_it() -> Verdict {
+    let mut world =
+        begin_rebuild(20, Tuning { page_bytes: 4096, copy_bytes_per_s: 200_000, ..Tuning::default() })?;
+    let copied = |world: &World| {
+        status(world, 3).scopes.iter().find(|it| it.scope == scope("north")).map_or(0, |it| it.bytes)
+    };
+    catch_moment(&mut world, "the copy is under way", |world| copied(world) > 0)?;
+    // By now no page is on its way, since it is well ahead of its rate.
+    world.run_for(ms(100))?;
+    let before = copied(&world);
+    assert!(before < 19 * ROW_BYTES as u64);
+    machine(&mut world, ServerId(3)).paused_until = world.now + ms(10_000);
+    for _ in 0..15_000 {
+        world.run_for(ms(1))?;
+        Rule::Progress.require(copied(&world) >= before, || "the copy is thrown away".into())?;
+    }
+    heal(&mut world)
+}
+
+/// 10 MB at 4 Mbit/s need 20 s.
+#[cfg_attr(test, test)]
+pub(crate) fn a_copy_gets_through_a_thin_link() -> Verdict {
+    let mut world = begin_rebuild(200, Tuning::default())?;
+    world.links.throttle(ServerId(3), 500_000);
+    require_fit_within(&mut world, ServerId(3), ms(60_000))
+}
+
+/// A far server has missed 10 MB. At the lower rate, a reply of the usual size takes longer than a link allows.
+#[cfg_attr(test, test)]
+pub(crate) fn a_catch_up_gets_through_a_thin_link() -> Verdict {
+    for bytes_per_s in [250_000, 100_000] {
+        let (mut world, far) = (stage(one_site(4, 1), 0)?, ServerId(4));
+        world.stop_server(far, FOR_GOOD);
+        write_noise(&mut world, 200)?;
+        world.links.throttle(far, bytes_per_s);
+        world.stop_server(far, Duration::ZERO);
+        let needed = Duration::from_secs(200 * ROW_BYTES as u64 / u64::from(bytes_per_s));
+        require_fit_within(&mut world, far, 2 * needed)?;
+    }
+    Ok(())
+}
