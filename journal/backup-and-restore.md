@@ -33,7 +33,7 @@ beside the second with no word at all.
 Now the late sale is booked too, and the unit is listed as out twice, in the row that a forced seam already used for that. The list is counted as a double spend, shows in the console and in the stock report, and keeps
 the unit from being freed until both have given it back. Its test also found that refunding a late sale whose right was lost had never freed anything.
 
-What is left. A till that was itself restored no longer has the rights that its outbox spent, so it cannot name their items, and the seam hears nothing of those sales. A unit that was released and dealt to a site stays on sale
+What is left. A till that was itself restored no longer has the rights that its outbox spent, so it cannot name their items, and the seam hears nothing of those sales. (Since [fixed](recovery-6-late-sale-not-counted.md).) A unit that was released and dealt to a site stays on sale
 there, under the alarm. And the alarm is false for a sale that was in an outbox although the backup already has it, its refund and a resale; that seat is then never freed.
 
 ## Incarnations

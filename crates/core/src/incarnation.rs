@@ -25,11 +25,6 @@ impl Incarnation {
         *self != Self::FIRST
     }
 
-    /// Where its seams start to number their decisions. No earlier one got here, at 65,536 a second.
-    pub fn first_sequence(self) -> u64 {
-        u64::from(self.0) << 16
-    }
-
     /// Where it starts to number counted units. No earlier one got here, at a million an item and second.
     pub fn first_unit(self) -> u64 {
         u64::from(self.0) << 20

@@ -140,9 +140,9 @@ impl Draft<'_> {
         let Claimant { device, holder, home } = claimant;
         self.count_if_scattered(name, device, &units);
         let number = self.next_grant_number();
-        let lender = self.scope();
+        let (lender, incarnation) = (self.scope(), self.cut.incarnation());
         let (scope, item) = Slice::parse_name(name).unwrap_or((lender, name));
-        let grant = Grant { scope, item: item.to_owned(), lender, number, holder, claim };
+        let grant = Grant { scope, item: item.to_owned(), lender, number, holder, claim, incarnation };
         let loan = Loan { grant, device, home, granted: units.clone(), out: units, terms };
 
         let item = self.item_mut(name);

@@ -89,7 +89,7 @@ impl Draft<'_> {
     /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.
     /// Returns the holder's home and the units, if it put any on sale.
     pub(super) fn take_return(&mut self, returned: &Return) -> Option<(Scope, Units)> {
-        let is_from_before_a_restore = self.restoration().came_after(&returned.grant);
+        let is_from_before_a_restore = self.is_from_before_a_restore(&returned.grant);
         if let Some(keeper) = self.heir_of(&returned.grant) {
             self.put(keeper, returned.key(), Some(codec::encode(returned).into()));
             return None;

@@ -12,7 +12,6 @@ use seamline_core::{Bytes, Units, codec};
 use serde::de::DeserializeOwned;
 
 use super::Rows;
-use super::frozen::Restoration;
 
 /// Above any count that a seam makes, even a forced one, and low enough for a few to be added up.
 const COUNT_MAX: u64 = 1 << 61;
@@ -69,7 +68,6 @@ impl Booked for Enrolment {}
 /// An item is checked once it is whole.
 impl Booked for Head {}
 impl Booked for Page {}
-impl Booked for Restoration {}
 impl Booked for Return {}
 impl Booked for SeatMap {}
 impl Booked for Units {}

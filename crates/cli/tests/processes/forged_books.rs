@@ -276,7 +276,15 @@ async fn tickets_from_before_a_restore_are_an_alarm_once_they_exceed_the_stock()
 
     let thief = festival.till("thief").await;
     let (holder, claim) = (thief.holder(), ClaimId(1));
-    let grant = Grant { scope: tour(), item: "shirt".into(), lender: tour(), number: 77, holder, claim };
+    let grant = Grant {
+        scope: tour(),
+        item: "shirt".into(),
+        lender: tour(),
+        number: 77,
+        holder,
+        claim,
+        incarnation: Default::default(),
+    };
     let spend = Spend { grant, units: (500..501).into(), seats: Vec::new() };
     let made_up =
         Sale::new(sale("made-up").parse().unwrap(), [Offer::new(Need::count(tour(), "shirt", 1), Money(5))]);

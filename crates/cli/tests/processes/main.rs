@@ -28,6 +28,7 @@ mod races;
 mod releasing;
 mod repeats;
 mod replication;
+mod restored_books;
 mod restoring;
 mod revocation;
 mod roles;

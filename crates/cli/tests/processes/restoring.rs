@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use seamline_core::protocol::{Hello, ToDevice, ToServer, Upload};
 use seamline_core::rights::{ClaimId, Grant, Return};
-use seamline_core::{DeviceId, Edit, HolderId, LifeId, Scope};
+use seamline_core::{DeviceId, Edit, HolderId, Incarnation, LifeId, Op, Scope, Units};
 use seamline_device::{Device, Error, Options};
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -362,18 +362,25 @@ async fn a_late_sale_is_only_of_what_its_device_may_sell_and_of_stock_from_befor
     found(&mut cluster, &[1, 2, 3]).await;
     office.until(create("new"), json!({})).await;
 
-    let sell_out = |device, scope, item: &str, number| {
+    let (units, incarnation) = (Units::from(0..1 << 62), Incarnation::FIRST);
+    let grant = |device, scope, item: &str, number| {
         let holder = HolderId::of_life(device, LifeId(1));
-        let grant = Grant { scope, item: item.into(), lender: scope, number, holder, claim: ClaimId(1) };
-        Return::late_sale(grant, (0..1 << 62).into()).edit()
+        Grant { scope, item: item.into(), lender: scope, number, holder, claim: ClaimId(1), incarnation }
     };
-    for edit in [sell_out(raw.id, tour(), "shirt", 1), sell_out(DeviceId(7), north(), "old", 1)] {
+    let spend = |grant: Grant| Edit { scope: north(), key: grant.right_key(), op: Op::Spend(units.clone()) };
+    let sell_out = |device, scope, item: &str, number| spend(grant(device, scope, item, number));
+    let of_nowhere = Grant { scope: "nowhere".parse().unwrap(), ..grant(raw.id, north(), "old", 1) };
+    for edit in
+        [sell_out(raw.id, tour(), "shirt", 1), sell_out(DeviceId(7), north(), "old", 1), spend(of_nowhere)]
+    {
         let reason = raw.upload(&cluster, 1, vec![edit]).await.unwrap_err();
-        assert!(reason.contains("cannot have sold"), "{reason}");
+        assert!(reason.contains("never granted"), "{reason}");
     }
-    let misdirected = Edit { scope: tour(), ..sell_out(raw.id, north(), "shirt", 1) };
-    let reason = raw.upload(&cluster, 1, vec![misdirected]).await.unwrap_err();
-    assert!(reason.contains("cannot be edited that way"), "{reason}");
+    let told = Return::late_sale(grant(raw.id, north(), "old", 1), units.clone()).edit();
+    for edit in [Edit { scope: tour(), ..told.clone() }, told] {
+        let reason = raw.upload(&cluster, 1, vec![edit]).await.unwrap_err();
+        assert!(reason.contains("cannot be edited that way"), "{reason}");
+    }
     let edits = vec![sell_out(raw.id, north(), "new", 2), sell_out(raw.id, north(), "old", 3)];
     raw.upload(&cluster, 1, edits).await.unwrap();
     office.until_stock("north", "old", json!({ "sold": 5 })).await;

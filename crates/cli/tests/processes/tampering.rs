@@ -79,7 +79,7 @@ async fn no_use_of_a_right_makes_its_row_large_whether_the_right_is_real_or_made
     refused(1, vec![scattered_sale(&real, 0, 0)], "names no units").await;
     let telling = |sold: Units| vec![Return::late_sale(right.grant.clone(), sold).edit()];
     refused(1, telling(Units::default()), "says nothing").await;
-    refused(1, telling(right.units.clone()), "cannot have sold").await;
+    refused(1, telling(right.units.clone()), "cannot be edited that way").await;
     refused(1, vec![scattered_sale(&made_up, 0, 1)], "never granted").await;
 
     raw.upload(&cluster, 1, hand_back(&right)).await.unwrap();

@@ -110,7 +110,15 @@ mod tests {
     fn rounds_with_little_memory_find_just_the_repeats() {
         let spend = |number, unit: u64| {
             let (scope, holder, claim) = ("north".parse().unwrap(), HolderId([0; 10]), ClaimId(1));
-            let grant = Grant { scope, item: "cap".into(), lender: scope, number, holder, claim };
+            let grant = Grant {
+                scope,
+                item: "cap".into(),
+                lender: scope,
+                number,
+                holder,
+                claim,
+                incarnation: Default::default(),
+            };
             Spend { grant, units: (unit..unit + 1).into(), seats: Vec::new() }
         };
         let first_sales = (0..100).map(|number| spend(number, 0));

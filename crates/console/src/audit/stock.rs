@@ -172,7 +172,7 @@ impl Auditor<'_> {
     }
 
     pub(super) fn is_from_before_a_restore(&self, grant: &Grant) -> bool {
-        grant.number >> Grant::PLACE_BITS < self.topology.incarnation.first_sequence()
+        grant.is_from_before(self.topology.incarnation)
     }
 }
 

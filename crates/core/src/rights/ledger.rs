@@ -23,6 +23,8 @@ pub struct Item {
     pub added: u64,
     /// The number that the next added unit gets.
     pub next_unit: u64,
+    /// What that was at the last restore. All the units before it may have been sold since the backup.
+    pub first_new_unit: u64,
     /// The units that the seam can grant.
     pub free: Units,
     /// The units that may have been sold after the backup that the cluster was restored from.
@@ -166,12 +168,12 @@ impl Loan {
 
     /// The key of a grant's loan once it is closed.
     pub fn closed_key(grant: &Grant) -> String {
-        let (name, number) = (grant.name_at_lender(), grant.number);
+        let (name, number, incarnation) = (grant.name_at_lender(), grant.number, grant.incarnation.0);
         if grant.lender == grant.scope {
-            format!("{CLOSED_PREFIX}{name} {number:x}")
+            format!("{CLOSED_PREFIX}{name} {number:x}/{incarnation:x}")
         } else {
             // A restore brings the loans of all sites together at the root.
-            format!("{CLOSED_PREFIX}{name} {}/{number:x}", grant.lender)
+            format!("{CLOSED_PREFIX}{name} {}/{number:x}/{incarnation:x}", grant.lender)
         }
     }
 }

@@ -8,19 +8,22 @@
 //! | `$page/<item> <part>` | the item | the seam | [`Page`]: a site's slice, or some runs of a large set |
 //! | `$seats/<item>` | the item | the seam | [`SeatMap`] |
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
-//! | `$closed/<item> <number>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
+//! | `$closed/<item> <number>/<incarnation>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
+//! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
-//! | `$return/early/<holder>/<scope>/<number>` | the holder | its seam | the same, until the sale has arrived |
-//! | `$right/<holder>/<scope>/<number>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
+//! | `$return/early/<grant>` | the holder | its seam | the same, until the sale has arrived |
+//! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
 //! | `$notice/<item> <scope>/<sequence>` | the root or a site | the other's seam | [`Notice`], until the seam has acted on it |
 //! | `$stocked/<device>/<request>`, `$stocked/key/<hash>` | the items | the seam | the [`StockOutcome`] of that request, or under that idempotency key |
 //! | `$device/<device>` | the device | the seam | [`Enrolment`] |
+//!
+//! A `<grant>` is `<holder>/<lender>/<number>/<incarnation>/<claim>/<scope>/<item>`.
 //!
 //! A site's [`Slice`] of one of the root's items counts here as an item of that site. And an item that a stock
 //! scope [keeps](Item::keeper) counts as an item of that scope.

@@ -6,27 +6,22 @@
 //! **The cluster.** The device has seen a future that the cluster has lost. Its resume token names a cut that will never
 //! come, and its rights are to units that are now frozen. So it gives up both, in one write, and takes a new holder id.
 //! It goes on showing its old view until the first cut replaces that, and it keeps its outbox, every group of which
-//! is uploaded.
+//! is uploaded. The server that takes a sale from it tells the seam, which counts those units as sold.
 //!
 //! Those groups are *late*: earlier ones of their runs may be lost, so servers merge them with more care and at more
 //! cost. To put an end to that, the device begins a new run.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::Rng;
-use seamline_core::rights::{RETURN_PREFIX, Return, Right};
-use seamline_core::{Edit, LifeId, Moment, Op, RunId, Topology, Units, codec};
+use seamline_core::{LifeId, Moment, RunId, Topology};
 
 use super::Replica;
 use crate::Error;
 use crate::outbox::{HolderEpoch, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
-use crate::wallet::{EditLists, Holder};
-
-/// Few enough that they fit a group, however scattered their units.
-const NOTICES_PER_GROUP: usize = 64;
+use crate::wallet::Holder;
 
 /// What restores have left behind.
 pub(super) struct Restores {
@@ -84,7 +79,6 @@ impl<S: Storage> Replica<S> {
 
     /// Takes the topology of a cluster that was restored, and ends the session.
     pub(super) fn follow_restore(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
-        self.append_all(now, self.late_sales()?)?;
         let mut epoch = self.outbox.epoch().advanced();
         epoch.id = LifeId(self.random.random());
         let holder = Holder::new(&self.identity, epoch.id);
@@ -106,35 +100,5 @@ impl<S: Storage> Replica<S> {
             Err(error) => self.stop(now, error.to_string()),
         }
         Ok(())
-    }
-
-    /// Tells the seams what the outbox's sales sold. They see no spends, and may not know of these grants.
-    fn late_sales(&self) -> Result<EditLists, Error> {
-        let mut sold = BTreeMap::<String, Units>::new();
-        self.outbox.for_each(self.io.storage(), |group| {
-            for Edit { key, op, .. } in group.edits {
-                match op {
-                    Op::Spend(spent) => {
-                        let units = sold.entry(key).or_default();
-                        *units = &*units | &spent;
-                    }
-                    Op::Write { value, .. } if key.starts_with(RETURN_PREFIX) => {
-                        if let Ok(refund) = codec::decode::<Return>(&value) {
-                            sold.entry(refund.grant.right_key()).and_modify(|it| *it = &*it - &refund.units);
-                        }
-                    }
-                    _ => {}
-                }
-            }
-        })?;
-        let view = self.view();
-        let home = self.identity.home;
-        let mut notices = Vec::new();
-        for (key, units) in sold.into_iter().filter(|(key, units)| !units.is_empty() && view.holds(home, key))
-        {
-            let right = Right::from_row(&view.row(home, &key)?);
-            notices.extend(right.map(|(right, _)| Return::late_sale(right.grant, units).edit()));
-        }
-        Ok(notices.chunks(NOTICES_PER_GROUP).map(<[Edit]>::to_vec).collect())
     }
 }

@@ -355,6 +355,7 @@ impl Bench {
         let (holder, units) = (self.replica.holder(), Units::from(units));
         Right {
             grant: Grant {
+                incarnation: Incarnation::FIRST,
                 lender: claim.scope,
                 scope: claim.scope,
                 item: claim.item.clone(),

@@ -7,16 +7,39 @@
 //!
 //! A restore loses the rights that were granted after the backup, so their first uses find no right either. Grants
 //! from before a restore are therefore never retired, and their uses are always merged as they are.
+//!
+//! The units of such a right are frozen, and seams see no spends. So the server that takes one adds word of it for the
+//! lender to the same group. Nothing then depends on the device, which may be revoked, or a restored copy.
 
-use seamline_core::rights::{Grant, Right};
-use seamline_core::{Dot, Incarnation, Op, Row, Units, codec, fail_point};
+use seamline_core::rights::{Grant, Return};
+use seamline_core::{Dot, Edit, Incarnation, Op, Row, Units, codec, fail_point};
 
 /// Whether a key is that of a right which was granted before the cluster's last restore.
 pub fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
-    let is_earlier = |(_, number): (_, u64)| number >> Grant::PLACE_BITS < incarnation.first_sequence();
     !fail_point!("lost-right-taken-for-retired")
         && incarnation.is_restored()
-        && Right::parse_key(key).is_some_and(is_earlier)
+        && Grant::of_right_key(key).is_some_and(|grant| grant.is_from_before(incarnation))
+}
+
+/// A device's edits, with word for the lender after each spend of a right from before the last restore.
+///
+/// Every host makes the same of them, however often, so the group's dot keeps one meaning.
+pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> {
+    if !incarnation.is_restored() || fail_point!("late-sale-stays-frozen") {
+        return edits;
+    }
+    let (mut told, mut edits) = (Vec::new(), edits.into_iter().peekable());
+    while let Some(edit) = edits.next() {
+        let word = match &edit.op {
+            Op::Spend(units) => Grant::of_right_key(&edit.key)
+                .filter(|grant| grant.is_from_before(incarnation))
+                .map(|grant| Return::late_sale(grant, units.clone()).edit()),
+            _ => None,
+        };
+        told.push(edit);
+        told.extend(word.filter(|word| edits.peek() != Some(word)));
+    }
+    told
 }
 
 /// Whether an edit adds to a seam's list of the units that are out in two places.
@@ -49,7 +72,8 @@ pub(super) fn merge(row: &mut Row, dot: Dot, op: &Op, may_be_lost: bool) -> bool
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use seamline_core::{Units, Usage, WriterId};
+    use seamline_core::rights::ClaimId;
+    use seamline_core::{HolderId, Units, Usage, WriterId};
 
     use super::*;
 
@@ -88,12 +112,32 @@ mod tests {
         }
     }
 
+    fn grant(number: u64, incarnation: Incarnation) -> Grant {
+        let (scope, lender) = ("tour".parse().unwrap(), "north".parse().unwrap());
+        let (holder, claim) = (HolderId([7; 10]), ClaimId(3));
+        Grant { scope, item: "caps/red".into(), lender, number, holder, claim, incarnation }
+    }
+
+    #[test]
+    fn a_lender_is_told_once_of_each_spend_of_a_right_from_an_earlier_incarnation() {
+        let (units, grants) = (Units::from(2..5), [8, 9].map(|it| grant(1, Incarnation(it))));
+        let spend = |grant: &Grant| Edit {
+            scope: grant.lender,
+            key: grant.right_key(),
+            op: Op::Spend(units.clone()),
+        };
+        let [first, second] = grants.each_ref().map(spend);
+        let [word, next_word] = grants.map(|grant| Return::late_sale(grant, units.clone()).edit());
+        let told = with_late_sales(vec![first.clone(), second.clone()], Incarnation(9));
+        assert_eq!(told, [first.clone(), word.clone(), second.clone()]);
+        assert_eq!(with_late_sales(told, Incarnation(10)), [first, word, second, next_word]);
+    }
+
     #[test]
     fn only_a_second_use_of_a_right_that_a_restore_lost_is_an_alarm() {
-        let key = |sequence: u64| format!("$right/0/north/{:x}", sequence << Grant::PLACE_BITS | 1);
         let restored = Incarnation(9);
-        assert!(may_be_lost(&key(restored.first_sequence() - 1), restored));
-        assert!(!may_be_lost(&key(restored.first_sequence() + 1), restored));
+        assert!(may_be_lost(&grant(u64::MAX, Incarnation(8)).right_key(), restored));
+        assert!(!may_be_lost(&grant(1, restored).right_key(), restored));
         let row = merged(&[Op::Spend((0..2).into()), Op::Spend((1..3).into())], true);
         assert_eq!(row.usage.unwrap().twice, (1..2).into());
     }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::Current;
 use seamline_core::limits::{GROUP_SCATTER_MAX, SCATTER_MAX};
-use seamline_core::rights::{GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right};
+use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right};
 use seamline_core::{Edit, Identity, InvalidGroup, Op, Permit, Units, codec, fail_point};
 use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
@@ -57,7 +57,7 @@ impl Uses {
                     if key.starts_with(RETURN_PREFIX) && !key.starts_with(REFUND_PREFIX) =>
                 {
                     let returned = codec::decode(value).map_err(|error| error.to_string())?;
-                    check_return(&returned, identity, current)?;
+                    check_return(&returned)?;
                 }
                 _ => {}
             }
@@ -100,34 +100,27 @@ impl Uses {
 }
 
 /// Whether a device can have had a right under this key, which has since been retired, or lost by a restore.
+///
+/// No server can check a sale on a lost right, which takes its units off sale. But it can hold the device to its own
+/// name, and to items that it could sell out anyway.
 fn may_be_gone(key: &str, identity: &Identity, current: &Current) -> DiskResult<bool> {
-    let has_lender =
-        Right::parse_key(key).is_some_and(|(lender, _)| current.topology.scopes.contains_key(&lender));
-    if !has_lender || !key.starts_with(&Right::prefix_of_device(identity.device)) {
+    let topology = current.topology;
+    let is_known =
+        |grant: &Grant| [grant.lender, grant.scope].iter().all(|it| topology.scopes.contains_key(it));
+    let grant = Grant::of_right_key(key).filter(is_known);
+    let Some(grant) = grant.filter(|_| key.starts_with(&Right::prefix_of_device(identity.device))) else {
         return Ok(false);
+    };
+    if may_be_lost(key, topology.incarnation) {
+        let permit = |permissions| Permit { permissions, ..topology.permit(identity) };
+        let mut editions = topology.roles.editions(identity.role).iter();
+        return Ok(editions.any(|permissions| permit(permissions).may_sell(grant.scope, &grant.item)));
     }
-    Ok(may_be_lost(key, current.topology.incarnation)
-        || !fail_point!("use-of-retired-right-rejected")
-            && current.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
+    Ok(!fail_point!("use-of-retired-right-rejected")
+        && current.state.row(identity.home, &Right::retired_key(identity.device))?.count > 0)
 }
 
-/// Every return is work for a seam, so it must come with a use, or tell of a sale from before a restore. No server can
-/// check such a sale, whose right is lost. But it can hold the device to its own name, and to items that it could sell
-/// out anyway.
-fn check_return(returned: &Return, identity: &Identity, current: &Current) -> Result<(), Trouble> {
-    let (Return { grant, units, closes, sold }, topology) = (returned, current.topology);
-    if sold.is_empty() {
-        return if *closes || !units.is_empty() { Ok(()) } else { Err("a return says nothing".into()) };
-    }
-    let key = grant.right_key();
-    let may_sell =
-        |permissions| Permit { permissions, ..topology.permit(identity) }.may_sell(grant.scope, &grant.item);
-    let could_have_sold = may_be_lost(&key, topology.incarnation)
-        && key.starts_with(&Right::prefix_of_device(identity.device))
-        && topology.roles.editions(identity.role).iter().any(may_sell);
-    if could_have_sold {
-        Ok(())
-    } else {
-        Err("this device cannot have sold those units before a restore".into())
-    }
+/// Every return is work for a seam, so it must come with a use.
+fn check_return(Return { units, closes, .. }: &Return) -> Result<(), Trouble> {
+    if *closes || !units.is_empty() { Ok(()) } else { Err("a return says nothing".into()) }
 }

@@ -1,0 +1,138 @@
+//! Every sale that a restored cluster has is counted as sold, whoever lent its units and however it arrived.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::placement::{FORCE, change, until_leaderless};
+use crate::restoring::{back_up, found, restore};
+use crate::selling::copy_directory;
+
+async fn restore_all(cluster: &mut Cluster, server_count: u16, old: &str) {
+    restore(cluster, server_count, old).await;
+    found(cluster, &Vec::from_iter(1..=server_count)).await;
+}
+
+async fn sell_at(till: &mut Staff, site: &str, line: Value) -> Value {
+    let request = json!({ "op": "sell", "sale": format!("{site}/fri/main/late"), "lines": [line] });
+    till.until(request, json!({ "outcome": "confirmed" })).await["sale"].take()
+}
+
+fn release(seat: &str) -> Value {
+    json!({ "op": "release", "item": "arena", "seats": [seat] })
+}
+
+/// A till that has sold 1A on a right that the backup has, and 1B on one that it lacks. Both are in its outbox.
+async fn sell_offline_around_a_backup(cluster: &Cluster) -> Staff {
+    let mut till = Staff::open_shop(cluster, "till", north()).await;
+    till.hold("1A").await;
+    till.sync().await;
+    back_up(cluster).await;
+    till.hold("1B").await;
+    till.go_offline(cluster).await;
+    for seat in ["1A", "1B"] {
+        till.sell(seat, &[line(seat, 10)]).await;
+    }
+    till
+}
+
+async fn assert_both_are_sold(cluster: &Cluster) {
+    let mut office = Staff::join(cluster, "office", north()).await;
+    office.until_stock("north", "arena", json!({ "sold": 2, "frozen": 6, "alarms": [] })).await;
+    for seat in ["1A", "1B"] {
+        assert_eq!(office.error(release(seat)).await, "rejected");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_sales_of_a_till_that_was_restored_too_are_counted() {
+    let mut cluster = Cluster::start(3).await;
+    let till = sell_offline_around_a_backup(&cluster).await;
+    let mut till = till.restart(&cluster, || copy_directory(&cluster, "till", "copy")).await;
+    till.ask(json!({ "op": "commit", "edits": [{ "add": "later", "amount": 1 }] })).await;
+    restore_all(&mut cluster, 3, "old").await;
+    let mut till = till.restart(&cluster, || copy_directory(&cluster, "copy", "till")).await;
+    till.go_online(&cluster, &[1]).await;
+    assert_both_are_sold(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sales_that_are_accepted_from_quarantine_after_a_restore_are_counted() {
+    let mut cluster = Cluster::start(3).await;
+    let till = sell_offline_around_a_backup(&cluster).await;
+    cluster.order("revoke till").await;
+    cluster.let_name_reach("till", &[1]);
+    let is_listed = async || cluster.order("quarantine till --json").await.contains(&sale("1B"));
+    eventually("the sales to be in quarantine", is_listed).await;
+    till.stop().await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "old").await;
+    cluster.order("accept till").await;
+    assert_both_are_sold(&cluster).await;
+}
+
+/// Each restore comes seconds after a force, whose seam has leapt far ahead in its numbers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_grant_of_a_seam_that_was_forced_after_the_backup_is_from_before_the_restore() {
+    let mut cluster = Cluster::start(5).await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 5, "first").await;
+    let mut till = Staff::open_shop(&cluster, "till", south()).await;
+    till.sync().await;
+    back_up(&cluster).await;
+    cluster.kill(4).await;
+    cluster.kill(5).await;
+    until_leaderless(&cluster, south()).await;
+    change(&cluster, &format!("force-seam south {FORCE}")).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let late = sell_at(&mut till, "south", line("1A", 10)).await;
+
+    cluster.restart(4);
+    cluster.restart(5);
+    restore_all(&mut cluster, 5, "second").await;
+    till.go_online(&cluster, &[3]).await;
+    till.until_stock("south", "arena", json!({ "sold": 1, "frozen": 7, "alarms": [] })).await;
+    till.ask(json!({ "op": "refund", "sale": late })).await;
+    till.until_stock("south", "arena", json!({ "free": 0, "sold": 0, "frozen": 8 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_is_added_again_after_a_restore_passes_on_its_late_sales_and_lends_afresh() {
+    let (mut cluster, east) = (Cluster::start(3).await, "east".parse().unwrap());
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let create = json!({ "op": "create_items", "scope": "tour", "items": [{ "item": "cap", "count": 200 }] });
+    office.until(create, json!({})).await;
+    back_up(&cluster).await;
+    let configuration = fs::read(cluster.path("cluster.toml")).unwrap();
+    change(&cluster, "add-scope east --hosts 1,2,3").await;
+    let mut till = Staff::join(&cluster, "till", east).await;
+    let forecast = json!({ "scope": "tour", "item": "cap", "per_hour": 20 });
+    // Demand brings the site a slice. A right that came from the root before that is handed back.
+    eventually("the new site to lend", async || {
+        till.ask(json!({ "op": "hand_back" })).await;
+        till.sync().await;
+        till.until(json!({ "op": "prepare", "items": [forecast], "hours": 1 }), json!({})).await;
+        let hold = json!({ "op": "hold", "scope": "tour", "item": "cap", "count": 1 });
+        till.until(hold, json!({ "outcome": "held" })).await;
+        till.ask(json!({ "op": "fetch", "scope": "east", "prefixes": ["$open/"] })).await["rows"] != json!([])
+    })
+    .await;
+    till.go_offline(&cluster).await;
+    sell_at(&mut till, "east", json!({ "scope": "tour", "item": "cap", "count": 1, "price": 5 })).await;
+
+    fs::write(cluster.path("cluster.toml"), configuration).unwrap();
+    restore_all(&mut cluster, 3, "old").await;
+    change(&cluster, "add-scope east --hosts 1,2,3").await;
+    till.go_online(&cluster, &[1]).await;
+    office.until_stock("tour", "cap", json!({ "sold": 1, "frozen": 199 })).await;
+
+    let mut lost = Staff::open_shop(&cluster, "lost", east).await;
+    lost.hold("1A").await;
+    lost.stop().await;
+    till.until_stock("east", "arena", json!({ "free": 7 })).await;
+    cluster.order("revoke lost").await;
+    cluster.order(&format!("release lost {FORCE}")).await;
+    till.until_stock("east", "arena", json!({ "free": 8 })).await;
+}
