@@ -230,13 +230,14 @@ fn stock_changes_are_made_once_and_all_or_nothing() {
     let bad_changes = [
         StockChange::Withdraw(Want::Count(21)),
         StockChange::Withdraw(Want::Together(1)),
-        StockChange::Create(Supply::Count(10)),
+        StockChange::Create(Supply::Count(11)),
         StockChange::Add(Supply::Count(u64::MAX)),
         StockChange::Add(hall()),
     ];
     for bad in bad_changes {
         assert!(matches!(seam.stock(vec![add(), bad]), Err(StockError::Change { index: 1, .. })));
     }
+    assert_eq!(seam.stock(vec![StockChange::Create(Supply::Count(10))]), Ok(()));
     assert_eq!(
         seam.stock(vec![StockChange::Create(Supply::Count(15)), StockChange::Withdraw(Want::Count(4))]),
         Ok(())

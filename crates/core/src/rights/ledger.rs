@@ -49,6 +49,8 @@ pub struct Item {
     pub slice: Option<Box<Slice>>,
     /// The stock scope that has the item's books. If there is one, this row only lists the item as it was created.
     pub keeper: Option<Scope>,
+    /// How many units it was created with, so that the same creation can be told from another after a restock.
+    pub created: u64,
 }
 
 /// The units that are out on some of an item's loans.
