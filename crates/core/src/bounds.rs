@@ -57,6 +57,7 @@ impl ToServer {
             | Self::Insist
             | Self::Backlog(_)
             | Self::Timings(_)
+            | Self::Consult(..)
             | Self::Cancel(..) => Ok(()),
         }
     }

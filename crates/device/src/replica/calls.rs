@@ -7,8 +7,8 @@ use rand::Rng;
 use seamline_core::protocol::{Bar, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{
-    Dot, Edit, HolderId, Identity, Moment, Permit, Scope, Shape, Topology, WriterId, codec, fail_point,
-    invariant,
+    Dot, Edit, HolderId, Identity, Moment, Permit, Scope, ServerId, Shape, Topology, WriterId, codec,
+    fail_point, invariant,
 };
 
 use super::status::waiting_for;
@@ -189,6 +189,13 @@ impl<S: Storage> Replica<S> {
         self.permit().check_read(&read)?;
         let id = RequestId(self.random.random());
         self.uplink.request(now, id, ToServer::Read(id, read))
+    }
+
+    /// Starts a detached read of no rows, which only one host of the home may answer.
+    pub fn request_consultation(&mut self, now: Moment, host: ServerId) -> Result<RequestId, Error> {
+        self.uplink.check_not_barred()?;
+        let id = RequestId(self.random.random());
+        self.uplink.request(now, id, ToServer::Consult(id, host))
     }
 
     /// Asks a scope's seam to make some changes to stock, all or none, and once for each idempotency `key`.

@@ -85,6 +85,7 @@ impl Cost {
             ToServer::Applied(_)
             | ToServer::Heartbeat
             | ToServer::Cancel(..)
+            | ToServer::Consult(..)
             | ToServer::Backlog(_)
             | ToServer::Insist => Self::default(),
         };
