@@ -8,6 +8,9 @@ use serde::Serialize;
 pub struct Failure {
     pub code: Code,
     pub message: String,
+    /// For a sale under a name that has been used, how the earlier sale stands.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<&'static str>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -25,7 +28,7 @@ pub enum Code {
 
 impl Failure {
     pub fn new(code: Code, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), state: None }
     }
 
     pub fn bad_request(message: impl ToString) -> Self {
@@ -41,7 +44,13 @@ impl From<DeviceError> for Failure {
 
 impl From<TicketError> for Failure {
     fn from(error: TicketError) -> Self {
-        Self::new(ticket_code(&error), error)
+        let state = match error {
+            TicketError::NameInUse(_) => Some("confirmed"),
+            TicketError::NamePending(_) => Some("pending"),
+            TicketError::NameDeclined(_) => Some("declined"),
+            _ => None,
+        };
+        Self { state, ..Self::new(ticket_code(&error), error) }
     }
 }
 
@@ -78,11 +87,14 @@ fn ticket_code(error: &TicketError) -> Code {
         | E::Unlimited
         | E::TooManyCodes
         | E::NoPlaces
+        | E::NoLinesChosen
         | E::CustomerTooLarge
         | E::OtherSite(_)
         | E::Catalog { .. } => Code::BadRequest,
         E::NoSuchSale(_) | E::NoSuchLine(_) => Code::NotFound,
         E::NameInUse(_)
+        | E::NamePending(_)
+        | E::NameDeclined(_)
         | E::Ambiguous(..)
         | E::NotConfirmed(_)
         | E::LineInUse(_)

@@ -10,6 +10,7 @@ pub mod commands;
 pub mod dialogue;
 pub mod failure;
 pub mod import;
+pub mod numbers;
 pub mod output;
 pub mod request;
 pub mod show;

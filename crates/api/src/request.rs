@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use seamline_device::{Need, Scope, SeatMap, Supply, Want};
+use seamline_device::{Need, Scope, SeatMap, StockChange, StockChanges, Supply, Want};
 use seamline_tickets::{Customer, Drawer, Money, Name, Offer, SaleName};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value};
@@ -354,6 +354,10 @@ impl Units {
 }
 
 impl Item {
+    pub fn changes(items: Vec<Self>, change: fn(Supply) -> StockChange) -> Result<StockChanges, Failure> {
+        items.into_iter().map(|item| item.supply().map(|(item, supply)| (item, change(supply)))).collect()
+    }
+
     pub fn supply(self) -> Result<(String, Supply), Failure> {
         match (self.count, self.seats) {
             (Some(count), None) => Ok((self.item, Supply::Count(count))),

@@ -11,6 +11,8 @@ use seamline_tickets::{
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
+use crate::numbers::has_huge_integer;
+
 /// Adds the fields of one object to another.
 pub fn merged(mut object: Value, more: Value) -> Value {
     if let (Some(object), Value::Object(more)) = (object.as_object_mut(), more) {
@@ -37,7 +39,10 @@ pub fn rows(entries: &[Entry], as_digest: bool) -> Value {
 
 pub fn row(entry: &Entry) -> Value {
     let mut row = row_as_text(entry);
-    if let Ok(Some(json)) = entry.json() {
+    // A rounded number must not pass for the one that is stored. The row's `value` has it exactly.
+    if let Ok(Some(json)) = entry.json()
+        && !entry.value().is_some_and(has_huge_integer)
+    {
         row["json"] = json;
     }
     row
@@ -237,15 +242,16 @@ pub fn parts(parts: Parts) -> Value {
     })
 }
 
+fn payment(payment: &Payment) -> Value {
+    let Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended } = payment;
+    let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
+    json!({
+        "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,
+        "day": day, "cashier": drawer.cashier, "tender": drawer.tender, "added": added, "ended": ended,
+    })
+}
+
 pub fn account(account: Account) -> Value {
-    let payment =
-        |Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended }: &Payment| {
-            let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
-            json!({
-                "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,
-                "day": day, "cashier": drawer.cashier, "tender": drawer.tender, "added": added, "ended": ended,
-            })
-        };
     json!({
         "balance": account.balance(), "overpaid": account.overpaid(), "payments": list(account.payments(), payment),
         "sale": account.sale.amount, "added": account.added(), "ended": account.ended(),
@@ -253,7 +259,15 @@ pub fn account(account: Account) -> Value {
 }
 
 pub fn or_broken<T>(part: Result<T, Broken>, show: impl FnOnce(T) -> Value) -> Value {
-    part.map_or_else(|Broken { sale, reason }| json!({ "sale": sale, "broken": reason }), show)
+    part.map_or_else(broken, show)
+}
+
+fn broken(Broken { sale, reason, payments }: Broken) -> Value {
+    let mut broken = json!({ "sale": sale, "broken": reason });
+    if !payments.is_empty() {
+        broken["payments"] = list(payments.iter(), payment);
+    }
+    broken
 }
 
 pub fn shortage(Shortage { scope, item, seat }: Shortage) -> Value {

@@ -125,7 +125,7 @@ impl DeedKind {
         match news {
             News::Sold => Self::Sale,
             News::Added(_) => Self::Upgrade,
-            News::Ended(_) | News::PlacesEnded(..) => Self::Refund,
+            News::Ended(_) | News::PlacesEnded(..) | News::SeveralEnded(_) => Self::Refund,
             News::Pending => Self::PendingSale,
             News::Declined => Self::DeclinedSale,
             News::Scanned(_) => Self::Scan,
@@ -202,7 +202,7 @@ fn admits_whom_it_sells_to(entries: &[Entry], sold: &[Sold]) -> bool {
     let mut listed = gates.chunk_by(|one, next| list(one) == list(next)).flat_map(Listed::read_all);
     listed.all(|listed| {
         let source = sold.iter().find(|sold| sold.sale == listed.sale && sold.line.id == listed.line.id);
-        listed.check_against(source, true).is_ok()
+        listed.check_against(source).is_ok()
     })
 }
 

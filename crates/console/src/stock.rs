@@ -104,10 +104,14 @@ impl RowSource for Console {
     type Error = Error;
 
     async fn fetch_page(&self, read: &Read) -> Result<(Vec<Entry>, Option<String>), Error> {
-        let Page { rows, stopped_at, .. } = self.page(read.scope, Inquiry::Read(read.clone())).await?;
-        let rows = rows.into_iter().map(Arc::unwrap_or_clone);
-        Ok((rows.map(|(key, row)| Entry { scope: read.scope, key, row }).collect(), stopped_at))
+        Ok(entries_of(read.scope, self.page(read.scope, Inquiry::Read(read.clone())).await?))
     }
+}
+
+/// A page's rows, and where the next page starts.
+pub(crate) fn entries_of(scope: Scope, Page { rows, stopped_at, .. }: Page) -> (Vec<Entry>, Option<String>) {
+    let rows = rows.into_iter().map(Arc::unwrap_or_clone);
+    (rows.map(|(key, row)| Entry { scope, key, row }).collect(), stopped_at)
 }
 
 impl Console {

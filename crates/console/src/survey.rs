@@ -34,6 +34,8 @@ const ATTENTION_SPAN: Duration = Duration::from_secs(5);
 const EXAMPLES_MAX: usize = 50;
 /// How many tickets one step reads in full.
 const STEP_TICKETS: usize = 200;
+/// How many ended lines of one sale are remembered. Only a forger gives a sale more, and the audit names that one.
+const ENDED_LINES_MAX: usize = 1 << 16;
 
 /// How much of the cluster has been searched.
 #[derive(Debug, Clone, Default, Serialize)]
@@ -287,21 +289,23 @@ impl Surveyor<'_> {
         Ok(found)
     }
 
-    /// The endings of one line have neighbouring keys, which differ only in their last part.
+    /// The endings of one sale have neighbouring keys.
     async fn ended_twice(&mut self) -> Result<Examples<(SaleName, Option<Account>)>, Error> {
         let (scope, mut sales) = (self.scope, Examples::default());
-        let (mut last_line, mut ended, mut last_found) = (String::new(), Endings::default(), None);
+        let (mut last_sale, mut last_found) = (None, None);
+        let mut ended = BTreeMap::<_, Endings>::new();
         self.walk_to(Landmark::Ending, |keyed| {
             let Some((sale, _)) = Landmark::Ending.at(scope, &keyed.0) else { return };
-            let line = keyed.0.rsplit_once('/').map_or("", |(line, _)| line);
-            let ending = keyed.1.value().map(|value| Ending::read(value)).unwrap_or_default();
-            if line != last_line {
-                ended = Endings::default();
+            if last_sale.replace(sale.clone()).as_ref() != Some(&sale) || ended.len() > ENDED_LINES_MAX {
+                ended.clear();
             }
-            if ended.add(&ending) && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
-                sales.add(sale);
+            let (key, row) = Arc::unwrap_or_clone(keyed);
+            for (line, ending) in Ending::all_in(&Entry { scope, key, row }) {
+                let is_again = ended.entry(line).or_default().add(&ending);
+                if is_again && last_found.replace(sale.clone()).as_ref() != Some(&sale) {
+                    sales.add(sale.clone());
+                }
             }
-            line.clone_into(&mut last_line);
         })
         .await?;
         let prefixes = sales.first.iter().map(|sale| Sample::sale(sale).ledger().prefix).collect();

@@ -1,4 +1,4 @@
-//! What a console can ask a server. No question changes anything, and each costs about one page of a catch-up.
+//! What a console can ask a server. No question changes any row, and each costs about one page of a catch-up.
 //!
 //! Nothing but tills' timings is kept in advance, so a server that nobody is looking at does next to no work for this.
 
@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use seamline_control::Overview;
 use seamline_core::protocol::{Page, Read};
-use seamline_core::{Row, Scope};
+use seamline_core::{Position, Row, Scope};
 use seamline_store::State;
 use seamline_store::disk::Result;
 use seamline_sync::{Contact, Span, TimingSlot};
@@ -28,6 +28,8 @@ pub enum Inquiry {
     Search(Search),
     /// What have tills told it of their sales' speed?
     Timings(Span),
+    /// What is its latest cut, and which of these other servers' cuts does that include? It is to include them soon.
+    Cut(Vec<Position>),
 }
 
 /// The answer to the [`Inquiry`] of the same name.
@@ -41,6 +43,10 @@ pub enum Finding {
     /// The same, from a server that does not serve the scope.
     NotAHost,
     Timings(Vec<TimingSlot>),
+    Cut {
+        at: Option<Position>,
+        includes: Vec<Position>,
+    },
 }
 
 /// One step of a walk over a prefix. The page says where to go on, even if it has no rows.

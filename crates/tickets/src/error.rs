@@ -36,12 +36,18 @@ pub enum Error {
     TooManyCodes,
     #[error("that is nobody: give at least one person, or leave it out to mean all")]
     NoPlaces,
+    #[error("name some lines, or leave `lines` out to refund all")]
+    NoLinesChosen,
     #[error("place {0} is in none of those lines, or has already been refunded")]
     PlaceEnded(u64),
     #[error("a sale is named after its seller's home: start the name with {0}/")]
     OtherSite(Scope),
     #[error("there is already a sale named {0}: read its order, or choose another id")]
     NameInUse(SaleName),
+    #[error("sale {0} is still pending, and may yet be declined: wait until it settles")]
+    NamePending(SaleName),
+    #[error("sale {0} was pending, and was declined: to try again, choose another id")]
+    NameDeclined(SaleName),
     #[error("{0} could be {1} or {2}: give the whole name, with its stamp")]
     Ambiguous(String, String, String),
     #[error("there is no sale named {0}")]
@@ -58,6 +64,22 @@ pub enum Error {
     Refunded(SaleName),
     #[error("line {line}: {reason}")]
     Catalog { line: u64, reason: String },
+}
+
+impl Error {
+    /// Whether a retry may take it to mean that its first try went through.
+    pub(crate) fn tells_of_an_earlier_deed(&self) -> bool {
+        matches!(
+            self,
+            Self::NameInUse(_)
+                | Self::NamePending(_)
+                | Self::NameDeclined(_)
+                | Self::LineInUse(_)
+                | Self::LineEnded(_)
+                | Self::PlaceEnded(_)
+                | Self::Refunded(_)
+        )
+    }
 }
 
 impl From<Broken> for Error {

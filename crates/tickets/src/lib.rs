@@ -30,6 +30,7 @@ mod sale;
 mod scribe;
 mod takings;
 mod till;
+mod turns;
 
 pub use books::{
     Account, Admission, Books, Broken, Customer, Ending, Endings, GateList, Landmark, Line, Listed, News,
@@ -42,7 +43,7 @@ pub use customers::OrdersByCustomer;
 pub use error::Error;
 pub use gate::{Direction, Gate, Scanned};
 pub use money::Money;
-pub use name::{InvalidName, Name, SaleName};
+pub use name::{InvalidName, Name, SaleName, TAG_BYTES};
 pub use open::OpenOrder;
 pub use sale::{Answer, Offer, Receipt, Refund, Sale, Settled, Upgrade};
 pub use scribe::Scribe;

@@ -17,7 +17,8 @@ const NAME_BYTES_MAX: usize = 64;
 /// Seventy bits, so that devices can name things without asking each other.
 const RANDOM_NAME_BYTES: usize = 12;
 pub(crate) const STAMP_SIGN: char = '~';
-pub(crate) const TAG_BYTES: usize = 6;
+/// How long a device's tag is. A stamp ends with one.
+pub const TAG_BYTES: usize = 6;
 /// Two tags, around a count in hexadecimal.
 const STAMP_BYTES: RangeInclusive<usize> = 13..=28;
 

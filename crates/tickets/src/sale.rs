@@ -51,8 +51,8 @@ pub struct Sale {
 /// What to give back of an order. By default, all that is valid.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Refund {
-    /// Only these lines.
-    pub lines: Vec<Name>,
+    /// Only these lines. An empty list is an error, since an app whose customer ticked none does not mean all.
+    pub lines: Option<Vec<Name>>,
     /// Only these places, such as one ticket of four.
     pub places: Option<Vec<u64>>,
     /// The cashier and the tender.

@@ -47,12 +47,16 @@ pub struct Sum {
 }
 
 impl Takings {
-    /// All of a site's tills' payments that have reached a server. It needs one, unless the device watches that day's ledger.
+    /// All of a site's tills' payments that have reached a server. It needs one, even if the device watches that day's ledger.
     pub async fn of_site(device: &Device, site: Scope, day: Name) -> Result<Self, Error> {
         let (ledger, mut takings) = (Sample::day(site, day).ledger(), Self::default());
         let held = |view: &View<'_>| {
             view.holds(site, &ledger.prefix).then(|| view.scan(site, &ledger.prefix)).transpose()
         };
+        if device.read(|view| Ok::<_, Error>(view.holds(site, &ledger.prefix)))? {
+            // The view may be hours old. The answer to any read follows a cut that is at least as new.
+            device.fetch(site, &[], &[]).await?;
+        }
         if let Some(entries) = device.read(held)? {
             takings.add_ledger(&entries);
             return Ok(takings);

@@ -17,9 +17,7 @@ use crate::show;
 impl Commands {
     pub async fn supply(&self, items: Items, change: fn(Supply) -> StockChange, timeout: Duration) -> Reply {
         let Items { scope, items, key } = items;
-        let change = |item: Item| item.supply().map(|(item, supply)| (item, change(supply)));
-        let changes = items.into_iter().map(change).collect::<Result<_, _>>()?;
-        self.change_stock(self.scope(scope), key, changes, timeout).await
+        self.change_stock(self.scope(scope), key, Item::changes(items, change)?, timeout).await
     }
 
     /// Withdraws or releases some units.

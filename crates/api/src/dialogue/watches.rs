@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_device::{Changes, Entry, Error, LiveQuery, Scope, Shape};
-use seamline_tickets::{GateList, News, Parts, Sample};
+use seamline_tickets::{GateList, News, Parts, SaleName, Sample};
 use serde_json::{Value, json};
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -106,7 +106,10 @@ impl Dialogue {
             Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
             Subject::Audit(sample) => {
                 let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
-                let shapes: Vec<_> = sales.iter().flat_map(|sale| sample.around(sale).all_books()).collect();
+                // Namesakes share their shapes, which must be read once and not once for each.
+                let shapes =
+                    BTreeSet::from_iter(sales.iter().flat_map(|sale| sample.around(sale).all_books()));
+                let shapes = Vec::from_iter(shapes);
                 ("audit", audit(sample, &self.commands.scan_all(&shapes)?))
             }
         };
@@ -143,21 +146,31 @@ impl Drop for Watch {
 }
 
 fn news(entries: &[Entry]) -> Value {
-    let mut lists = BTreeMap::<_, Vec<Value>>::new();
+    let mut lists = BTreeMap::new();
     for (sale, news) in entries.iter().filter_map(News::of) {
-        let (list, fact) = match news {
-            News::Sold => ("sold", json!(sale)),
-            News::Pending => ("pending", json!(sale)),
-            News::Declined => ("declined", json!(sale)),
-            News::Added(line) => ("added", json!([sale, line])),
-            News::Ended(line) => ("ended", json!([sale, line])),
-            News::PlacesEnded(line, places) => ("ended_places", json!([sale, line, places])),
-            News::Noted(note) => ("notes", json!([sale, note])),
-            News::Scanned(scan) => ("scans", json!([sale, scan])),
-        };
-        lists.entry(list).or_default().push(fact);
+        add_fact(&mut lists, &sale, news);
     }
     lists.into_iter().collect()
+}
+
+fn add_fact(lists: &mut BTreeMap<&'static str, Vec<Value>>, sale: &SaleName, news: News) {
+    let (list, fact) = match news {
+        News::Sold => ("sold", json!(sale)),
+        News::Pending => ("pending", json!(sale)),
+        News::Declined => ("declined", json!(sale)),
+        News::Added(line) => ("added", json!([sale, line])),
+        News::Ended(line) => ("ended", json!([sale, line])),
+        News::PlacesEnded(line, places) => ("ended_places", json!([sale, line, places])),
+        News::SeveralEnded(endings) => {
+            for (line, ending) in endings {
+                add_fact(lists, sale, News::of_ending(line, &ending));
+            }
+            return;
+        }
+        News::Noted(note) => ("notes", json!([sale, note])),
+        News::Scanned(scan) => ("scans", json!([sale, scan])),
+    };
+    lists.entry(list).or_default().push(fact);
 }
 
 fn audit(sample: &Sample, entries: &[Entry]) -> Value {

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use seamline_api::dialogue::Dialogue;
-use seamline_api::failure::Failure;
+use seamline_api::numbers::parse_request;
 use seamline_api::request::Request;
-use serde_json::{Map, Value};
+use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -23,7 +23,7 @@ pub async fn serve(dialogue: &Rc<Dialogue>, mut input: Input) -> io::Result<()> 
         if line.as_ref().is_ok_and(|line| line.trim().is_empty()) {
             continue;
         }
-        let (id, request) = match line.and_then(|line| parse_object(&line)) {
+        let (id, request) = match line.and_then(|line| parse_request(&line)) {
             Ok(mut object) => (object.remove("id").unwrap_or_default(), Request::from_object(object)),
             Err(failure) => (Value::Null, Err(failure)),
         };
@@ -40,8 +40,4 @@ pub async fn serve(dialogue: &Rc<Dialogue>, mut input: Input) -> io::Result<()> 
 pub fn format(value: &Value, bytes: &mut Vec<u8>) {
     serde_json::to_writer(&mut *bytes, value).expect("a JSON value can be written to memory");
     bytes.push(b'\n');
-}
-
-fn parse_object(line: &str) -> Result<Map<String, Value>, Failure> {
-    serde_json::from_str(line).map_err(|error| Failure::bad_request(format!("not a JSON object: {error}")))
 }

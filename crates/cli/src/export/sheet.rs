@@ -50,7 +50,11 @@ impl Sheet {
     }
 
     /// Writes an object as one line of JSON, or as the CSV records that `flatten` makes of it.
-    pub fn write(&mut self, object: Value, flatten: impl FnOnce(Value) -> Vec<Value>) -> Result<()> {
+    pub fn write<Records: IntoIterator<Item = Value>>(
+        &mut self,
+        object: Value,
+        flatten: impl FnOnce(Value) -> Records,
+    ) -> Result<()> {
         match &mut self.writer {
             Writer::Jsonl(writer) => writeln!(writer, "{object}")?,
             Writer::Csv(writer) => {

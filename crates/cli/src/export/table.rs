@@ -95,22 +95,22 @@ fn flat_row(mut row: Value) -> Vec<Value> {
     vec![row]
 }
 
-/// A record for each line, or one for an order that has none.
-fn flat_order(mut order: Value) -> Vec<Value> {
-    match order["lines"].take() {
-        Value::Array(lines) if !lines.is_empty() => {
-            lines.into_iter().map(|line| show::merged(order.clone(), line)).collect()
-        }
-        _ => vec![order],
-    }
+/// A record for each line, or one for an order that has none. Each repeats the order, so they are made one at a time.
+fn flat_order(mut order: Value) -> impl Iterator<Item = Value> {
+    records(order["lines"].take(), order)
 }
 
-/// A record for each payment, so that the amounts add up to the balance.
-fn flat_account(account: Value) -> Vec<Value> {
-    let (sale, ledger) = (&account["sale"], &account["ledger"]);
-    if ledger["broken"].is_string() {
-        return vec![ledger.clone()];
-    }
-    let payments = ledger["payments"].as_array().into_iter().flatten();
-    payments.map(|payment| show::merged(json!({ "sale": sale }), payment.clone())).collect()
+/// A record for each payment, so that the amounts add up to the balance. Those that outlived their sale say so.
+fn flat_account(mut account: Value) -> impl Iterator<Item = Value> {
+    let payments = account["ledger"]["payments"].take();
+    records(payments, json!({ "sale": account["sale"], "broken": account["ledger"]["broken"] }))
+}
+
+/// `common` with each of some parts, or alone if there are none.
+fn records(parts: Value, common: Value) -> impl Iterator<Item = Value> {
+    let parts = match parts {
+        Value::Array(parts) if !parts.is_empty() => parts,
+        _ => vec![Value::Null],
+    };
+    parts.into_iter().map(move |part| show::merged(common.clone(), part))
 }

@@ -10,7 +10,7 @@ use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
 use serde::de::DeserializeOwned;
 
-use super::{Auditor, Charge, Flaw, Folio};
+use super::{Auditor, Charge, Flaw, Folio, Sources};
 use crate::Error;
 use crate::devices::Fleet;
 
@@ -54,7 +54,11 @@ struct Case {
 
 impl Auditor<'_> {
     /// What is wrong with each of these folios of the order book.
-    pub(super) async fn check_stock(&self, folios: &[Folio]) -> Result<Vec<BTreeSet<Charge>>, Error> {
+    pub(super) async fn check_stock(
+        &self,
+        sources: &Sources<'_>,
+        folios: &[Folio],
+    ) -> Result<Vec<BTreeSet<Charge>>, Error> {
         let (fleet, mut cases) = (self.console.fleet().await?, Vec::new());
         for (folio, Folio { entries, .. }) in folios.iter().enumerate() {
             for sold in Sold::read_all(entries) {
@@ -64,29 +68,41 @@ impl Auditor<'_> {
         }
         let spends =
             || cases.iter().flat_map(|case| case.valid.iter().map(move |spend| (case, &spend.grant)));
-        let mut places = Vec::from_iter(cases.iter().flat_map(|case| self.catalog_places(&case.sold)));
-        for (_, grant) in spends() {
+        let places = cases.iter().flat_map(|case| self.seam_places(case)).collect();
+        let mut rows = self.read_rows_from(sources, places).await?;
+        let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
+        rows.extend(self.read_rows_from(sources, rights).await?);
+
+        let mut charges = Vec::from_iter(folios.iter().map(Folio::lost_sale));
+        for case in &cases {
+            let flaw = self.flaw(sources, case, &rows);
+            charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
+        }
+        Ok(charges)
+    }
+
+    /// The rows of the catalog, the loans and the seat maps that a line is judged by.
+    fn seam_places(&self, case: &Case) -> Vec<RowKey> {
+        let mut places = self.catalog_places(&case.sold);
+        for Spend { grant, .. } in &case.valid {
             places.extend(self.loan_places(grant));
             if self.is_from_before_a_restore(grant) {
                 places.extend(self.seat_map_places(grant));
             }
         }
-        let mut rows = self.read_rows(places).await?;
-        let rights = spends().map(|(case, grant)| self.right_place(case, grant, &rows)).collect();
-        rows.extend(self.read_rows(rights).await?);
-
-        let mut charges = vec![BTreeSet::new(); folios.len()];
-        for case in &cases {
-            charges[case.folio].extend(self.flaw(case, &rows).map(|it| (case.sold.seller().to_owned(), it)));
-        }
-        Ok(charges)
+        places
     }
 
-    fn flaw(&self, case @ Case { sold, seller, valid, .. }: &Case, rows: &Evidence) -> Option<Flaw> {
+    fn flaw(&self, sources: &Sources<'_>, case: &Case, rows: &Evidence) -> Option<Flaw> {
+        let Case { sold, seller, valid, .. } = case;
+        let rights = valid.iter().map(|spend| self.right_place(case, &spend.grant, rows));
+        let scopes = self.seam_places(case).into_iter().chain(rights).map(|(scope, _)| scope);
         if !sold.line.detail.spends.iter().all(|spend| seller.may_hold(&spend.grant)) {
             Some(Flaw::OthersRight)
         } else if !sold.is_well_formed() {
             Some(Flaw::NotSpent)
+        } else if !self.can_read(sources, scopes) {
+            None
         } else if self.catalog_places(sold).iter().any(|item| rows.get(item).and_then(Row::value).is_some()) {
             Some(if sold.line.detail.unlimited.is_some() { Flaw::Limited } else { Flaw::Namesake })
         } else {

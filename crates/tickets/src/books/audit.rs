@@ -89,7 +89,7 @@ impl Listed {
         let mut listed = Vec::new();
         for page in Page::collect(entries).into_values() {
             let mut stamps = page.ending_stamps();
-            let Ok(Ticket { sale, lines, .. }) = Ticket::read(page) else { continue };
+            let Ok(Ticket { sale, lines, .. }) = Ticket::remains(&page) else { continue };
             for line in lines.into_iter().filter(|line| line.detail.admits && !line.ended) {
                 let endings = stamps.remove(&line.id).unwrap_or_default();
                 listed.push(Self { sale: sale.clone(), list: list.clone(), line, endings });
@@ -100,10 +100,10 @@ impl Listed {
 
     /// Checks that it admits just whom the line with its id in its sale's order does. If not, returns the tag of the device that is to blame.
     ///
-    /// Only in a cluster that `was_restored` can an upgrade outlive its sale's own row.
-    pub fn check_against<'a>(&'a self, sold: Option<&'a Sold>, was_restored: bool) -> Result<(), &'a str> {
+    /// An honest upgrade can outlive its sale's own row, after a restore or a salvage. That has an alarm of its own.
+    pub fn check_against<'a>(&'a self, sold: Option<&'a Sold>) -> Result<(), &'a str> {
         let is_its_source = |sold: &&Sold| {
-            let Some(gate) = sold.gate.as_ref().or(was_restored.then_some(&self.list)) else { return false };
+            let gate = sold.gate.as_ref().unwrap_or(&self.list);
             sold.line.places == self.line.places
                 && gate.site == self.list.site
                 && admission(&sold.line.detail, gate, &self.list).as_ref() == Some(&self.line.detail)

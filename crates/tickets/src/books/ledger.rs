@@ -141,7 +141,10 @@ impl Account {
         let rows = page.readable(Slot::Payment).into_iter();
         let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
         later.sort_by_key(|payment| (payment.clock_ms, payment.group));
-        Ok(Self { sale: payment(Slot::Sale, page.head()?), later })
+        match page.head() {
+            Ok(row) => Ok(Self { sale: payment(Slot::Sale, row), later }),
+            Err(broken) => Err(Broken { payments: later.into(), ..broken }),
+        }
     }
 
     /// Every payment, the sale's own first.

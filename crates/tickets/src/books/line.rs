@@ -4,11 +4,14 @@
 //! each can be admitted or refunded by itself. An upgrade's new line takes over the old line's places, so whoever has
 //! come in on the old ticket has come in on the new one too.
 
+use std::collections::BTreeMap;
+
 use rangemap::RangeSet;
 use seamline_core::Units;
+use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
-use super::row;
+use super::{Slot, key, row};
 use crate::Name;
 
 /// An upgrade to more units than it replaces puts the rest in a random one of so many blocks, each of so many places.
@@ -36,6 +39,17 @@ pub struct Line<Detail> {
 pub struct Ending {
     /// Empty for the usual case: all of them.
     part: Units,
+}
+
+/// An `end/` row. What a plain refund leaves empty takes no room.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct EndRow {
+    /// Of the line in its key.
+    pub ending: Ending,
+    /// Set in a gate list that only upgrades have put the sale on. In any other, the sale's own row came first.
+    pub is_off_basket: bool,
+    /// The further lines of a refund that has too many to give each its own rows.
+    pub others: BTreeMap<Name, Ending>,
 }
 
 /// What several endings of one line have ended between them.
@@ -89,10 +103,27 @@ impl<Detail> Line<Detail> {
     }
 }
 
-impl Ending {
-    /// What an `end/` row says. One that makes no sense ends the whole line, so that no till pays for it again.
+impl EndRow {
+    /// One that makes no sense ends the whole line, so that no till pays for it again.
     pub fn read(value: &[u8]) -> Self {
         row::decode(value).unwrap_or_default()
+    }
+
+    /// Each line that it ends, given the one in its key.
+    pub fn endings(self, line: Name) -> impl Iterator<Item = (Name, Ending)> {
+        [(line, self.ending)].into_iter().chain(self.others)
+    }
+}
+
+impl Ending {
+    /// The lines that a row of any book ends. There are none unless it is an `end/` row.
+    pub fn all_in(entry: &Entry) -> Vec<(Name, Self)> {
+        match (key::parse(entry.scope, &entry.key), entry.row.versions.first()) {
+            (Some((_, Slot::Ended { line, .. })), Some(version)) => {
+                EndRow::read(&version.value).endings(line).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     pub(super) fn of<Detail>(line: &Line<Detail>, places: &Units) -> Self {

@@ -5,6 +5,7 @@
 use seamline_core::Units;
 use seamline_device::{Entry, PendingRow, PendingState};
 
+use super::line::EndRow;
 use super::{Ending, Slot, key};
 use crate::{Name, SaleName};
 
@@ -23,6 +24,8 @@ pub enum News {
     Ended(Name),
     /// These places of this line were. The line has ended once all of them have.
     PlacesEnded(Name, Units),
+    /// One large refund ended all or part of each of these lines.
+    SeveralEnded(Vec<(Name, Ending)>),
     /// It has this note.
     Noted(Name),
     /// It has this scan.
@@ -42,9 +45,9 @@ impl News {
                 PendingState::Confirmed => return None,
             },
             Slot::Added(line) => Self::Added(line),
-            Slot::Ended { line, .. } => match Ending::read(value).part() {
-                Some(places) => Self::PlacesEnded(line, places.clone()),
-                None => Self::Ended(line),
+            Slot::Ended { line, .. } => match EndRow::read(value) {
+                row if row.others.is_empty() => Self::of_ending(line, &row.ending),
+                row => Self::SeveralEnded(row.endings(line).collect()),
             },
             // The other books say what it was for.
             Slot::Payment(_) => return None,
@@ -52,5 +55,13 @@ impl News {
             Slot::Scan(id) => Self::Scanned(id.unstamped()),
         };
         Some((sale, news))
+    }
+
+    /// What the ending of one line says.
+    pub fn of_ending(line: Name, ending: &Ending) -> Self {
+        match ending.part() {
+            Some(places) => Self::PlacesEnded(line, places.clone()),
+            None => Self::Ended(line),
+        }
     }
 }

@@ -7,11 +7,14 @@ use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
 
 use super::key::outside_payment;
-use super::line::{AddedRow, Ending};
+use super::line::{AddedRow, EndRow, Ending};
 use super::parts::StockRow;
 use super::row::{self, Nested};
 use super::{Admission, Book, GateList, Line, Order, OrderRow, PaymentRow, Purchase, ScanRow, Slot, Taken};
 use crate::{Customer, Drawer, Money, Name, Receipt, SaleName};
+
+/// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
+const OWN_ROWS_LINES_MAX: usize = 8;
 
 /// One sale's place in the books, open for writing.
 pub struct Writer<'a, 'view> {
@@ -65,15 +68,18 @@ impl Writer<'_, '_> {
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
         let mut payment = self.payment(receipt.total());
+        let mut endings = Vec::new();
         for ((line, places), part) in ended.iter().zip(&receipt.ended) {
             let ending = Ending::of(line, places);
-            self.end(
-                if fail_point!("refund-frees-whole-line") { line } else { part },
-                &ending,
-                &stamp,
-                &lists,
-            )?;
-            payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending));
+            // However many tills do this, the units are freed once.
+            let freed = if fail_point!("refund-frees-whole-line") { line } else { part };
+            freed.detail.spends.iter().for_each(|spend| self.transaction.refund(spend));
+            payment.ended.insert(line.id.clone(), (-part.detail.cost(), ending.clone()));
+            endings.push((line.id.clone(), ending));
+        }
+        let lines_per_row = if endings.len() > OWN_ROWS_LINES_MAX { endings.len() } else { 1 };
+        for endings in endings.chunks(lines_per_row) {
+            self.end(order, endings, &stamp, &lists)?;
         }
         for line in &receipt.sold {
             self.add_line(line, &lists)?;
@@ -119,19 +125,27 @@ impl Writer<'_, '_> {
         self.put(Book::Orders, &slot, &AddedRow { places: places.clone(), detail })
     }
 
-    /// Voids part of a line, and puts its units back on sale. However many tills do so, the units are freed once.
+    /// Voids all or part of some lines, with one row in each book.
     fn end(
         &mut self,
-        part: &Line<Purchase>,
-        ending: &Ending,
+        order: &Order,
+        endings: &[(Name, Ending)],
         stamp: &Name,
         lists: &[GateList],
     ) -> Result<(), Error> {
-        let slot = Slot::Ended { line: part.id.clone(), stamp: stamp.clone() };
-        part.detail.spends.iter().for_each(|spend| self.transaction.refund(spend));
-        let lists = if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists };
-        let mut books = [Book::Orders, Book::Stock].into_iter().chain(lists.iter().map(Book::Gate));
-        books.try_for_each(|book| self.put(book, &slot, ending))
+        let Some(((line, ending), others)) = endings.split_first() else { return Ok(()) };
+        let slot = Slot::Ended { line: line.clone(), stamp: stamp.clone() };
+        let mut row =
+            EndRow { ending: ending.clone(), is_off_basket: false, others: others.iter().cloned().collect() };
+        self.put(Book::Orders, &slot, &row)?;
+        self.put(Book::Stock, &slot, &row)?;
+        let basket = order.lines.iter().filter(|line| line.id.is_of_basket());
+        let basket_lists = self.gate.and_days_of(basket.map(|line| &line.detail));
+        for list in if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists } {
+            row.is_off_basket = !basket_lists.contains(list);
+            self.put(Book::Gate(list), &slot, &row)?;
+        }
+        Ok(())
     }
 
     fn receipt(&self, sold: Vec<Line<Purchase>>, ended: Vec<Line<Purchase>>) -> Receipt {

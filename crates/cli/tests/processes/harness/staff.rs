@@ -115,7 +115,11 @@ impl Staff {
 
     /// The code of the error with which a request must fail.
     pub async fn error(&mut self, request: Value) -> Value {
-        in_time(&request.to_string(), self.handheld.answer(request)).await.unwrap()["error"]["code"].take()
+        self.whole_error(request).await["code"].take()
+    }
+
+    pub async fn whole_error(&mut self, request: Value) -> Value {
+        in_time(&request.to_string(), self.handheld.answer(request)).await.unwrap()["error"].take()
     }
 
     /// Repeats a request until it succeeds with all that is expected. A confirmed sale is final, so one that was not

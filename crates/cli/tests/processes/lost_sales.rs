@@ -1,0 +1,119 @@
+//! A restore loses some sales, and outboxes still have scans, refunds and upgrades of them.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
+
+fn party(item: &str, price: i64) -> Value {
+    json!({ "item": item, "count": 2, "price": price, "admits": true, "unlimited": true })
+}
+
+fn scan(sold: &Value, place: usize) -> Value {
+    json!({ "op": "scan", "code": sold["codes"][place - 1]["code"], "day": "fri" })
+}
+
+/// Four parties of two, all lost. One has come in in part, one is half refunded, and two are upgraded, of which the last
+/// is then refunded.
+struct Aftermath {
+    cluster: Cluster,
+    gate: Staff,
+    sales: Vec<Value>,
+}
+
+impl Aftermath {
+    async fn start() -> Self {
+        let mut cluster = Cluster::start(3).await;
+        let mut till = Staff::join(&cluster, "till", north()).await;
+        let mut desk = Staff::join(&cluster, "desk", north()).await;
+        let mut gate = Staff::join(&cluster, "gate", north()).await;
+        back_up(&cluster).await;
+        let mut sales = Vec::new();
+        for id in ["a-scanned", "b-halved", "c-upgraded", "d-refunded"] {
+            sales.push(
+                till.ask(
+                    json!({ "op": "sell", "sale": sale(id), "lines": [party("pass", 100)], "codes": true }),
+                )
+                .await,
+            );
+        }
+        till.sync().await;
+        till.stop().await;
+        desk.until(json!({ "op": "ticket", "sale": sale("d-refunded") }), json!({})).await;
+        desk.until(json!({ "op": "order", "sale": sale("d-refunded") }), json!({})).await;
+        desk.ask(json!({ "op": "set_offline", "offline": true })).await;
+        assert_has(&desk.ask(scan(&sales[0], 1)).await, json!({ "verdict": "admitted", "on_trust": false }));
+        desk.ask(json!({ "op": "refund", "sale": sale("b-halved"), "places": [2] })).await;
+        for id in ["c-upgraded", "d-refunded"] {
+            desk.ask(json!({ "op": "upgrade", "sale": sale(id), "to": party("vip", 300) })).await;
+        }
+        desk.ask(json!({ "op": "refund", "sale": sale("d-refunded") })).await;
+
+        restore(&mut cluster, 3, "old").await;
+        found(&mut cluster, &[1, 2, 3]).await;
+        desk.ask(json!({ "op": "set_offline", "offline": false })).await;
+        desk.sync().await;
+        gate.until(json!({ "op": "takings", "day": "fri", "site": "north" }), json!({ "total": 100 })).await;
+        gate.sync().await;
+        Self { cluster, gate, sales }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gate_goes_by_what_is_left_and_no_alarm_blames_the_till() {
+    let Aftermath { cluster, mut gate, sales } = Aftermath::start().await;
+    let cases = [
+        (0, 1, "duplicate"),
+        (0, 2, "admitted"),
+        (1, 1, "admitted"),
+        (1, 2, "void"),
+        (2, 1, "void"),
+        (3, 1, "void"),
+    ];
+    for (party, place, verdict) in cases {
+        assert_eq!(gate.ask(scan(&sales[party], place)).await["verdict"], verdict, "{party}, {place}");
+    }
+    assert_eq!(gate.ask(json!({ "op": "scan", "sale": sale("c-upgraded") })).await["verdict"], "admitted");
+
+    eventually("the tickets without a sale", async || {
+        let alarms = cluster.alarms().await;
+        assert!(!alarms.to_lowercase().contains("revoke"), "{alarms}");
+        alarms.contains("Ticket Without Sale: till")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_left_is_never_an_ordinary_row_and_is_counted_and_raises_an_alarm() {
+    let Aftermath { cluster, mut gate, .. } = Aftermath::start().await;
+    let tickets = gate.ask(json!({ "op": "gate_list", "day": "fri" })).await["tickets"].take();
+    let tickets = tickets.as_array().unwrap();
+    assert!(tickets.len() == 4 && tickets.iter().all(|ticket| ticket["broken"].is_string()), "{tickets:?}");
+    for op in ["order", "ticket"] {
+        assert_eq!(gate.error(json!({ "op": op, "sale": sale("c-upgraded") })).await, "conflict");
+    }
+
+    eventually("the ledger to add up to the takings", async || {
+        let text =
+            output_of(&mut cluster.command("export", "north --cluster . --ledger - --format csv")).await;
+        let records =
+            Vec::from_iter(csv::Reader::from_reader(text.as_bytes()).into_records().map(Result::unwrap));
+        assert!(records.iter().all(|record| record[11].contains("lost") && !record[1].is_empty()), "{text}");
+        records.iter().map(|record| &record[1]).eq(["-100", "400", "400", "-600"])
+    })
+    .await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Lost Sale: desk. In 3 sales")).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_to_another_day_is_no_lost_sale() {
+    let cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    desk.ask(json!({ "op": "watch_gate", "day": "sat" })).await;
+    desk.sell("s", &[party("pass", 100)]).await;
+    let to = json!({ "item": "vip", "count": 2, "price": 300, "days": ["sat"], "unlimited": true });
+    desk.ask(json!({ "op": "upgrade", "sale": sale("s"), "to": to })).await;
+    desk.ask(json!({ "op": "refund", "sale": sale("s"), "places": [1] })).await;
+    let ticket = desk.ask(json!({ "op": "ticket", "sale": sale("s"), "day": "sat" })).await;
+    assert_has(&ticket["ticket"], json!({ "listed": false, "lines": [{ "ended_places": [[1, 1]] }] }));
+}

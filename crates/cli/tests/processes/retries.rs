@@ -1,0 +1,121 @@
+//! What a retry is told of its first try is true: it hears that its work is done only once that is final and saved.
+//!
+//! These tests have one thread. So between two polls with no wait, the device neither saves nor hears anything.
+
+use std::pin::pin;
+
+use futures::future::poll_immediate;
+use seamline_device::Need;
+use seamline_tickets::{Answer, Drawer, Error, Money, Offer, Refund, Sale, Till, Upgrade};
+use serde_json::json;
+
+use crate::harness::*;
+
+fn seat(label: &str) -> Offer {
+    Offer::new(Need::seats(north(), "arena", [label]), Money(100))
+}
+
+fn beer() -> Offer {
+    Offer::new(Need::count(north(), "beer", 1), Money(5)).unlimited()
+}
+
+fn order(id: &str, offer: Offer) -> Sale {
+    Sale { wait: Some(PATIENCE), ..Sale::new(sale(id).parse().unwrap(), [offer]) }
+}
+
+fn is_confirmed(answer: &Result<Answer, Error>) -> bool {
+    matches!(answer, Ok(Answer::Confirmed(_)))
+}
+
+#[tokio::test]
+async fn a_second_tap_is_told_that_the_sale_was_made_only_if_the_first_makes_it() {
+    let cluster = Cluster::start(3).await;
+    let mut rival = Staff::open_shop(&cluster, "rival", north()).await;
+    rival.sell("taken", &[line("1A", 100)]).await;
+    rival.sync().await;
+    let device = cluster.device("till", north()).await;
+    // An app may make its till afresh for each tap.
+    let tap = async |id, label| Till::new(device.clone()).sell(order(id, seat(label))).await;
+
+    let (first, second) = tokio::join!(biased; tap("lost", "1A"), tap("lost", "1A"));
+    assert!(
+        matches!((&first, &second), (Ok(Answer::Refused(_)), Ok(Answer::Refused(_)))),
+        "{first:?} {second:?}"
+    );
+
+    let (first, second) = tokio::join!(biased; tap("won", "1B"), tap("won", "1C"));
+    assert_eq!(is_confirmed(&first), matches!(second, Err(Error::NameInUse(_))), "{first:?} {second:?}");
+
+    let mut cancelled = Box::pin(tap("again", "1D"));
+    let mut retry = pin!(tap("again", "1D"));
+    assert!(poll_immediate(&mut cancelled).await.is_none());
+    assert!(poll_immediate(&mut retry).await.is_none());
+    drop(cancelled);
+    let answer = in_time("the retry to try for itself", retry).await;
+    assert!(answer.is_ok(), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_second_tap_on_an_upgrade_waits_for_the_first() {
+    let cluster = Cluster::start(3).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let till = Till::new(cluster.device("till", north()).await);
+    assert!(is_confirmed(&till.sell(order("s", beer())).await));
+    let order = till.open(&sale("s").parse().unwrap()).await.unwrap();
+    let upgrade = || Upgrade {
+        line: None,
+        to: seat("1A"),
+        new_line: Some("u".parse().unwrap()),
+        wait: Some(PATIENCE),
+        drawer: Drawer::default(),
+        day: None,
+    };
+    let (first, second) =
+        tokio::join!(biased; till.upgrade(&order, upgrade()), till.upgrade(&order, upgrade()));
+    assert_eq!(is_confirmed(&first), matches!(second, Err(Error::LineInUse(_))), "{first:?} {second:?}");
+}
+
+#[tokio::test]
+async fn a_retry_hears_of_a_cancelled_try_only_once_that_is_saved() {
+    let cluster = Cluster::start(3).await;
+    let till = Till::new(cluster.device("till", north()).await);
+
+    assert!(poll_immediate(till.sell(order("s", beer()))).await.is_none());
+    let mut retry = pin!(till.sell(order("s", beer())));
+    assert_eq!(poll_immediate(&mut retry).await, None);
+    let Err(Error::NameInUse(name)) = retry.await else { panic!("the first try was not made") };
+
+    let (order, all) = (till.open(&name).await.unwrap(), Refund::default());
+    assert!(poll_immediate(till.refund(&order, &all)).await.is_none());
+    let mut retry = pin!(till.refund(&order, &all));
+    assert_eq!(poll_immediate(&mut retry).await, None);
+    assert_eq!(retry.await, Err(Error::Refunded(name)));
+}
+
+#[tokio::test]
+async fn a_retry_is_told_if_its_sale_is_only_pending_or_was_declined() {
+    let cluster = Cluster::start(3).await;
+    let mut rival = Staff::open_shop(&cluster, "rival", north()).await;
+    rival.sell("taken", &[line("1A", 100)]).await;
+    rival.sync().await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "member").await;
+    till.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let sell =
+        |seat| json!({ "op": "sell", "sale": sale(seat), "lines": [line(seat, 100)], "pending": true });
+    for seat in ["1A", "1B"] {
+        assert_has(&till.ask(sell(seat)).await, json!({ "outcome": "pending" }));
+        assert_has(&till.whole_error(sell(seat)).await, json!({ "code": "conflict", "state": "pending" }));
+    }
+
+    till.ask(json!({ "op": "set_offline", "offline": false })).await;
+    for (seat, state) in [("1A", "declined"), ("1B", "confirmed")] {
+        till.event(json!({ "event": "settled", "sale": sale(seat), "outcome": state })).await;
+        // The rival goes by the orders that it watches, and the till by what it remembers.
+        rival
+            .until(json!({ "op": "order", "sale": sale(seat) }), json!({ "order": { "state": state } }))
+            .await;
+        for staff in [&mut till, &mut rival] {
+            assert_has(&staff.whole_error(sell(seat)).await, json!({ "code": "conflict", "state": state }));
+        }
+    }
+}

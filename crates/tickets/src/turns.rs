@@ -1,0 +1,47 @@
+//! Taps that must not overlap: a sale or an upgrade, and its repeats.
+//!
+//! While the first tap waits for rights it is written nowhere, and nobody knows how it will end. So a repeat waits for
+//! that end. The turns are the process's, since an app may well make a new [`crate::Till`] between two taps.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use seamline_core::DeviceId;
+use tokio::sync::watch;
+
+use crate::{Name, SaleName};
+
+/// A till, a sale, and for an upgrade the id of its new line.
+type Tap = (DeviceId, SaleName, Option<Name>);
+
+/// Each sender is dropped as its turn ends.
+static UNDER_WAY: Mutex<BTreeMap<Tap, watch::Sender<()>>> = Mutex::new(BTreeMap::new());
+
+/// Keeps repeats of a tap waiting until it is dropped.
+pub(crate) struct Turn(Tap);
+
+impl Turn {
+    pub async fn take(tap: Tap) -> Self {
+        loop {
+            let mut earlier = match under_way().entry(tap.clone()) {
+                Entry::Occupied(earlier) => earlier.get().subscribe(),
+                Entry::Vacant(place) => {
+                    place.insert(watch::Sender::new(()));
+                    return Self(tap);
+                }
+            };
+            earlier.changed().await.ok();
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        under_way().remove(&self.0);
+    }
+}
+
+fn under_way() -> MutexGuard<'static, BTreeMap<Tap, watch::Sender<()>>> {
+    UNDER_WAY.lock().unwrap_or_else(PoisonError::into_inner)
+}
