@@ -28,6 +28,8 @@ export class SeamlineError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
+    /** For a sale under a name that has been used, how the earlier sale stands. Only `confirmed` means that it was made. */
+    readonly state?: "confirmed" | "pending" | "declined",
   ) {
     super(message);
   }

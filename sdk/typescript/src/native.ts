@@ -14,7 +14,7 @@ const addon: { RawDevice: new (ring: () => void) => RawDevice; borrowed(call: st
   import.meta.url,
 )("../seamline.node");
 
-type Failure = { code: ErrorCode; message: string };
+type Failure = { code: ErrorCode; message: string; state?: SeamlineError["state"] };
 type Answer = { id: number; ok?: unknown; error?: Failure };
 type Event = { event: string; watch?: number; error?: Failure };
 /** An `op` of `docs/json-lines.md`, or a `call` of `crates/node`, with its fields. */
@@ -39,16 +39,12 @@ export class Closure<T> {
   run(given: string): string | undefined {
     const loan: Loan = (call, fields) => {
       if (running !== this) throw new SeamlineError("misuse", "a view or a transaction works only inside its closure");
-      return result(JSON.parse(addon.borrowed(JSON.stringify({ call, ...fields }))));
+      return result(JSON.parse(addon.borrowed(encode({ call, ...fields }))));
     };
     running = this;
     try {
       this.value = this.body(loan, JSON.parse(given));
-      if (this.value instanceof Promise) {
-        // The rest of it will fail, and that is not news.
-        this.value.catch(() => {});
-        throw new SeamlineError("misuse", "a closure cannot be async: wait for what it needs before calling the device");
-      }
+      checkNotAsync(this.value);
       return this.isForRust ? JSON.stringify(this.value) : "";
     } catch (thrown) {
       this.#failure ??= { thrown };
@@ -155,7 +151,7 @@ export class Native {
   #start(id: number, request: Request, closure?: Closure<unknown>): Answer | undefined {
     checkUnlocked();
     if (this.isClosed) throw new SeamlineError("closed", "the device is closed: open it again");
-    const line = JSON.stringify(request);
+    const line = encode(request);
     if (closure) this.#closures.set(id, closure);
     const answer = this.#raw.start(id, line, this.#run);
     return answer === null ? undefined : JSON.parse(answer);
@@ -182,6 +178,23 @@ export class Native {
   }
 }
 
+/** Fails if a closure has returned a promise, of any realm or library, since its later edits would be missing. */
+export function checkNotAsync(value: any): void {
+  if (typeof value?.then !== "function") return;
+  // The rest of it will fail, and that is not news.
+  value.then(undefined, () => {});
+  throw new SeamlineError("misuse", "a closure cannot be async: wait for what it needs before calling the device");
+}
+
+/** JSON would turn a number that is not finite into `null`, which means the default: for a count, 1. */
+function encode(request: object): string {
+  return JSON.stringify(request, (field, value) => {
+    const isEndlessWait = value === Infinity && field.endsWith("_ms");
+    if (typeof value !== "number" || Number.isFinite(value) || isEndlessWait) return value;
+    throw new SeamlineError("bad_request", `${field} is ${value}: give a finite number`);
+  });
+}
+
 function checkUnlocked(): void {
   if (running) {
     throw new SeamlineError("misuse", "the device is locked while a closure runs: use what the closure is given");
@@ -189,6 +202,6 @@ function checkUnlocked(): void {
 }
 
 function result<T>({ ok, error }: Answer): T {
-  if (error) throw new SeamlineError(error.code, error.message);
+  if (error) throw new SeamlineError(error.code, error.message, error.state);
   return ok as T;
 }

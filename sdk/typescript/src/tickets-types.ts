@@ -165,7 +165,7 @@ export interface Ticket {
   inside: Units;
 }
 
-/** A sale whose rows cannot be read. */
+/** A sale whose rows cannot be read, or what is left of one that was lost. */
 export interface Broken {
   sale: string;
   broken: string;

@@ -34,7 +34,7 @@ export class Till {
     return this.#native.follow({ op: "watch_orders", day, stall });
   }
 
-  /** Sells all the offers or none, under a new name. If the name has been used, it throws `conflict` and sells nothing more. */
+  /** Sells all the offers or none, under a new name. If the name has been used, it throws `conflict` with that sale's `state`, and sells nothing more. */
   sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions & { pending?: false }): Promise<tickets.Receipt | Refused>;
   sell(sale: string, lines: readonly tickets.Offer[], options: tickets.SellOptions): Promise<tickets.Receipt | Refused | tickets.PendingSale>;
   sell(sale: string, lines: readonly tickets.Offer[], options?: tickets.SellOptions): Promise<unknown> {

@@ -28,8 +28,8 @@ Enrolment = _kind("Enrolment")
 NoSuchSale = _kind("NoSuchSale")
 """There is no sale of that name."""
 NameInUse = _kind("NameInUse")
-"""There is already a sale of that name, so a retry has nothing to do."""
+"""A sale or a line of that name is confirmed and saved, so a retry has nothing to do."""
 OrderState = _kind("OrderState")
-"""The order is not in a state for that, for instance because the line has been refunded."""
+"""The order is not in a state for that, for instance because the line has been refunded or the sale is pending."""
 Misuse = _kind("Misuse")
-"""A closure used a device, or its transaction was used outside it."""
+"""A closure was `async` or used a device, or its transaction was used outside it."""

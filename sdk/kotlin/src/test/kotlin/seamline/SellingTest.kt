@@ -38,6 +38,18 @@ class SellingTest : ClusterTest() {
     }
 
     @Test
+    fun `a retried upgrade charges once, and a refund of no lines pays nothing`() = withDevices { device, _ ->
+        fun drink(item: String, price: Long) = Offer(Need("north", item), price, unlimited = true)
+        val (till, sale) = Till(device) to "north/$name/bar/1"
+        till.watchOrders(name)
+        till.sell(sale, listOf(drink("beer", 5), drink("beer", 5)))
+        assertIs<Answer.Confirmed>(till.upgrade(sale, drink("wine", 9), newLine = "u"))
+        assertFailsWith<SeamlineException.NameInUse> { till.upgrade(sale, drink("wine", 9), newLine = "u") }
+        assertFailsWith<SeamlineException.InvalidArgument> { till.refund(sale, lines = emptyList()) }
+        assertEquals(14, till.takings(name).total)
+    }
+
+    @Test
     fun `a ticket from till to gate`() = withDevices { device, operator ->
         fun seat(label: String, price: Long) = Offer(Need("north", name, seats = listOf(label)), price)
         operator.createItem("north", name, seats = listOf(listOf("1A", "1B")))

@@ -1,0 +1,81 @@
+"""An app's slip, or its retry, costs no money and loses no edit."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import DEADLINE, token
+
+from seamline import Device, Need, Transaction, errors, tickets
+from seamline.tickets import Offer, Till
+
+BEER = Offer(need=Need(scope="north", item="beer"), price=5, unlimited=True)
+
+EXITS_DURING_A_CLOSURE = """
+import sys, threading, time
+from seamline import Device, errors
+
+class SlowToGo:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+def read_for_ever(device, has_begun, sleep=time.sleep):
+    try:
+        while True:
+            device.read(lambda _: (has_begun.set(), sleep(0.1)))
+    except errors.Stopped:
+        pass
+
+sys.modules["slow_to_go"] = SlowToGo()
+has_begun = threading.Event()
+threading.Thread(target=read_for_ever, args=(Device(sys.argv[1], token=sys.argv[2]), has_begun), daemon=True).start()
+has_begun.wait()
+"""
+
+
+def test_a_closure_that_does_not_run_at_once_sells_nothing(device: Device, name: str) -> None:
+    async def later(tx: Transaction, _: object) -> None:
+        tx.put("north", name, "sold")
+
+    def lazily(tx: Transaction, _: object) -> Iterator[None]:
+        tx.put("north", name, "sold")
+        yield
+
+    for closure in later, lazily:
+        with pytest.raises(errors.Misuse):
+            device.spend([Need(scope="tour", item="t-shirt")], closure, wait=DEADLINE)
+    assert list(device.read(lambda _: (number for number in [1]))) == [1]
+
+
+def test_a_refund_of_no_lines_refunds_nothing(device: Device, name: str) -> None:
+    till, sale = Till(device), f"north/{name}/bar/1"
+    till.watch_orders(name, timeout=DEADLINE)
+    till.sell(sale, [BEER, BEER])
+    with pytest.raises(errors.InvalidArgument):
+        till.refund(sale, [])
+    assert till.refund(sale).total == -10
+
+
+def test_a_retried_upgrade_charges_once(device: Device, name: str) -> None:
+    till, sale = Till(device), f"north/{name}/bar/1"
+    till.watch_orders(name, timeout=DEADLINE)
+    till.sell(sale, [BEER, BEER])
+    wine = Offer(need=Need(scope="north", item="wine"), price=9, unlimited=True)
+    assert isinstance(till.upgrade(sale, wine, new_line="u"), tickets.Confirmed)
+    with pytest.raises(errors.NameInUse):
+        till.upgrade(sale, wine, new_line="u")
+    assert till.takings(name).total == 14
+
+
+def test_a_retry_of_a_pending_sale_is_not_told_that_it_was_made(device: Device, name: str) -> None:
+    till, sale, offer = Till(device), f"north/{name}/bar/1", Offer(need=Need(scope="north", item=name), price=1)
+    device.set_offline(True)
+    assert isinstance(till.sell(sale, [offer], may_pend=True), tickets.Pending)
+    with pytest.raises(errors.OrderState, match="still pending"):
+        till.sell(sale, [offer], may_pend=True)
+
+
+def test_python_exits_cleanly_while_a_daemon_thread_is_in_a_closure(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, "-c", EXITS_DURING_A_CLOSURE, tmp_path, token()], check=True, timeout=DEADLINE)

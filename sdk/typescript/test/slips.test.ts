@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { runInNewContext } from "node:vm";
+import { Till, randomName } from "../src/index.js";
+import { PATIENT, WAIT, enrol } from "./cluster.js";
+
+const SHIRT = { scope: "tour", item: "t-shirt" };
+const BEER = { item: "beer", price: 5, unlimited: true };
+
+test("an async closure writes nothing, also in spendOrDefer", async () => {
+  await using device = await enrol();
+  const key = randomName();
+  await device.watch("north", key, PATIENT);
+  const half = async (edits: { put(scope: string, key: string, value: string): void }) => {
+    edits.put("north", key, "before");
+    await null;
+    edits.put("north", `${key}/later`, "after");
+  };
+  await assert.rejects(device.spendOrDefer([SHIRT], half, WAIT), { code: "misuse" });
+  // Some test runners give an app's code a `Promise` of its own.
+  const foreign = runInNewContext("async (edits) => { edits.put('north', key, 'before'); await null; }", { key });
+  await assert.rejects(device.spend([SHIRT], foreign, WAIT), { code: "misuse" });
+  assert.deepEqual(device.read((view) => view.scan("north", key)), []);
+});
+
+test("a count that is no number, or an empty list of lines, is an error and not the default", async () => {
+  await using device = await enrol();
+  const [till, day] = [new Till(device), randomName()];
+  await till.watchOrders(day, undefined, PATIENT);
+  for (const count of [NaN, Infinity]) {
+    await assert.rejects(till.sell(`north/${day}/bar/1`, [{ ...BEER, count }]), { code: "bad_request" });
+  }
+  assert.equal((await till.sell(`north/${day}/bar/1`, [BEER])).outcome, "confirmed");
+  await assert.rejects(till.refund(`north/${day}/bar/1`, { lines: [] }), { code: "bad_request" });
+});
+
+test("a retry is told how its sale stands", async () => {
+  await using device = await enrol();
+  const [till, day] = [new Till(device), randomName()];
+  device.setOffline(true);
+  for (const [state, line] of [["confirmed", BEER], ["pending", { item: day, price: 1 }]] as const) {
+    const sell = () => till.sell(`north/${day}/bar/${state}`, [line], { pending: true });
+    assert.equal((await sell()).outcome, state);
+    await assert.rejects(sell(), { code: "conflict", state });
+  }
+});
