@@ -40,5 +40,5 @@ The objection in the table does not apply: no honest device adds to this sum onc
 ## What it does not do
 - A made-up ticket from before a restore raises no alarm while the item has an unsold or frozen unit to cover it. A frozen one may have been sold in the time that was lost, and only a stocktake shows that.
 - If a device frees a seat and leaves no row, nothing records who did. The alarm names the ticket's seller, and says that another may be to blame.
-- If the console reaches a host that is seconds behind another, a sale or a refund on its way between them is an alarm until it arrives.
+- A ticket whose rows are on servers that [are not in step](tickets-6-partition-blames-a-till.md) is not judged until they are.
 - It remembers a million grants at a time. Each further million is another walk over the orders. It has not been run on books of that size.
