@@ -60,6 +60,12 @@ impl Opening {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    // The task that settles pending sales, or that announces events, must not die and leave the rest looking well.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = LocalSet::new().block_on(&runtime, serve(arguments));
     // A read of the terminal cannot be cancelled, so it must not be waited for.

@@ -24,6 +24,7 @@ mod judged;
 mod last_copies;
 mod lost_sales;
 mod moving;
+mod mute_logs;
 mod newer_app;
 mod on_site;
 mod placement;

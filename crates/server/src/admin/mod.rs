@@ -76,6 +76,7 @@ pub(crate) async fn serve(
     inbox: Inbox,
     meters: Meters,
 ) {
+    let _guard = crate::shell::AbortOnPanic;
     let door = Arc::new(Door::new(server, admin.logins));
     let figures =
         Router::new().route("/status", get(status)).route("/metrics", get(scrape).layer(Extension(meters)));

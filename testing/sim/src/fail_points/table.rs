@@ -3,7 +3,7 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, pruning,
-    rebuilding, schisms, slowness,
+    rebuilding, schisms, slowness, standstills,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -117,6 +117,18 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("bookmark-ahead-of-piece", Chase, &[Causality, Exactness]),
     // A device is resumed from the last seconds' changes only if none of those that it needs has been dropped.
     Guard::seeds("resume-past-dropped-changes", General, &[Causality, Exactness, Convergence]),
+    // A shape's changes are kept while a device is catching up on it.
+    Guard::scene("changes-age-during-a-pass", standstills::a_long_first_sync_ends_although_rows_are_removed_meanwhile, &[Progress]),
+    // A pass gathers rows over several pages before it sends them.
+    Guard::scene("pass-sends-every-page", standstills::a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips, &[Progress]),
+    // A device that small pieces do not bring to a cut is sent larger ones.
+    Guard::scene("pieces-never-grow", standstills::a_far_gate_with_many_quiet_shapes_keeps_up_with_a_busy_one, &[Progress]),
+    // A row that a step could not afford to read keeps its place among the changes.
+    Guard::scene("unread-row-forgets-changes", standstills::a_gate_keeps_up_with_groups_that_touch_many_spilled_rows, &[Progress]),
+    // A store that no longer hears from its log sends its devices away.
+    Guard::scene("blocked-log-goes-unnoticed", standstills::a_gate_leaves_a_server_whose_log_is_blocked, &[Progress]),
+    // A detached read keeps its first answer until a cut includes it.
+    Guard::scene("later-answer-replaces-first", standstills::a_detached_read_of_a_busy_scope_is_answered_at_a_far_server, &[Progress]),
 
     // == Admission ==
     // Bulk goes in only by credit.

@@ -137,6 +137,11 @@ impl World {
         self.sever_wires(Node::Device(device));
     }
 
+    /// Blocks a server's log, as a frozen disk does, while its other parts go on.
+    pub fn block_log(&mut self, server: ServerId, until: Duration) {
+        self.host(server).threads.hold_up(seamline_server::Part::Log, until);
+    }
+
     pub fn cut_server_power(&mut self, server: ServerId, down_time: Duration) {
         self.sever_wires(Node::Server(server));
         self.stop_server(server, down_time);
