@@ -55,6 +55,8 @@ impl ToServer {
             | Self::Applied(_)
             | Self::Heartbeat
             | Self::Insist
+            | Self::MoreRuns
+            | Self::Canvass
             | Self::Backlog(_)
             | Self::Timings(_)
             | Self::Consult(..)

@@ -142,7 +142,7 @@ pub struct Issuance {
     /// When it was signed, by the clock of the server that did.
     pub issued_unix_s: u64,
     /// The edition of its role that the device enrolled under. It can have known no earlier one.
-    pub edition: usize,
+    pub edition: crate::EditionId,
 }
 
 fn write_hex(bytes: &[u8; 10], f: &mut fmt::Formatter<'_>) -> fmt::Result {

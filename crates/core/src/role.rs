@@ -1,7 +1,10 @@
 //! Roles: the name in a device's certificate, and what each name has meant.
 //!
 //! An operator may change a role while its devices are offline and committing under the old terms. So a role keeps
-//! all its *editions*. Reads, claims and stock go by the latest. A group goes by any that its device can have known.
+//! all its *editions*. Reads, claims and stock go by the latest. An edit goes by any that its device can have known.
+//!
+//! An edition is named by when it was made, and not by its place among the others, since a restore or a forced root
+//! can lose some. Whatever is made after that is later than all that were lost.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,7 +13,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Area, Permissions, Scope};
+use crate::{Area, Incarnation, Permissions, Scope};
 
 /// Every device is sent the roles, so they must stay small.
 const ROLES_BYTES_MAX: usize = 64 << 10;
@@ -37,7 +40,23 @@ pub struct RoleName(Scope);
 
 /// The roles that an operator has defined, each with its editions, oldest first.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roles(BTreeMap<Role, Vec<Permissions>>);
+pub struct Roles(BTreeMap<Role, Editions>);
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Editions {
+    /// One for each of the permissions. They never fall.
+    ids: Vec<EditionId>,
+    permissions: Vec<Permissions>,
+}
+
+/// Names an edition of a role by the topology that it was added to. The default is that of a cluster's founding.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EditionId {
+    /// That topology's incarnation.
+    pub incarnation: Incarnation,
+    /// Its version.
+    pub version: u64,
+}
 
 /// Why a role cannot be named or defined that way.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -61,7 +80,7 @@ impl Roles {
         match role {
             Role::Member => &*MEMBER,
             Role::Operator => &*OPERATOR,
-            Role::Defined(_) => self.0.get(&role).map_or(&[], Vec::as_slice),
+            Role::Defined(_) => self.0.get(&role).map_or(&[], |editions| &editions.permissions),
         }
     }
 
@@ -70,9 +89,29 @@ impl Roles {
         self.editions(role).last().unwrap_or(&NOTHING)
     }
 
-    /// The place of the current edition among [`Self::editions`].
-    pub fn edition(&self, role: Role) -> usize {
-        self.editions(role).len().saturating_sub(1)
+    /// The name of a role's current edition.
+    pub fn edition(&self, role: Role) -> EditionId {
+        self.0.get(&role).and_then(|editions| editions.ids.last()).copied().unwrap_or_default()
+    }
+
+    /// The editions that a device can have known since it knew `first`. If that one was lost, or is not known here yet,
+    /// they begin with the last before it.
+    pub fn editions_since(&self, role: Role, first: EditionId) -> &[Permissions] {
+        let ids = self.0.get(&role).map_or(&[][..], |editions| &editions.ids);
+        let place = ids.partition_point(|&id| id <= first).saturating_sub(1);
+        self.editions(role).get(place..).unwrap_or_default()
+    }
+
+    /// Every edition of the defined roles, and each role's oldest first.
+    pub fn history(&self) -> impl Iterator<Item = (Role, EditionId, &Permissions)> {
+        self.0.iter().flat_map(|(&role, Editions { ids, permissions })| {
+            ids.iter().zip(permissions).map(move |(&id, permissions)| (role, id, permissions))
+        })
+    }
+
+    /// Whether an edition is later than all that are known here of its role.
+    pub fn lacks(&self, role: Role, id: EditionId) -> bool {
+        id > self.edition(role)
     }
 
     /// The defined roles, as they are now.
@@ -80,19 +119,33 @@ impl Roles {
         self.0.keys().map(|&role| (role, self.current(role)))
     }
 
-    /// These roles, and then the current editions of `later` where they differ.
-    pub fn followed_by(&self, later: &Self) -> Self {
+    /// The roles of a cluster that is restored as `incarnation`: these, then the editions that `later` has had since, and
+    /// then its current ones where they still differ.
+    pub fn followed_by(&self, later: &Self, incarnation: Incarnation) -> Self {
         let mut roles = self.clone();
-        for (role, permissions) in
-            later.defined().filter(|&(role, it)| self.editions(role).last() != Some(it))
-        {
-            roles.0.entry(role).or_default().push(permissions.clone());
+        for (role, id, permissions) in later.history().filter(|&(role, id, _)| self.lacks(role, id)) {
+            roles.push(role, permissions.clone(), id);
+        }
+        for (role, permissions) in later.defined() {
+            if roles.editions(role).last() != Some(permissions) {
+                roles.push(role, permissions.clone(), EditionId { incarnation, version: 0 });
+            }
         }
         roles
     }
 
-    /// Defines a role, or gives it a new edition unless that would change nothing.
+    /// Defines a role for a cluster's founding.
     pub fn define(&mut self, role: Role, permissions: Permissions) -> Result<(), InvalidRole> {
+        self.define_as(role, permissions, EditionId::default())
+    }
+
+    /// Defines a role, or gives it a new edition unless that would change nothing.
+    pub fn define_as(
+        &mut self,
+        role: Role,
+        permissions: Permissions,
+        id: EditionId,
+    ) -> Result<(), InvalidRole> {
         if !matches!(role, Role::Defined(_)) {
             return Err(InvalidRole::BuiltIn(role));
         }
@@ -103,9 +156,16 @@ impl Roles {
             if crate::codec::encoded_len(&(&*self, &permissions)) > ROLES_BYTES_MAX {
                 return Err(InvalidRole::TooLarge);
             }
-            self.0.entry(role).or_default().push(permissions);
+            self.push(role, permissions, id);
         }
         Ok(())
+    }
+
+    fn push(&mut self, role: Role, permissions: Permissions, id: EditionId) {
+        let id = id.max(self.edition(role));
+        let editions = self.0.entry(role).or_default();
+        editions.ids.push(id);
+        editions.permissions.push(permissions);
     }
 }
 

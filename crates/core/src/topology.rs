@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Identity, Incarnation, Permit, Roles, Scope, ServerId};
+use crate::{DeviceId, Edit, EditionId, Forbidden, Identity, Incarnation, Permit, Roles, Scope, ServerId};
 
 /// How many servers host a scope and vote in its seam, unless the whole cluster is smaller.
 const HOSTS_PER_SCOPE: usize = 3;
@@ -142,6 +142,29 @@ impl Topology {
     /// What a device may do now.
     pub fn permit<'a>(&'a self, identity: &'a Identity) -> Permit<'a> {
         Permit { identity, root: self.root, permissions: self.roles.current(identity.role) }
+    }
+
+    /// Checks a group as [`Permit::check_group`] does, but takes each edit that any edition of the role allows, from
+    /// `first` on. What any of them lets the device rewrite is no creation.
+    pub fn check_group_since<'e>(
+        &self,
+        identity: &Identity,
+        first: EditionId,
+        edits: &'e [Edit],
+    ) -> Result<Vec<&'e Edit>, Forbidden> {
+        let (permit, mut creations) = (self.permit(identity), Vec::new());
+        let earlier = self.roles.editions_since(identity.role, first).iter().rev().skip(1);
+        for edit in edits.chunks(1) {
+            let mut verdict = permit.check_group(edit);
+            for permissions in earlier.clone() {
+                if verdict.as_ref().is_ok_and(Vec::is_empty) {
+                    break;
+                }
+                verdict = Permit { permissions, ..permit }.check_group(edit).or(verdict);
+            }
+            creations.extend(verdict?);
+        }
+        Ok(creations)
     }
 
     /// Whether two servers are in one region.

@@ -21,6 +21,8 @@ pub(crate) enum Table {
     HolderEpoch = b'i',
     Outbox = b'j',
     LateRuns = b'k',
+    /// The last group that a salvage kept.
+    Salvaged = b'l',
     Memos = b'm',
     /// For each register and member that the device has written, the group that last did.
     OwnWrites = b'n',

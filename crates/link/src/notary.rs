@@ -14,7 +14,7 @@ use ring::rand::SystemRandom;
 use ring::signature::{
     ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, UnparsedPublicKey,
 };
-use seamline_core::{DeviceId, Identity, Role, Scope, codec};
+use seamline_core::{DeviceId, EditionId, Identity, Role, Scope, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{Credentials, InvalidCredentials, certificate};
@@ -44,7 +44,7 @@ pub struct Signatory {
     /// Its role.
     pub role: Role,
     /// The edition of that role that it enrolled under.
-    pub edition: usize,
+    pub edition: EditionId,
 }
 
 /// Why some bytes are not a statement by a device of this cluster.
@@ -108,7 +108,12 @@ impl Signatory {
 
 impl Badge {
     /// None if the device's key is of a kind that this library never makes.
-    pub(crate) fn issue(identity: &Identity, edition: usize, key: &[u8], issuer: &KeyPair) -> Option<Self> {
+    pub(crate) fn issue(
+        identity: &Identity,
+        edition: EditionId,
+        key: &[u8],
+        issuer: &KeyPair,
+    ) -> Option<Self> {
         let signatory =
             Signatory { device: identity.device, home: identity.home, role: identity.role, edition };
         let key = coordinates(key)?;

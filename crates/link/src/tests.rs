@@ -139,6 +139,21 @@ async fn both_ends_are_told_of_a_version_mismatch() {
 }
 
 #[tokio::test]
+async fn a_clock_that_is_behind_makes_no_certificate_older() {
+    let (cluster, now) = (Cluster::new().await, SystemTime::now());
+    let credentials = cluster.enrol(&cluster.token(), now).await.unwrap().credentials;
+    let read = |credentials: &Credentials| match credentials.holder() {
+        Some(Caller::Device(certificate)) => certificate,
+        other => panic!("{other:?}"),
+    };
+    for (clock, expected) in [(now - 400 * DAY, now), (now + DAY, now + DAY)] {
+        let renewal = cluster.identity.renew(&read(&credentials), clock).unwrap();
+        let renewed = read(&credentials.renewed(&renewal).unwrap());
+        assert_eq!(renewed.issuance.issued_unix_s, unix_seconds(expected));
+    }
+}
+
+#[tokio::test]
 async fn an_expired_token_is_refused() {
     let cluster = Cluster::new().await;
     let late = cluster.enrol(&cluster.token(), SystemTime::now() + 2 * DAY).await;

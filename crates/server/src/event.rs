@@ -18,6 +18,8 @@ pub enum Event {
     Connected(SessionId, Identity, Presented),
     /// A connected device has said something. One session's messages come in order, with no gaps.
     Device(SessionId, ToServer),
+    /// A part of a connected device's next message has come.
+    Receiving(SessionId),
     /// A device's connection has ended.
     Disconnected(SessionId),
     /// A new device has shown a valid token. Answered by [`Action::Enrolled`], or not at all if its home's

@@ -5,7 +5,7 @@ use std::fmt;
 use seamline_control::{CopyMessage, PlacementMessage};
 use seamline_log::LaneMessage;
 use seamline_seam::SeamMessage;
-use seamline_sync::ReadMessage;
+use seamline_sync::{CanvassMessage, ReadMessage};
 use serde::{Deserialize, Serialize};
 
 /// A message between servers. Opaque outside this crate; [`crate::PeerEncoder`] puts it on the wire.
@@ -51,6 +51,12 @@ impl fmt::Display for PeerMessage {
             Topic::Seam(message) => message.fmt(f),
             Topic::Reads(ReadMessage::Ask { read, .. }) => write!(f, "read {}", read.scope),
             Topic::Reads(ReadMessage::Answer { at, .. }) => write!(f, "page as of {at}"),
+            Topic::Reads(ReadMessage::Canvass(CanvassMessage::Ask { home, .. })) => {
+                write!(f, "canvass {home}")
+            }
+            Topic::Reads(ReadMessage::Canvass(CanvassMessage::Answer { at, .. })) => {
+                write!(f, "canvassed at {at}")
+            }
             Topic::Copies(CopyMessage::Ask { scope, .. }) => write!(f, "copy {scope}"),
             Topic::Copies(CopyMessage::Page { scope, page }) => {
                 write!(f, "snapshot of {scope} as of {}", page.at)

@@ -14,7 +14,7 @@ mod cuts;
 mod outbox;
 mod sessions;
 
-pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, Presented, QuarantinedRun, Unsold};
+pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, QuarantinedRun, Unsold};
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page};
-pub use sessions::{Contact, Legs, Presence, Sessions, Span, TimingSlot};
+pub use sessions::{CanvassMessage, Contact, Legs, Presence, Sessions, Span, TimingSlot};

@@ -149,8 +149,7 @@ fn judge_signer(
 ) -> Result<Result<(), BadCode>, BadCode> {
     let (identity, tag) = (signer.identity(), signer.device.tag());
     // As at a server, any edition of the role that the till can have known will do. This gate may not know the latest.
-    let editions = topology.roles.editions(signer.role);
-    let editions = &editions[signer.edition.min(editions.len().saturating_sub(1))..];
+    let editions = topology.roles.editions_since(signer.role, signer.edition);
     let permits =
         editions.iter().map(|permissions| Permit { identity: &identity, root: topology.root, permissions });
     // A till may print another's sale again, so the question is whether it could put one of its own on this list.

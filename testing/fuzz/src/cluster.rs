@@ -102,7 +102,7 @@ impl Cluster {
     }
 
     pub fn connect(&mut self) -> Result<()> {
-        let presented = Presented { issuance: Issuance { issued_unix_s: 0, edition: 0 }, unix_s: 0 };
+        let presented = Presented { issuance: Issuance::default(), unix_s: 0 };
         self.handle(Event::Connected(SESSION, identity(), presented))
     }
 

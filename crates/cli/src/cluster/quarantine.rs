@@ -68,9 +68,20 @@ pub async fn accept(operator: &mut Operator<'_>, device: DeviceId, through: Opti
 
 async fn runs(operator: &mut Operator<'_>) -> Result<Vec<QuarantinedRun>> {
     let mut all = Vec::new();
-    for answer in operator.ask_every_home(DeviceCall::Quarantine).await? {
-        let DeviceAnswer::Quarantine(runs) = answer else { bail!("a server did not list its quarantine") };
-        all.extend(runs);
+    for home in operator.served_homes() {
+        let (mut runs, mut after) = (Vec::new(), None);
+        loop {
+            let answer = operator.ask_home(home, DeviceCall::QuarantinePage(after)).await?;
+            let DeviceAnswer::QuarantinePage(page, next) = answer else {
+                bail!("a server did not list its quarantine")
+            };
+            runs.extend(page);
+            after = next;
+            if after.is_none() {
+                break;
+            }
+        }
+        all.extend(QuarantinedRun::in_order(runs));
     }
     Ok(all)
 }

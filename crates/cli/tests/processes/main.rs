@@ -8,6 +8,7 @@ mod commands;
 mod console;
 mod console_trade;
 mod dealing;
+mod delivery;
 mod disks;
 mod export;
 mod false_alarms;

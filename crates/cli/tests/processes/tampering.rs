@@ -9,7 +9,7 @@ use seamline_device::{Device, Supply};
 use crate::harness::*;
 
 /// Creates an item, and has a raw device claim all of it.
-async fn right_to_all(
+pub async fn right_to_all(
     cluster: &Cluster,
     office: &Device,
     raw: &RawDevice,
@@ -44,7 +44,7 @@ fn hand_back(Right { grant, units, .. }: &Right) -> Vec<Edit> {
 }
 
 /// A sale of every other unit.
-fn scattered_sale(key: &str, first: u64, count: usize) -> Edit {
+pub fn scattered_sale(key: &str, first: u64, count: usize) -> Edit {
     using(key, Op::Spend((first..).step_by(2).take(count).collect()))
 }
 

@@ -32,6 +32,7 @@ mod claim;
 mod ledger;
 mod pages;
 mod right;
+mod scatter;
 mod slice;
 mod stock;
 mod top_up;
@@ -45,6 +46,7 @@ pub use right::{
     CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX,
     RIGHT_PREFIX, Return, Right, Spend,
 };
+pub use scatter::Scatter;
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};
 pub use stock::{StockChange, StockError, StockOutcome, StockRequest, Supply};
 pub use top_up::{Demand, Level, TopUp, Trim};

@@ -7,8 +7,8 @@ use rand::Rng;
 use seamline_core::protocol::{Bar, Read, ReadError, RequestId, ToServer};
 use seamline_core::rights::{StockChange, StockError, StockRequest};
 use seamline_core::{
-    Dot, Edit, HolderId, Identity, Moment, Permit, Scope, ServerId, Shape, Topology, WriterId, codec,
-    fail_point, invariant,
+    Dot, Edit, EditionId, HolderId, Identity, Moment, Op, Permit, Scope, ServerId, Shape, Topology, WriterId,
+    codec, fail_point, invariant,
 };
 
 use super::status::waiting_for;
@@ -255,7 +255,7 @@ impl<S: Storage> Replica<S> {
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         let draft = self.draft(Moment::default(), transaction)?;
-        self.check(draft.edits)?;
+        self.check(draft.edits, self.edition())?;
         Ok(draft.value)
     }
 
@@ -284,9 +284,13 @@ impl<S: Storage> Replica<S> {
         Ok(Draft { value, edits, batch })
     }
 
-    fn check(&self, edits: Vec<Edit>) -> Result<Checked, Error> {
-        self.wallet.check_uses(&edits)?;
-        self.outbox.check(edits, &self.identity, &self.topology)
+    fn edition(&self) -> EditionId {
+        self.topology.roles.edition(self.identity.role)
+    }
+
+    fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
+        self.wallet.check_uses(&edits, &self.view())?;
+        self.outbox.check(edits, &self.identity, &self.topology, edition)
     }
 
     fn append<T>(&mut self, now: Moment, draft: Draft<T>) -> Result<Committed<T>, Error> {
@@ -294,7 +298,7 @@ impl<S: Storage> Replica<S> {
         if draft.edits.is_empty() {
             return Ok(Committed { value: draft.value, dot: None, number: self.outbox.committed() });
         }
-        let checked = self.check(draft.edits)?;
+        let checked = self.check(draft.edits, self.edition())?;
         self.append_checked(now, draft.value, checked, draft.batch, false)
     }
 
@@ -423,11 +427,16 @@ impl<S: Storage> Replica<S> {
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         Need::check_all(&pending.needs, &self.topology)?;
+        // Its row will have to be replaced, so it is not enough that the role may create it.
+        let op = Op::Remove { replaces: Vec::new() };
+        self.permit()
+            .check_group(&[Edit { scope: self.identity.home, key: pending.key.clone(), op }])
+            .map_err(Error::from)?;
         let mut draft = self.draft(now, |draft| {
             pending.write_row(draft, self.identity.home)?;
             transaction(draft)
         })?;
-        self.wallet.defer(pending, self.outbox.next_dot(), &mut draft.batch);
+        self.wallet.defer(pending, self.outbox.next_dot(), self.edition(), &mut draft.batch);
         let committed = self.append(now, draft)?;
         self.wallet.note_deferred();
         Ok(committed)
@@ -460,7 +469,7 @@ impl<S: Storage> Replica<S> {
             if let Ok(spends) = &settlement.answer {
                 draft.edits.extend(self.wallet.spend_edits(spends));
             }
-            Ok((draft.value, self.check(draft.edits)?, draft.batch))
+            Ok((draft.value, self.check(draft.edits, settlement.edition)?, draft.batch))
         });
         // A full disk does not count as a failure, since it passes.
         if checked.is_err() && settlement.answer.is_ok() {

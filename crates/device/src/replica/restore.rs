@@ -18,7 +18,7 @@ use seamline_core::{LifeId, Moment, RunId, Topology};
 
 use super::Replica;
 use crate::Error;
-use crate::outbox::{HolderEpoch, Outbox};
+use crate::outbox::{HolderEpoch, NamedRuns, Outbox};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
 use crate::wallet::Holder;
@@ -57,9 +57,10 @@ impl Restores {
         self.is_restored_copy
     }
 
-    /// The sequence numbers of the late groups, for each late run among the outbox's first `runs_max`.
-    pub fn late_groups(&self, outbox: &Outbox, runs_max: usize) -> Vec<Range<u64>> {
-        let late = outbox.sequences().take(runs_max).take_while(|(run, _)| self.late_runs.contains(run));
+    /// The sequence numbers of the late groups, for each late run that a greeting names.
+    pub fn late_groups(&self, outbox: &Outbox, named: &NamedRuns) -> Vec<Range<u64>> {
+        let sequences = outbox.sequences().skip(named.skipped).take(named.runs.len());
+        let late = sequences.take_while(|(run, _)| self.late_runs.contains(run));
         late.map(|(_, sequences)| sequences).collect()
     }
 }

@@ -126,6 +126,11 @@ impl Shelf<'_> {
         outcome.map(drop).map_err(Volume::State.damaged())
     }
 
+    /// The version by one writer, if there is one.
+    pub fn dot_of(self, writer: WriterId) -> Result<Option<Dot>> {
+        Ok(self.stub(writer)?.map(|stub| Dot { writer, sequence: stub.sequence }))
+    }
+
     fn stub(self, writer: WriterId) -> Result<Option<Stub>> {
         layout::load(self.store, &self.entry(Part::Stub, &writer.0))
     }

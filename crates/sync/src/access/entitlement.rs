@@ -1,13 +1,14 @@
 //! The entitlement of one session: whether its device is barred, and which editions of its role count.
 //!
 //! A certificate's age is the only thing here that rests on a wall clock, and that is a server's. One that runs
-//! ahead bars a device at that server alone, which still takes its uploads. One that runs behind renews nothing.
+//! ahead bars a device at that server alone, which still takes its uploads. One that runs behind makes no
+//! certificate older than it was.
 
 use std::time::Duration;
 
 use seamline_cluster::{Current, Placement, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
-use seamline_core::{Edit, Forbidden, Identity, Issuance, Moment, Permit};
+use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment};
 
 use crate::outbox::Outbox;
 
@@ -28,7 +29,7 @@ pub(crate) struct Entitlement {
     pub bar: Option<Bar>,
     presented: Presented,
     /// The edition of the device's role.
-    edition: usize,
+    edition: EditionId,
     /// How old the device's latest certificate was, and when.
     age: (Duration, Moment),
     /// Whether it has uploaded what only an earlier edition allows. That is logged once.
@@ -67,7 +68,7 @@ impl Entitlement {
     }
 
     /// Checks a group against every edition of the role that the device can have known when it committed it.
-    /// Returns its creations, as [`Permit::check_group`] does.
+    /// Returns the edits that it may make only as creations.
     pub fn check_group<'e>(
         &mut self,
         identity: &Identity,
@@ -75,27 +76,19 @@ impl Entitlement {
         current: &Current,
         outbox: &mut Outbox,
     ) -> Result<Vec<&'e Edit>, Forbidden> {
-        let permit = current.topology.permit(identity);
-        let verdict = permit.check_group(edits);
+        let verdict = current.topology.permit(identity).check_group(edits);
         if verdict.as_ref().is_ok_and(Vec::is_empty) {
             return verdict;
         }
-        let known =
-            current.topology.roles.editions(identity.role).iter().skip(self.presented.issuance.edition);
-        let earlier =
-            known.rev().skip(1).map(|permissions| Permit { permissions, ..permit }.check_group(edits));
-        match (verdict, earlier.flatten().min_by_key(Vec::len)) {
-            (Err(forbidden), Some(creations)) => {
-                if !std::mem::replace(&mut self.is_outdated, true) {
-                    tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
-                }
-                outbox.counts.outdated_groups += 1;
-                Ok(creations)
+        let creations =
+            current.topology.check_group_since(identity, self.presented.issuance.edition, edits)?;
+        if let Err(forbidden) = verdict {
+            if !std::mem::replace(&mut self.is_outdated, true) {
+                tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
             }
-            // What it may now only create, it may have rewritten while that was allowed.
-            (Ok(creations), Some(fewer)) if fewer.len() < creations.len() => Ok(fewer),
-            (verdict, _) => verdict,
+            outbox.counts.outdated_groups += 1;
         }
+        Ok(creations)
     }
 }
 

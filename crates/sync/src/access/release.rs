@@ -9,9 +9,9 @@ use std::ops::ControlFlow;
 
 use seamline_cluster::{Current, Progress, Ruling};
 use seamline_core::rights::{Grant, Return, Right};
-use seamline_core::{DeviceId, Edit, Op, Scope, Units, codec};
+use seamline_core::{DeviceId, Edit, Identity, Op, Scope, Units, codec};
 use seamline_store::disk::Result;
-use seamline_store::may_be_lost;
+use seamline_store::{State, may_be_lost};
 use serde::{Deserialize, Serialize};
 
 use super::{Clerk, DeviceAnswer, DeviceRefusal, quarantine};
@@ -45,15 +45,21 @@ pub(super) fn release(
     clerk: &mut Clerk,
     current: &Current,
 ) -> Result<DeviceAnswer> {
-    let is_its_own = |run: &quarantine::QuarantinedRun| run.identity.device == device;
     match current.cluster_map.placement.rulings.on(device) {
         None | Some(Ruling::Reinstated(_)) => {
             return Ok(DeviceAnswer::Refused(DeviceRefusal::NotRevoked(device)));
         }
-        Some(Ruling::Revoked) if quarantine::runs(current.state, home)?.iter().any(is_its_own) => {
-            return Ok(DeviceAnswer::Refused(DeviceRefusal::HasQuarantine(device)));
+        Some(Ruling::Revoked) => {
+            let after = clerk.listed.take().filter(|after| after.device == device);
+            let (runs, next) = quarantine::runs_of(current.state, home, device, after.map(|it| it.writer))?;
+            if !runs.is_empty() {
+                return Ok(DeviceAnswer::Refused(DeviceRefusal::HasQuarantine(device)));
+            } else if next.is_some() {
+                clerk.listed = next;
+                return Ok(DeviceAnswer::Release(Progress::Submitted));
+            }
         }
-        Some(Ruling::Revoked | Ruling::Discarded) => {}
+        Some(Ruling::Discarded) => {}
     }
     if clerk.is_releasing(current.state)? {
         return Ok(DeviceAnswer::Release(Progress::Submitted));
@@ -71,8 +77,18 @@ pub(super) fn release(
     if edits.is_empty() {
         return Ok(DeviceAnswer::Release(Progress::Agreed));
     }
+    edits.push(Edit { scope: home, key: released_key(device), op: Op::Add(1) });
     clerk.release = Some((home, edits));
     Ok(DeviceAnswer::Release(Progress::Submitted))
+}
+
+/// Whether an operator has ever released any of a device's units.
+pub(crate) fn was_released(identity: &Identity, state: &State) -> Result<bool> {
+    Ok(state.row(identity.home, &released_key(identity.device))?.count > 0)
+}
+
+fn released_key(device: DeviceId) -> String {
+    format!("$released/{device}")
 }
 
 /// The rights of all of a device's lives that have units left, but for those whose units a restore has frozen.

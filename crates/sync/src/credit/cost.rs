@@ -70,7 +70,7 @@ impl Cost {
                 Self::of_time(hello.runs.len() * LOOKUP_NS + (hello.shapes.len() + 1) * SHAPE_NS)
                     + Self::of_bytes(codec::encoded_len(hello))
             }
-            ToServer::Watch(..) | ToServer::Unwatch(_) => Self::of_time(SHAPE_NS),
+            ToServer::Watch(..) | ToServer::Unwatch(_) | ToServer::Canvass => Self::of_time(SHAPE_NS),
             ToServer::Read(_, read) => {
                 Self::of_time(read.keys.len() * LOOKUP_NS + read.prefixes.len() * SCAN_NS)
                     + Self::of_bytes(codec::encoded_len(read))
@@ -87,6 +87,7 @@ impl Cost {
             | ToServer::Cancel(..)
             | ToServer::Consult(..)
             | ToServer::Backlog(_)
+            | ToServer::MoreRuns
             | ToServer::Insist => Self::default(),
         };
         content + Self::MESSAGE

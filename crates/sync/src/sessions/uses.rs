@@ -6,17 +6,19 @@
 //! A right that is gone cannot be told from one that never existed, without a row for every right there ever was. So a
 //! device that may have had one can make one up. That only raises the alarm against itself, and the row that holds the
 //! alarm is kept as small as any right's.
+//!
+//! How small is counted just as the device [counts](Scatter) it, so it never refuses what a library has saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::Current;
-use seamline_core::limits::{GROUP_SCATTER_MAX, SCATTER_MAX};
-use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right};
-use seamline_core::{Edit, Identity, InvalidGroup, Op, Permit, Units, codec, fail_point};
+use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
+use seamline_core::{Edit, Identity, InvalidGroup, Op, Permit, Units, Usage, codec, fail_point};
 use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
 
 use super::Trouble;
+use crate::access::was_released;
 
 /// A run of units in a right costs as much to merge as reading this many bytes.
 const RUN_BYTES: usize = 12;
@@ -24,15 +26,31 @@ const RUN_BYTES: usize = 12;
 /// One session's uses of rights that no cut has yet.
 #[derive(Default)]
 pub(super) struct Uses {
-    /// For each right that they split up, by how many runs of units.
-    scatter: BTreeMap<String, usize>,
+    /// What each right will show once they are merged, and how many groups the session had uploaded with the last.
+    coming: BTreeMap<String, (Usage, u64)>,
+    uploaded: u64,
+    received: u64,
+    /// Whether they go into quarantine, so that no right shows them.
+    pub is_in_custody: bool,
 }
 
 impl Uses {
+    /// Notes the session's next group, before it is checked.
+    pub fn note_uploaded(&mut self) {
+        self.uploaded += 1;
+    }
+
+    /// Notes that so many more of them are in the latest cut.
+    pub fn note_received(&mut self, groups: usize) {
+        self.received += groups as u64;
+        self.coming.retain(|_, (_, last)| *last > self.received);
+    }
+
     /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
     pub fn check(&mut self, edits: &[Edit], identity: &Identity, current: &Current) -> Result<(), Trouble> {
-        let (mut used, mut scatter, mut granted) = (BTreeSet::new(), 0, GrantedRuns::default());
-        for Edit { key, op, .. } in edits {
+        let (mut used, mut scatter, mut granted) =
+            (BTreeSet::new(), Scatter::default(), GrantedRuns::default());
+        for edit @ Edit { key, op, .. } in edits {
             match op {
                 Op::Spend(_) | Op::HandBack(_) if !used.insert(key) => {
                     return Err(format!("one group uses {key} twice").into());
@@ -41,16 +59,9 @@ impl Uses {
                     return Err(format!("a use of {key} names no units").into());
                 }
                 Op::Spend(units) | Op::HandBack(units) => {
-                    let (granted_runs, more_runs) = self.check_use(key, units, identity, current)?;
-                    granted = granted.with(granted_runs);
+                    granted = granted.with(self.check_use(edit, units, &mut scatter, identity, current)?);
                     if !granted.fit_a_group() {
                         return Err(InvalidGroup::RightsTooScattered.to_string().into());
-                    }
-                    scatter += more_runs;
-                    if scatter > GROUP_SCATTER_MAX {
-                        return Err(
-                            "the rights that one group uses are split into too many runs of units".into()
-                        );
                     }
                 }
                 Op::Write { value, .. }
@@ -65,37 +76,44 @@ impl Uses {
         Ok(())
     }
 
-    /// Returns how many runs of units the right was granted in, and how many more its row has.
+    /// Returns how many runs of units the right was granted in.
     fn check_use(
         &mut self,
-        key: &str,
+        Edit { key, op, .. }: &Edit,
         units: &Units,
+        scatter: &mut Scatter,
         identity: &Identity,
         current: &Current,
-    ) -> Result<(usize, usize), Trouble> {
+    ) -> Result<usize, Trouble> {
         let row = current.state.row(identity.home, key)?;
         let right = row.value().map(|value| codec::decode::<Right>(value));
-        let granted_runs = match right.transpose().map_err(Volume::State.damaged())? {
+        let right = right.transpose().map_err(Volume::State.damaged())?;
+        let (granted_runs, allowed_runs) = match &right {
             Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
-                right.units.ranges().len()
+                (right.units.ranges().len(), right.allowed_runs())
             }
-            None if may_be_gone(key, identity, current)? => 1,
+            None if may_be_gone(key, identity, current)? => (1, 1),
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
-        let stored = row.usage.iter().flat_map(|usage| [&usage.spent, &usage.handed_back, &usage.twice]);
-        let stored = stored.map(|units| units.ranges().len().saturating_sub(granted_runs));
-        let (mut scatter, stored_scatter) = (stored.clone().max().unwrap_or(0), stored.sum::<usize>());
+        let mut usage = *row.usage.unwrap_or_default();
+        // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
+        let is_in_doubt = self.is_in_custody
+            || may_be_lost(key, current.topology.incarnation)
+            || ((right.is_none() || !usage.handed_back.is_empty()) && was_released(identity, current.state)?);
+        if let Some((coming, _)) = self.coming.get(key) {
+            usage.spent = &usage.spent | &coming.spent;
+            usage.handed_back = &usage.handed_back | &coming.handed_back;
+        }
         // The merge will go through them all, several times.
-        current.state.meter.count(0, (granted_runs + stored_scatter) * RUN_BYTES);
-        if let more @ 1.. = units.ranges().len().saturating_sub(granted_runs) {
-            let unmerged = self.scatter.entry(key.to_owned()).or_default();
-            *unmerged += more;
-            scatter = scatter.max(*unmerged);
-        }
-        if scatter > SCATTER_MAX {
-            return Err(format!("the uses of {key} are split into too many runs of units").into());
-        }
-        Ok((granted_runs, stored_scatter + self.scatter.get(key).unwrap_or(&0)))
+        let used_runs = [&usage.spent, &usage.handed_back, &usage.twice].map(|units| units.ranges().len());
+        current.state.meter.count(0, (granted_runs + used_runs.iter().sum::<usize>()) * RUN_BYTES);
+        let verdict = scatter.add(key, (!is_in_doubt).then_some(allowed_runs), &usage, units);
+        verdict.map_err(|error| error.to_string())?;
+
+        let used = if matches!(op, Op::Spend(_)) { &mut usage.spent } else { &mut usage.handed_back };
+        *used = &*used | units;
+        self.coming.insert(key.clone(), (usage, self.uploaded));
+        Ok(granted_runs)
     }
 }
 

@@ -2,8 +2,8 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, pruning,
-    rebuilding, schisms, slowness, standstills,
+    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, outboxes,
+    pruning, rebuilding, schisms, slowness, standstills,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -97,6 +97,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("upload-before-causes", General, &[Causality, Exactness]),
     // A device drops the shapes that a new role forbids as soon as it hears of that role.
     Guard::scene("forbidden-shape-announced", devices::a_device_announces_no_shape_that_its_new_role_forbids, &[Soundness]),
+    // A salvaged device uploads only where all that any host of its home has is merged.
+    Guard::scene("salvage-asks-one-host", outboxes::a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_received, &[Durability, Soundness]),
+    // A group in quarantine takes the place of its stand-in.
+    Guard::scene("stand-in-hides-quarantine", outboxes::a_stand_in_brings_its_group_out_of_quarantine, &[Durability]),
+    // Accepted groups are queued for the lane only once the last are merged.
+    Guard::scene("accept-queues-again", outboxes::accepted_groups_go_into_the_lane_once_however_often_the_operator_asks, &[LiveFirst]),
     // A device that knows that it is revoked confirms no sale.
     Guard::seeds("revoked-device-confirms", Access, &[RevokedStops]),
     // A device is never sent a cut that lacks its position.

@@ -1,5 +1,6 @@
 //! An enrolled device without the library, which can say what the library never would.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use seamline_core::limits::{SCATTER_MAX, UPLOAD_WINDOW_BYTES, UPLOAD_WINDOW_GROUPS};
@@ -73,8 +74,12 @@ impl RawDevice {
     }
 
     pub async fn connect<Sent>(&self, cluster: &Cluster, server: u16) -> RawSession<Sent> {
-        let (sender, receiver) =
-            self.dialer.connect(ServerId(server), &cluster.address(server).to_string()).await.unwrap();
+        self.connect_at(server, cluster.address(server)).await
+    }
+
+    /// The same through an address that leads to the server.
+    pub async fn connect_at<Sent>(&self, server: u16, address: SocketAddr) -> RawSession<Sent> {
+        let (sender, receiver) = self.dialer.connect(ServerId(server), &address.to_string()).await.unwrap();
         RawSession { sender, receiver }
     }
 

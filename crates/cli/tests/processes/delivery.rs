@@ -1,0 +1,234 @@
+//! Whatever an honest library saves, servers take. `journal/what-servers-refuse.md` lists every refusal, and its test.
+
+use std::fs;
+use std::time::Duration;
+
+use seamline_core::Edit;
+use seamline_core::limits::{SCATTER_MAX, SEATS_MAX};
+use seamline_core::protocol::{Goodbye, ToDevice, ToServer, Upload};
+use seamline_core::rights::Right;
+use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::*;
+use crate::placement::{FORCE, change, until_leaderless};
+use crate::restoring::{back_up, found, restore};
+use crate::tampering::{right_to_all, scattered_sale};
+
+async fn set_clerk(cluster: &Cluster, terms: &str) {
+    fs::write(cluster.path("roles.toml"), format!("[role.clerk]\n{terms}")).unwrap();
+    cluster.order("set-roles roles.toml").await;
+}
+
+/// Saves a write to each key, in one group, as soon as the device has heard that it may.
+async fn write(device: &Device, keys: &[&str]) {
+    let write = async || {
+        let written =
+            device.transact(|tx| keys.iter().try_for_each(|key| tx.put_greatest(north(), key, "x")));
+        written.await.inspect_err(|it| assert!(matches!(it, Error::Forbidden(_)))).is_ok()
+    };
+    eventually("leave to write", write).await;
+}
+
+/// Waits until a device has delivered its outbox, and fails as soon as a server rejects any of it.
+async fn deliver(cluster: &Cluster, device: &Device) {
+    cluster.let_reach(device, &[1, 2, 3]);
+    eventually("the outbox to be delivered", async || {
+        let status = device.status().unwrap();
+        assert!(!status.last_error.as_ref().is_some_and(|why| why.contains("rejected")), "{status:?}");
+        status.is_synced()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_that_many_have_created_takes_one_more_and_still_lets_nobody_replace_their_own() {
+    let cluster = Cluster::start_with(3, "[role.clerk]\ncreate = [\"@home:\"]\n").await;
+    let (crowd, thief) = tokio::join!(
+        RawDevice::join_as(&cluster, north(), "clerk"),
+        RawDevice::join_as(&cluster, north(), "clerk")
+    );
+    let visit = |value: &str| vec![blind_write(north(), "visit", value.into())];
+    crowd.upload_from_runs(&cluster, 0..40, |_| visit("greater than the thief's")).await;
+    let clerk = cluster.device_as("clerk", north(), "clerk").await;
+    write(&clerk, &["visit"]).await;
+    deliver(&cluster, &clerk).await;
+    assert!(cluster.alarms().await.contains("Second Creation"));
+
+    thief.upload(&cluster, 1, visit("a")).await.unwrap();
+    let reason = thief.upload_at(&cluster, 1, 2, visit("b")).await.unwrap_err();
+    assert!(reason.contains("may only create"), "{reason}");
+}
+
+#[tokio::test]
+async fn a_key_from_when_it_could_be_rewritten_may_share_a_group_with_one_that_only_the_new_role_allows() {
+    let cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:old\"]\n").await;
+    let clerk = cluster.device_as("clerk", north(), "clerk").await;
+    write(&clerk, &["old"]).await;
+    deliver(&cluster, &clerk).await;
+    set_clerk(&cluster, "create = [\"@home:old\", \"@home:new\"]").await;
+    write(&clerk, &["old", "new"]).await;
+    deliver(&cluster, &clerk).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ticket_for_many_seat_maps_with_every_other_seat_sold_is_delivered() {
+    const NIGHTS: usize = 14;
+    let cluster = Cluster::start(3).await;
+    let till = cluster.device_as("till", north(), "operator").await;
+    let labels: Vec<_> = (0..SEATS_MAX).map(|seat| format!("{seat:x}")).collect();
+    let sell = async |needs: Vec<Need>| {
+        let outcome = till.spend(Basket::new(needs), |tx, _| tx.add(north(), "sold", 1)).await.unwrap();
+        assert!(matches!(outcome, Outcome::Confirmed(_)), "{outcome:?}");
+    };
+    let nights: Vec<_> = (0..NIGHTS).map(|night| format!("night-{night}")).collect();
+    for night in &nights {
+        let map = || Supply::Seats(SeatMap(vec![labels.clone()]));
+        eventually("a seat map", async || till.create_item(north(), night, map()).await.is_ok()).await;
+        let hold = || till.hold(Need::count(north(), night, SEATS_MAX as u64), Duration::from_secs(30));
+        eventually("its seats", async || hold().await.unwrap().is_ok()).await;
+        for part in labels.chunks(1000) {
+            sell(vec![Need::seats(north(), night, part.iter().step_by(2))]).await;
+        }
+        deliver(&cluster, &till).await;
+    }
+    sell(nights.iter().map(|night| Need::seats(north(), night, ["1"])).collect()).await;
+    deliver(&cluster, &till).await;
+}
+
+/// As many sales as a right may have that was granted in 50,000 runs of units.
+fn scattered_sales(right: &Right) -> impl Iterator<Item = (u64, Vec<Edit>)> {
+    let key = right.grant.right_key();
+    (1..=3).map(move |sequence| (sequence, vec![scattered_sale(&key, sequence << 16, SCATTER_MAX)]))
+}
+
+#[tokio::test]
+async fn a_right_that_was_released_may_have_been_in_any_number_of_runs() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    cluster.move_to(&office, 1).await;
+    let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
+    cluster.order("revoke raw").await;
+    let is_retired = async || {
+        cluster.order("release raw --accept-selling-twice").await;
+        !office.fetch(north(), &[&Right::retired_key(raw.id)], &[]).await.unwrap().entries.is_empty()
+    };
+    eventually("the right to be retired", is_retired).await;
+    cluster.order("reinstate raw").await;
+    eventually("the reinstatement", async || raw.greeted(&cluster, 1).await.1.is_none()).await;
+    for (sequence, sale) in scattered_sales(&right) {
+        raw.upload_at(&cluster, 1, sequence, sale).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_right_that_a_restore_lost_may_have_been_in_any_number_of_runs() {
+    let mut cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    back_up(&cluster).await;
+    let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    for (sequence, sale) in scattered_sales(&right) {
+        raw.upload_at(&cluster, 1, sequence, sale).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_loses_no_edition_that_a_device_has_saved_under_and_lets_in_no_earlier_one() {
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
+    let may_write = |key: &str| format!("write = [\"@home:{key}\"]");
+    back_up(&cluster).await;
+    set_clerk(&cluster, &may_write("b")).await;
+    set_clerk(&cluster, &may_write("c")).await;
+    let is_known = async |server| cluster.report(server).await.is_some_and(|it| it.status.placement >= 3);
+    eventually("the editions", async || is_known(1).await && is_known(2).await && is_known(3).await).await;
+    let (clerk, raw) = tokio::join!(
+        cluster.device_as("clerk", north(), "clerk"),
+        RawDevice::join_as(&cluster, north(), "clerk")
+    );
+    cluster.let_reach(&clerk, &[]);
+    write(&clerk, &["c"]).await;
+    set_clerk(&cluster, &may_write("d")).await;
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    deliver(&cluster, &clerk).await;
+    let reason = raw.upload(&cluster, 1, vec![add(north(), "b")]).await.unwrap_err();
+    assert!(reason.contains("may not write"), "{reason}");
+}
+
+/// The configuration is as old as the backup, so the editions since are really lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_that_enrolled_under_a_lost_edition_goes_by_all_that_were_made_since_the_restore() {
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
+    let may_write = |key: &str| format!("write = [\"@home:{key}\"]");
+    back_up(&cluster).await;
+    let config = fs::read(cluster.path("cluster.toml")).unwrap();
+    set_clerk(&cluster, &may_write("b")).await;
+    set_clerk(&cluster, &may_write("c")).await;
+    let clerk = cluster.device_as("clerk", north(), "clerk").await;
+    fs::write(cluster.path("cluster.toml"), config).unwrap();
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    set_clerk(&cluster, &may_write("e")).await;
+    write(&clerk, &["e"]).await;
+    deliver(&cluster, &clerk).await;
+    cluster.let_reach(&clerk, &[]);
+    write(&clerk, &["e"]).await;
+    set_clerk(&cluster, &may_write("f")).await;
+    deliver(&cluster, &clerk).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_forced_root_loses_no_edition_that_a_device_has_saved_under() {
+    let mut cluster = Cluster::start_with(5, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
+    let clerk = RawDevice::join_as(&cluster, north(), "clerk").await;
+    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
+    cluster.let_name_reach("operator", &[1, 2]);
+    for key in ["b", "c"] {
+        fs::write(cluster.path("roles.toml"), format!("[role.clerk]\nwrite = [\"@home:{key}\"]")).unwrap();
+        change(&cluster, "set-roles roles.toml").await;
+    }
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.let_name_reach("operator", &[1, 2, 3, 4, 5]);
+    until_leaderless(&cluster, tour()).await;
+    change(&cluster, &format!("force-seam tour {FORCE}")).await;
+    clerk.upload(&cluster, 3, vec![add(north(), "b")]).await.unwrap();
+}
+
+/// No heartbeat can pass a large group, and a thin link takes longer over one than either end waits in silence.
+#[tokio::test]
+async fn a_device_is_told_to_go_on_waiting_while_a_large_group_arrives() {
+    let cluster = Cluster::start(3).await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.address(1));
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut server = TcpStream::connect(server).await.unwrap();
+                let ((up, mut to_caller), (mut down, mut to_server)) = (caller.split(), server.split());
+                let mut first_part = up.take(40_000);
+                tokio::join!(copy(&mut first_part, &mut to_server), copy(&mut down, &mut to_caller))
+            });
+        }
+    });
+    let groups = vec![vec![blind_write(north(), "photo", vec![0; 60_000])]];
+    let upload = ToServer::Upload(Upload { run: RUN, first: 1, groups });
+    let is_told = async || -> Result<_, Goodbye> {
+        let mut session = raw.connect_at(1, address).await;
+        session.sender.queue(&ToServer::Insist);
+        session.sender.send(&ToServer::Hello(hello(vec![RUN]))).await.unwrap();
+        session.answer(|message| matches!(message, ToDevice::Cut(_))).await?;
+        // The greeting may have come in parts too, and parts are reported only so often.
+        session.answer(|message| matches!(message, ToDevice::Heartbeat)).await?;
+        session.answer(|message| matches!(message, ToDevice::Heartbeat)).await?;
+        session.sender.send(&upload).await.unwrap();
+        session.answer(|message| matches!(message, ToDevice::Credit(_))).await
+    };
+    eventually("word of the group's progress", async || is_told().await.is_ok()).await;
+}
