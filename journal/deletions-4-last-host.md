@@ -5,7 +5,7 @@
 **Cause.** A server whose log skipped ahead deleted all its scopes. The floor says that two hosts had each when it rose, not that any has it now.
 
 **Fix.** It sets them aside. The new copy arrives as a spare beside the old rows, and replaces them only once it is whole and covers them. The same goes for a whole copy whose replay fails, and a whole copy that is
-no longer wanted waits for two hosts to have the scope. If no copy comes, `cluster show` and an alert say so, and `backup --accept-missing-edits` reads the old rows.
+no longer wanted waits for two hosts to have the scope. If no copy comes, `cluster show` and an alert say so, and `backup --accept-missing-edits` reads the old rows, though never over an earlier backup.
 
 We did not let the old rows go back into service. The logs no longer say what the scope was sent meanwhile, so its seam might grant again what it had granted. A restore freezes the stock, and is made for a lost history.
 Nor did we have the server refuse to skip until it sees the other hosts. That would keep it from its other scopes, and what it sees can be gone before it has copied.

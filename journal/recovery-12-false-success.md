@@ -4,7 +4,7 @@
 
 **Cause.** The backup took any serving host's cut. The exception was only a filter. The move waited only until the scope had stopped moving.
 
-**Fix.** A backup first asks every member what its log holds, and its cut must include all of that. A receipt is in two logs, so it can do without one answer. With two members silent it fails, unless it is
+**Fix.** A backup first asks every member what its log holds, and its cut must include all of that. A receipt is in two logs, so it can do without one member, which may be silent or hold what it cannot pass on. With two members silent it fails, unless it is
 given `--accept-missing-edits`, and then says what it may lack. With one silent and another started since, it warns, since that one cannot know whether it has lost data.
 We first asked only for a majority of each scope's hosts. That is not enough: one host and any other server give receipts.
 

@@ -35,6 +35,8 @@ pub struct Gossip {
 pub(super) struct Report {
     /// The scopes that the sender hosts.
     pub digests: Vec<(Scope, Digest)>,
+    /// The version of the placement that it goes by.
+    pub placement: u64,
     /// Its checkpoint, as a difference from the floor with this fingerprint. None if it is not above the floor.
     checkpoint: Option<(u64, Checkpoint)>,
 }
@@ -48,7 +50,11 @@ impl Report {
             mandate: checkpoint.mandate,
         };
         let is_above = checkpoint.frontier.covers(&floor.frontier);
-        Self { digests: digests.collect(), checkpoint: is_above.then_some((floor.fingerprint(), beyond)) }
+        Self {
+            digests: digests.collect(),
+            placement: state.cluster_map.topology().version,
+            checkpoint: is_above.then_some((floor.fingerprint(), beyond)),
+        }
     }
 
     /// The sender's checkpoint, if it was given against this same floor, whose fingerprint is given.

@@ -101,6 +101,8 @@ async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
         .await;
     assert_fails(&mut cluster.command("backup", "backup.bin --cluster ."), "has only old rows").await;
     assert!(back_up_regardless(&cluster).await.contains("Of south it has only the old rows"));
+    let mut again = cluster.command("backup", "backup.bin --cluster . --accept-missing-edits");
+    assert_fails(&mut again, "replaces no other").await;
     restore(&mut cluster, 6, "old").await;
     found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
     until_count(&cluster.device("reader", south()).await, south(), "sold", 1).await;

@@ -5,24 +5,23 @@
 
 use std::collections::BTreeMap;
 
-use seamline_core::{ServerId, Topology, fail_point};
+use seamline_core::{Position, ServerId, Topology, fail_point};
 use seamline_store::Frontier;
 
-use super::{Answer, Ask, BackupAnswer, BackupRequest};
+use super::{Answer, Ask, BackupAnswer, BackupRequest, Course};
 
 /// The members' answers to [`Self::request`].
 pub struct Census {
     members: Vec<ServerId>,
-    held: Frontier,
-    /// For each that has answered, the peers that it has caught up with since it started.
-    answered: BTreeMap<ServerId, Vec<ServerId>>,
+    /// For each that has answered: what it holds, and the peers that it has caught up with since it started.
+    answered: BTreeMap<ServerId, (Frontier, Vec<ServerId>)>,
 }
 
 /// Why a backup may lack edits that had receipts.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Shortfall {
     /// Two silent servers can give each other's edits receipts.
-    #[error("servers {} are silent, and may have received edits that no other server has", list(.0))]
+    #[error("servers {} are silent or out of touch, and may have received edits that no other server has", list(.0))]
     Silent(Vec<ServerId>),
     /// The second cannot tell whether it has lost what it acknowledged for the first.
     #[error(
@@ -40,7 +39,7 @@ impl Census {
     /// Begins one of this topology's members.
     pub fn new(topology: &Topology) -> Self {
         let members = topology.servers.keys().copied().collect();
-        Self { members, held: Frontier::default(), answered: BTreeMap::new() }
+        Self { members, answered: BTreeMap::new() }
     }
 
     /// What to ask each member.
@@ -51,9 +50,13 @@ impl Census {
     /// Takes one member's answer.
     pub fn on_answer(&mut self, member: ServerId, answer: BackupAnswer) {
         if let Some(Answer::Held { held, caught_up_with }) = answer.0 {
-            self.held.extend(held.positions().filter(|_| !fail_point!("backup-of-any-cut")));
-            self.answered.insert(member, caught_up_with);
+            self.answered.insert(member, (held, caught_up_with));
         }
+    }
+
+    /// Takes a member for silent if the backup's cut lacks something that it held.
+    pub fn hold_against(&mut self, course: &Course) {
+        self.answered.retain(|_, (held, _)| course.frontier().covers(held));
     }
 
     /// None if these answers cover every receipt.
@@ -63,14 +66,64 @@ impl Census {
         match silent[..] {
             [] => None,
             [only] => {
-                let (&unrepaired, _) = self.answered.iter().find(|(_, peers)| !peers.contains(&only))?;
+                let (&unrepaired, _) = self.answered.iter().find(|(_, (_, peers))| !peers.contains(&only))?;
                 Some(Shortfall::Unrepaired(only, unrepaired))
             }
             _ => Some(Shortfall::Silent(silent)).filter(|_| !fail_point!("backup-ignores-silent-pair")),
         }
     }
 
-    pub(super) fn held(&self) -> &Frontier {
-        &self.held
+    pub(super) fn held(&self) -> impl Iterator<Item = Position> {
+        let answers = self.answered.values().filter(|_| !fail_point!("backup-of-any-cut"));
+        answers.flat_map(|(held, _)| held.positions())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_core::{Incarnation, LaneId, ServerInfo};
+
+    use super::*;
+
+    /// Of three members, each of which holds so many batches and has caught up with these, for a cut of ten batches.
+    fn shortfall(answers: &[(u16, u64, &[u16])]) -> Option<Shortfall> {
+        let root = "tour".parse().unwrap();
+        let info = |id| (ServerId(id), ServerInfo { address: format!("host:{id}"), region: String::new() });
+        let topology = Topology {
+            incarnation: Incarnation::FIRST,
+            version: 1,
+            root,
+            servers: (1..=3).map(info).collect(),
+            scopes: [(root, (1..=3).map(ServerId).collect())].into(),
+            roles: Default::default(),
+            revoked: Default::default(),
+            stock_scopes: Default::default(),
+        };
+        let last = |number| Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };
+        let (mut census, mut course) = (Census::new(&topology), Course::new(topology.clone()));
+        for &(member, batches, peers) in answers {
+            let (held, caught_up_with) =
+                ([last(batches)].into_iter().collect(), peers.iter().copied().map(ServerId).collect());
+            census.on_answer(ServerId(member), BackupAnswer(Some(Answer::Held { held, caught_up_with })));
+        }
+        let (at, digest) = (last(10), Default::default());
+        let snapshot = Answer::Snapshot { at, frontier: [at].into_iter().collect(), digest, topology };
+        course.on_answer(root, BackupAnswer(Some(snapshot))).unwrap();
+        census.hold_against(&course);
+        census.shortfall()
+    }
+
+    #[test]
+    fn a_backup_can_do_without_one_member_that_is_silent_or_beyond_its_cut() {
+        assert_eq!(shortfall(&[(1, 10, &[2, 3]), (2, 9, &[1, 3])]), None);
+        assert_eq!(shortfall(&[(1, 10, &[2, 3]), (2, 9, &[1, 3]), (3, 11, &[1, 2])]), None);
+        let both = Shortfall::Silent(vec![ServerId(2), ServerId(3)]);
+        assert_eq!(shortfall(&[(1, 10, &[2, 3]), (2, 11, &[1, 3])]), Some(both));
+    }
+
+    #[test]
+    fn it_is_in_doubt_if_another_has_started_since_it_heard_from_that_one() {
+        let doubt = Shortfall::Unrepaired(ServerId(3), ServerId(2));
+        assert_eq!(shortfall(&[(1, 10, &[2, 3]), (2, 9, &[1])]), Some(doubt));
     }
 }

@@ -10,13 +10,13 @@ use seamline_control::{
 };
 use seamline_core::{Scope, ServerId, codec};
 use seamline_link::{Dialer, Receiver, Sender};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{OperatorAnswer, OperatorCall};
 
 /// Less than a server waits on an idle connection, so that one slow host is named before the others hang up.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// A member that takes longer to say what it holds counts as silent.
+/// A member that takes longer to say what it holds, or to pass that on, counts as silent.
 const CENSUS_PATIENCE: Duration = Duration::from_secs(10);
 /// A host that is not ready needs one more step, which takes a beat or two.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -54,6 +54,9 @@ pub async fn take_backup(
         let host = topology.servers.keys().copied().find(|&server| overview.serves(server, scope));
         sources.push(match (host, overview.keeper_of_set_aside(scope)) {
             (Some(host), _) => host,
+            (None, Some(_)) if accepts_missing_edits && path.exists() => {
+                return Err(BackupError::WouldReplace(scope));
+            }
             (None, Some(keeper)) if accepts_missing_edits => {
                 course.take_set_aside(scope);
                 set_aside.push((scope, keeper));
@@ -63,11 +66,12 @@ pub async fn take_backup(
             (None, None) => return Err(BackupError::NoHost(scope)),
         });
     }
-    let census = take_census(dialer, overview).await;
-    let shortfall = census.shortfall();
-    if let Some(shortfall @ Shortfall::Silent(_)) = shortfall.clone().filter(|_| !accepts_missing_edits) {
-        return Err(BackupError::Incomplete(shortfall));
-    }
+    let mut census = take_census(dialer, overview).await;
+    let judge = |census: &Census| match census.shortfall() {
+        Some(silent @ Shortfall::Silent(_)) if !accepts_missing_edits => Err(BackupError::Incomplete(silent)),
+        shortfall => Ok(shortfall),
+    };
+    judge(&census)?;
     course.include(&census);
     let opened = try_join_all(sources.into_iter().map(|server| Line::open(dialer, overview, server))).await?;
     let mut lines: Lines = topology.scopes.keys().copied().zip(opened).collect();
@@ -76,6 +80,8 @@ pub async fn take_backup(
         return Err(lines[&laggard].failed("it did not catch up with the others"));
     };
     let label = label?;
+    census.hold_against(&course);
+    let shortfall = judge(&census)?;
 
     let mut writer = Writer::create(path, &label)?;
     while !course.requests().is_empty() {
@@ -105,7 +111,11 @@ async fn take_census(dialer: &Dialer, overview: &Overview) -> Census {
 }
 
 async fn take_snapshots(course: &mut Course, lines: &mut Lines) -> Result<Label> {
+    let started = Instant::now();
     loop {
+        if started.elapsed() > CENSUS_PATIENCE {
+            course.take_any_cut();
+        }
         exchange(course, lines).await?;
         match course.label() {
             Some(label) => return Ok(label),

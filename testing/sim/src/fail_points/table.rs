@@ -257,6 +257,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("founding-files-uncompared", last_copies::a_server_that_was_founded_with_another_file_raises_no_floor_and_takes_no_order, &[Durability]),
     // A server whose log skips ahead keeps its rows until it has a whole copy.
     Guard::scene("skip-deletes-scopes", last_copies::the_last_host_keeps_its_old_rows_and_a_backup_brings_them_back, &[Durability]),
+    // A server drops a scope only for hosts that go by the same placement.
+    Guard::scene("drops-for-hosts-of-another-placement", last_copies::a_former_host_keeps_a_scope_while_its_hosts_go_by_another_placement, &[Durability]),
     // Long logs leave behind a server that lags, as they do one that is absent.
     Guard::scene("laggard-pins-the-floor", pruning::one_server_that_lags_does_not_keep_the_others_from_pruning, &[Progress]),
     // A log deletes one file in a tick, and rests if that held it up.
@@ -265,6 +267,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("own-stall-blamed-on-source", rebuilding::a_copy_outlasts_a_stall_of_the_server_that_takes_it, &[Progress]),
     // A copy asks less often once pages come twice.
     Guard::scene("copy-ignores-thin-link", rebuilding::a_copy_gets_through_a_thin_link, &[Progress]),
+    // And it waits longer for a source once it has given one up.
+    Guard::scene("copy-starts-over-as-hastily", rebuilding::a_copy_gets_through_a_link_on_which_a_page_outlasts_its_patience, &[Progress]),
     // A pull waits longer once answers come late.
     Guard::scene("pulls-ignore-thin-link", rebuilding::a_catch_up_gets_through_a_thin_link, &[Progress]),
     // And its answers then get smaller.

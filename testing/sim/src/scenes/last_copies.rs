@@ -227,3 +227,29 @@ fn rows_that_were_set_aside_are_replaced_once_a_host_is_back() -> Verdict {
     }
     Ok(())
 }
+
+/// A former host returns, and learns of a placement that the scope's hosts have not heard of. For all that it knows,
+/// theirs gives it the scope, and they are about to drop their copies because it has one.
+#[cfg_attr(test, test)]
+pub(crate) fn a_former_host_keeps_a_scope_while_its_hosts_go_by_another_placement() -> Verdict {
+    let (mut world, south, former) = (stage(two_sites(1 << 30), 0)?, scope("south"), ServerId(6));
+    let has_south = |world: &World| status(world, former.0).scopes.iter().any(|it| it.scope == south);
+    write_at_site(&mut world)?;
+    heal(&mut world)?;
+    world.stop_server(former, FOR_GOOD);
+    let hosts = ids(&[3, 4, 5]);
+    insist(&mut world, ServerId(1), &Order::Move(south, hosts.clone()), |it| {
+        it.is_settled(south) && !it.voters(south).contains(&former)
+    })?;
+    world.run_for(ms(2000))?;
+    world.links.divide(&ids(&[1, 2, 3, 6]), &ids(&[4, 5]), true, FOR_GOOD);
+    insist(&mut world, ServerId(1), &Order::ReplaceAfter(None), |it| it.placement.replace_after.is_none())?;
+    // It must not hear of the older placement first.
+    world.links.divide(&ids(&[4, 5]), &[former], true, world.now + ms(3000));
+    world.stop_server(former, Duration::ZERO);
+    world.run_for(ms(10_000))?;
+    Rule::Durability
+        .require(has_south(&world), || "it relies on hosts that may not keep the scope".into())?;
+    heal(&mut world)?;
+    Rule::Progress.require(!has_south(&world), || "it never lets go of the scope".into())
+}

@@ -72,6 +72,14 @@ pub(crate) fn a_copy_gets_through_a_thin_link() -> Verdict {
     require_fit_within(&mut world, ServerId(3), ms(60_000))
 }
 
+/// 2 MB at 240 kbit/s need 67 s, and one page takes ten.
+#[cfg_attr(test, test)]
+pub(crate) fn a_copy_gets_through_a_link_on_which_a_page_outlasts_its_patience() -> Verdict {
+    let mut world = begin_rebuild(40, Tuning::default())?;
+    world.links.throttle(ServerId(3), 30_000);
+    require_fit_within(&mut world, ServerId(3), ms(900_000))
+}
+
 /// A far server has missed 10 MB. At the lower rate, a reply of the usual size takes longer than a link allows.
 #[cfg_attr(test, test)]
 pub(crate) fn a_catch_up_gets_through_a_thin_link() -> Verdict {
