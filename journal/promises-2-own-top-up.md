@@ -10,4 +10,4 @@ A top-up that is held back is no news for `prepare`: a first form counted it as 
 
 **Cost.** The top-up follows a large order by one round trip.
 
-**Test.** The scene `a_lone_customer_can_buy_all_that_is_left`, with the fail point `top-up-races-own-order`.
+**Test.** The scene `a_lone_customer_can_buy_all_that_is_left`, with the fail point `top-up-races-own-order`, which takes out both halves. The first half alone is in the scripted test `a_till_does_not_stock_up_for_a_vast_order_that_was_refused`.

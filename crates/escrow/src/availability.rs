@@ -1,8 +1,9 @@
 //! What can be had of an item, and how soon. The leader and every claim router judge by this one rule.
 //!
 //! The rule looks ever further for the units: among those that are free, those that a recall could free, and those
-//! that are not known to be sold. Only if even the last would not do does it say "sold out". So that answer needs
-//! every unit to be on a closed loan, and nobody waits to learn how the open ones end: until then there is "none now".
+//! that are not known to be sold. Only if there is not one even of the last, however many are wanted, does it say
+//! "sold out". So that answer needs every unit to be on a closed loan, and nobody waits to learn how the open ones
+//! end: until then there is "none now".
 
 use seamline_core::limits::SEATS_MAX;
 use seamline_core::rights::{Claim, Item, Lent, Refusal, TopUp, Want};
@@ -120,15 +121,19 @@ impl Availability {
     }
 
     pub(super) fn judge_wanted(&self, wanted: &Wanted<'_>) -> Verdict {
+        // A till that hears "sold out" stops offering the item, also to customers who would take what is left.
+        let is_named = matches!(wanted, Wanted::These(_));
+        let least =
+            if is_named || fail_point!("large-order-told-sold-out") { wanted } else { &Wanted::Any(1) };
         if wanted.is_met_by(&[&self.free]) {
             Verdict::Available
         } else if wanted.is_met_by(&[&self.free, &self.idle]) {
             Verdict::Recallable
         } else if wanted.is_met_by(&[&self.free, &self.idle, &self.recalled]) {
             Verdict::Recalled
-        } else if wanted.is_met_by(&[&self.free, &self.out]) && !fail_point!("held-told-as-sold-out") {
+        } else if least.is_met_by(&[&self.free, &self.out]) && !fail_point!("held-told-as-sold-out") {
             Verdict::Refuse(Refusal::NoneNow)
-        } else if matches!(wanted, Wanted::These(_)) {
+        } else if is_named {
             Verdict::Refuse(Refusal::SeatTaken)
         } else {
             Verdict::Refuse(Refusal::SoldOut)

@@ -41,9 +41,8 @@ impl Draft<'_> {
             return outcome;
         }
         if claim.for_later && !self.can_spare(claimant, claim) {
-            // What it was judged by may be out of date.
-            self.book.tallies.touch(&claim.item);
-            return Outcome::Refused(Refusal::NoneNow);
+            let is_owed = self.poll_sites(claimant, claim);
+            return if is_owed { Outcome::Waiting } else { Outcome::Refused(Refusal::NoneNow) };
         }
         let seating = self.seating(&claim.item);
         let item = self.item(&claim.item).expect("just read");
@@ -60,6 +59,7 @@ impl Draft<'_> {
         let missing = claim.want.count().saturating_sub(item.free.len());
         if claim.for_later && (1..=Outlook::gatherable(item)).contains(&missing) {
             // A hold waits for what the sites can spare. No till gives up a right so that another can hold it.
+            self.poll_sites(claimant, claim);
             self.call_in_surplus(&claim.item);
             return Outcome::Waiting;
         }
@@ -74,7 +74,9 @@ impl Draft<'_> {
                 Outcome::Waiting
             }
             // "None now" would decline the sale for good. This way it is tried again.
-            Verdict::Refuse(Refusal::NoneNow) if self.is_in_own_way(claimant, claim, &wanted) => {
+            Verdict::Refuse(Refusal::NoneNow)
+                if self.awaits_site(claim) || self.is_in_own_way(claimant, claim, &wanted) =>
+            {
                 Outcome::Refused(Refusal::Unavailable)
             }
             Verdict::Refuse(refusal) => Outcome::Refused(refusal),
@@ -90,6 +92,12 @@ impl Draft<'_> {
         let Ok(wanted) = Wanted::resolve(&claim.want, seating.as_deref()) else { return false };
         self.item(&claim.item).is_some_and(|item| wanted.among(&item.free).is_some())
             && self.screen(claimant, &claim.item, claim.id).is_none()
+    }
+
+    /// Whether a pending sale may be met by a site that has yet to reply. Unlike a silent till, a site's seam comes back
+    /// or is forced, so the sale waits for it as it would for the item's own.
+    fn awaits_site(&mut self, claim: &Claim) -> bool {
+        claim.is_pending && self.sites_may_meet(claim) && !fail_point!("silent-site-declines-pending-sale")
     }
 
     /// Whether a pending sale lacks only what was lent for its own till's earlier baskets. One of those may be the

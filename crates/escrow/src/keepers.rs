@@ -53,7 +53,7 @@ impl Draft<'_> {
     }
 
     /// The same for an item that a stock request names.
-    pub(super) fn name_requested(&self, item: &str) -> String {
+    pub fn name_requested(&self, item: &str) -> String {
         self.name_here(self.cut.catalog().unwrap_or(self.scope()), item)
     }
 

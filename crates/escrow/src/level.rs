@@ -107,6 +107,11 @@ pub(super) fn is_low(stock: u64, target: u64) -> bool {
     stock < target && target - stock >= target.div_ceil(4)
 }
 
+/// Whether so much stock meets all of a demand, and leaves the reserve of a parent of sites.
+pub(super) fn is_plenty(stock: u64, demand: Demand) -> bool {
+    demand.want <= stock - Reserve::OVER_SITES.units(stock, demand.units_per_s())
+}
+
 /// A parent's free units and all that its children have.
 pub(super) fn total_stock(free: u64, children: &[Child]) -> u64 {
     children.iter().map(|child| child.stock).fold(free, u64::saturating_add)

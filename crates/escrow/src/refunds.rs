@@ -8,7 +8,7 @@
 //!
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 
-use seamline_core::rights::{EARLY_REFUND_PREFIX, Return, Right};
+use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::Draft;
@@ -39,6 +39,18 @@ impl Draft<'_> {
         } else if let Some(keeper) = self.heir_of(&refund.grant) {
             // The restore lost the right, and a late sale of a slice is booked by the item's keeper.
             self.pass_on(&refund, keeper);
+        }
+    }
+
+    /// Passes on a refund from a device that had not heard of its lender. The root has agreed to every scope that there
+    /// is, so a refund that names another is made up.
+    pub(super) fn relay_refund(&mut self, refund: Return) {
+        let Grant { scope, lender, .. } = refund.grant;
+        let others = [self.cut.sites(), self.cut.keepers()].concat();
+        if lender == self.scope() {
+            self.take_refund(refund);
+        } else if others.contains(&lender) && (scope == self.scope() || others.contains(&scope)) {
+            self.put(lender, refund.relayed_refund_key(), Some(codec::encode(&refund).into()));
         }
     }
 

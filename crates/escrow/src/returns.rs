@@ -10,7 +10,8 @@
 //! the alarm unless it shows them handed back. The forger gains no more than by using the right twice.
 
 use seamline_core::rights::{
-    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX, Return,
+    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX,
+    RELAYED_REFUND_PREFIX, Return,
 };
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
@@ -58,7 +59,9 @@ impl Draft<'_> {
             } else if let Ok(returned) = codec::decode::<Return>(&version.value)
                 && is_item_name(&returned.grant.item)
             {
-                if key.starts_with(REFUND_PREFIX) {
+                if key.starts_with(RELAYED_REFUND_PREFIX) {
+                    self.relay_refund(returned);
+                } else if key.starts_with(REFUND_PREFIX) {
                     self.take_refund(returned);
                 } else if key.starts_with(CHECKED_REFUND_PREFIX) {
                     self.take_return(&returned);

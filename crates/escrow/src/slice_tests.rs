@@ -1,5 +1,7 @@
 //! The root's and two sites' decisions about one dealt item, over rows in memory.
 
+mod at_rest;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

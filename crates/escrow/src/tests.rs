@@ -169,7 +169,7 @@ fn repeats_and_refusals_make_no_decision() {
     let decisions = seam.book.sequence();
     assert_eq!(seam.claim(1, &claim(1, Want::Count(1))), Outcome::Granted);
     assert_eq!(seam.claim(2, &claim(1, Want::Count(2))), Outcome::Refused(Refusal::NoneNow));
-    assert_eq!(seam.claim(2, &claim(2, Want::Count(u64::MAX))), Outcome::Refused(Refusal::SoldOut));
+    assert_eq!(seam.claim(2, &claim(2, Want::Count(u64::MAX))), Outcome::Refused(Refusal::NoneNow));
     assert_eq!(seam.claim(2, &claim(3, Want::Together(1))), Outcome::Refused(Refusal::UnknownSeat));
     let unknown = Claim { item: "other".into(), ..claim(4, Want::Count(1)) };
     assert_eq!(seam.claim(2, &unknown), Outcome::Refused(Refusal::UnknownItem));
@@ -183,7 +183,7 @@ fn seats_together_do_not_wrap_around_a_row() {
     assert_eq!(seam.claim(2, &claim(1, Want::Together(2))), Outcome::Granted);
     assert_eq!(seam.right(2).seats, [("2A".into(), 1), ("2B".into(), 1)]);
     assert_eq!(seam.claim(3, &claim(1, Want::Together(2))), Outcome::Refused(Refusal::NoneNow));
-    assert_eq!(seam.claim(3, &claim(2, Want::Together(4))), Outcome::Refused(Refusal::SoldOut));
+    assert_eq!(seam.claim(3, &claim(2, Want::Together(4))), Outcome::Refused(Refusal::NoneNow));
 }
 
 #[test]

@@ -46,7 +46,7 @@ pub enum Refusal {
     SoldOut,
     /// That seat has a sale.
     SeatTaken,
-    /// Nothing free can be reached in time: the rest is on other devices, or being sold.
+    /// Not enough that is free can be reached in time. A smaller order may do, or the rest is on other devices or being sold.
     NoneNow,
     /// This device has no rights and no server.
     Offline,

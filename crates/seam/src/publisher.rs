@@ -17,8 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use seamline_core::rights::{Refusal, Want};
 use seamline_core::{Moment, ServerId};
-use seamline_escrow::{Availability, Seating};
+use seamline_escrow::{Availability, Seating, Verdict};
 
 use super::message::{RequestNumber, Update};
 
@@ -90,6 +91,12 @@ impl Publisher {
 
     pub fn is_watched(&self, item: &str) -> bool {
         self.items.contains_key(item)
+    }
+
+    /// Whether routers were last told that an item is sold out.
+    pub fn was_sold_out(&self, item: &str) -> bool {
+        let verdict = self.items.get(item).map(|topic| topic.published.judge(&Want::Count(1), None));
+        verdict == Some(Verdict::Refuse(Refusal::SoldOut))
     }
 
     /// Whether any units that are free have only just come to an item that customers were refused.

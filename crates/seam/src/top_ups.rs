@@ -2,6 +2,8 @@
 //!
 //! A counted item of a scope that deals to sites is shared among a site's tills by that site's seam, whether or not it
 //! has a slice just now: it must hear of the demand to ask for one. Any other item is shared by its own seam.
+//!
+//! A top-up that the site has nothing for goes on to the item's own seam, which may have units that it cannot deal there.
 
 use std::collections::BTreeMap;
 
@@ -33,16 +35,19 @@ impl Seams {
                 refused.push((top_up.id, refusal));
                 continue;
             }
-            if claimant.home != top_up.scope
-                && self.routers.may_be_dealt(top_up.scope, &top_up.item, current)?
+            let (scope, item, id) = (top_up.scope, top_up.item.clone(), top_up.id);
+            self.routers.address_to_keeper(&mut top_up.scope, &mut top_up.item, current)?;
+            let mut client = Client::TopUp(session, id);
+            // A copy follows the first, or both seams could grant what its server has counted only once.
+            if claimant.home != scope
+                && !self.routers.is_with(top_up.scope, claimant.holder, id)
+                && self.routers.may_be_dealt(scope, &item, current)?
             {
-                top_up.item = Slice::name(top_up.scope, &top_up.item);
-                top_up.scope = claimant.home;
-            } else {
-                self.routers.address_to_keeper(&mut top_up.scope, &mut top_up.item, current)?;
+                let on_slice = TopUp { scope: claimant.home, item: Slice::name(scope, &item), ..top_up };
+                client = Client::SliceTopUp(session, claimant, std::mem::replace(&mut top_up, on_slice));
             }
             if let Some(router) = self.routers.open(top_up.scope, current.topology) {
-                router.top_up(current.now, Client::TopUp(session, top_up.id), claimant, top_up);
+                router.top_up(current.now, client, claimant, top_up);
             }
         }
         Ok((!refused.is_empty()).then_some(ToDevice::Refused(refused)))

@@ -4,6 +4,7 @@
 //! 2. **Turmoil.** Traffic and faults, and in some runs changes to the cluster, which must then come to an end.
 //! 3. **Standoff**, in some runs. All but two or so servers fail and stay down, and work must go on.
 //! 4. **Healing.** Faults and traffic end. Everything must arrive everywhere by itself, and then all must go quiet.
+//!    Every till with a forecast for a plentiful item must then have some of it, or soon get some.
 //! 5. **Famine**, in some runs. Every machine is starved of CPU and has a slow disk. Work must go on, and then heal.
 //! 6. **Closing.** The quiet cluster must still answer reads, and take back every unsold right.
 //! 7. **Selling off.** No till may have a free unit greyed out. One customer must be able to buy all that is free,
@@ -14,16 +15,17 @@
 //!
 //! The books are [audited](audit) after healing, closing and selling off.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use seamline_core::rights::{Refusal, Shortage};
-use seamline_core::{ServerId, Units};
+use seamline_core::{Scope, ServerId, Units};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::disaster::disaster;
-use crate::oracle::seat_label;
+use crate::oracle::{Rows, seat_label};
 use crate::relapse::relapse;
 use crate::steps::{
     CHECK_INTERVAL, FOR_GOOD, RECOVERY_TIME_MAX, SPREAD_TIME_MAX, STANDOFF_SETTLING_TIME, audit,
@@ -37,6 +39,10 @@ use crate::{box_office, churn, forgery, ousting, revival, rot, stranding, swindl
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
 const OFFER_TIME: Duration = Duration::from_secs(4);
+/// So many free units are more than all of a run's tills could want.
+const PLENTY_UNITS: u64 = 200;
+/// For a till that has long been refused to ask twice more.
+const STOCKING_TIME_MAX: Duration = Duration::from_secs(70);
 /// How long starved machines may take over a sale, and how long traffic lasts before that is asked of them.
 const FAMINE_TIME_MAX: Duration = Duration::from_secs(180);
 const FAMINE_TRAFFIC_TIME: Duration = Duration::from_secs(3);
@@ -106,6 +112,7 @@ fn tell(world: &mut World) -> Verdict {
         _ => {}
     }
     audit(world, false)?;
+    require_stocked(world)?;
     if world.plan.famine.is_some() {
         famine(world)?;
         heal(world)?;
@@ -232,9 +239,7 @@ fn close(world: &mut World) -> Verdict {
 pub(crate) fn sell_off(world: &mut World) -> Verdict {
     tracing::warn!("selling off");
     let disputes = world.oracle.sales.disputes();
-    let topology = world.plan.topology.clone();
-    let rows = |&scope| Ok((scope, world.inspect(topology.hosts(scope)[0], scope)?));
-    let scopes = topology.scopes.keys().map(rows).collect::<Verdict<_>>()?;
+    let scopes = rows_of_scopes(world)?;
     for (index, stock) in world.plan.stock.clone().iter().enumerate() {
         let (account, devices) = (stock.account(&scopes)?, world.running_devices());
         world.coverage.add("stock: slice topped up", account.topped_up_slices);
@@ -260,6 +265,40 @@ pub(crate) fn sell_off(world: &mut World) -> Verdict {
     Rule::NoOversell.require(world.oracle.sales.disputes() == disputes, || {
         "a unit that a forced site had sold was still on sale at rest".into()
     })
+}
+
+fn rows_of_scopes(world: &mut World) -> Verdict<BTreeMap<Scope, Rows>> {
+    let topology = world.plan.topology.clone();
+    let rows = |&scope| Ok((scope, world.inspect(topology.hosts(scope)[0], scope)?));
+    topology.scopes.keys().map(rows).collect()
+}
+
+/// Requires that no till of a cluster at rest would go offline with nothing of a plentiful item that it expects to sell.
+pub(crate) fn require_stocked(world: &mut World) -> Verdict {
+    let (scopes, mut due) = (rows_of_scopes(world)?, Vec::new());
+    for stock in &world.plan.stock {
+        let is_plentiful = stock.account(&scopes)?.free.values().map(Units::len).sum::<u64>() >= PLENTY_UNITS;
+        let expects = |&device: &usize| {
+            world.handhelds[device].run.as_ref().is_some_and(|run| {
+                run.forecasts.contains(&stock.item) && run.replica.permit().may_sell(stock.scope, &stock.item)
+            })
+        };
+        let tills = world.running_devices().into_iter().filter(expects);
+        due.extend(tills.filter(|_| is_plentiful).map(|device| (device, stock.item.clone())));
+    }
+    world.coverage.add("stock: a forecast of a plentiful item was judged", due.len() as u64);
+    let lacks = |world: &World, (device, item): &(usize, String)| {
+        let run = world.handhelds[*device].run.as_ref();
+        run.is_some_and(|run| run.replica.holdings().iter().all(|holding| holding.item != *item))
+    };
+    let began = world.now;
+    while let Some((device, item)) = due.iter().find(|due| lacks(world, due)) {
+        Rule::Stocked.require(world.now - began < STOCKING_TIME_MAX, || {
+            format!("device {device} expects to sell {item}, and holds none although there is plenty")
+        })?;
+        world.run_for(CHECK_INTERVAL)?;
+    }
+    if world.now > began { come_to_rest(world) } else { Ok(()) }
 }
 
 /// Requires that no till goes on taking an item, or a seat of it, to be short while these units of it are free.

@@ -28,6 +28,10 @@ pub enum Rule {
     TrueRefusal,
     #[error("what is free is offered again")]
     OfferedAgain,
+    #[error("a pending sale is declined only for a true reason")]
+    TrueDecline,
+    #[error("a till with a forecast gets stock of a plentiful item")]
+    Stocked,
     #[error("every unit is free, held or sold")]
     NoLeak,
     #[error("the ticket books say just what tills were told")]

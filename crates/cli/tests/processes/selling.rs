@@ -38,7 +38,7 @@ pub fn copy_directory(cluster: &Cluster, from: &str, to: &str) {
 async fn a_basket_across_two_seams_has_one_outcome() {
     let cluster = Cluster::start(3).await;
     let mut till = Staff::open_shop(&cluster, "till", north()).await;
-    till.until(sell("s", &[line("1A", 100), shirts(11)]), json!({ "reason": "sold_out", "index": 1 })).await;
+    till.until(sell("s", &[line("1A", 100), shirts(11)]), json!({ "reason": "none_now", "index": 1 })).await;
     till.until_stock("north", "arena", json!({ "free": 8 })).await;
     assert_eq!(till.error(json!({ "op": "order", "sale": sale("s") })).await, "not_found");
 

@@ -108,7 +108,9 @@ pub enum Refusal {
     SoldOut,
     #[error("that seat is taken")]
     SeatTaken,
-    #[error("none now: what is left is on other devices, being sold, or frozen by a restore")]
+    #[error(
+        "none now: too few are free, and any others are on other devices, being sold, or frozen by a restore"
+    )]
     NoneNow,
     #[error("offline with no rights")]
     Offline,

@@ -43,8 +43,8 @@ pub use ledger::{
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{
-    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX,
-    RIGHT_PREFIX, Return, Right, Spend,
+    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RELAYED_REFUND_PREFIX,
+    RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend,
 };
 pub use scatter::Scatter;
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};

@@ -95,6 +95,8 @@ pub struct Report {
     /// How many units of the slice it cannot share: those that are sold, held firmly, or on tills that do not answer.
     /// Unlike a count of the rest, this stays true while a deal is on its way.
     pub used: u64,
+    /// How many free units of a gathered slice are too scattered for the site to give back unasked.
+    pub scattered: u64,
 }
 
 /// What a site says of its slice. The totals are kept up only while the slice is gathered.

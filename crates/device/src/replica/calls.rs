@@ -278,7 +278,8 @@ impl<S: Storage> Replica<S> {
         now: Moment,
         run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Draft<T>, E> {
-        let mut transaction = Transaction::new(self.view(), self.outbox.next_dot(), self.outbox.unix_ms(now));
+        let mut transaction =
+            Transaction::new(self.view(), &self.topology, self.outbox.next_dot(), self.outbox.unix_ms(now));
         let value = run(&mut transaction)?;
         let (edits, batch) = transaction.into_parts();
         Ok(Draft { value, edits, batch })

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use seamline_core::rights::{Return, Spend};
-use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, fail_point, key, register};
+use seamline_core::{Bytes, Dot, Edit, InvalidGroup, Op, Row, Scope, Topology, fail_point, key, register};
 use serde::Serialize;
 
 use super::{Entry, Kind, View};
@@ -17,6 +17,7 @@ use crate::storage::{self, Table, WriteBatch};
 /// written too, blindly: what others wrote there then stays, as if concurrent.
 pub struct Transaction<'a> {
     view: View<'a>,
+    topology: &'a Topology,
     dot: Dot,
     /// The device's wall clock, since 1970.
     unix_ms: u64,
@@ -34,8 +35,8 @@ impl<'a> Deref for Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub(crate) fn new(view: View<'a>, dot: Dot, unix_ms: u64) -> Self {
-        Self { view, dot, unix_ms, edits: Vec::new(), local: WriteBatch::default() }
+    pub(crate) fn new(view: View<'a>, topology: &'a Topology, dot: Dot, unix_ms: u64) -> Self {
+        Self { view, topology, dot, unix_ms, edits: Vec::new(), local: WriteBatch::default() }
     }
 
     /// The name that the group will have. If this commits an edit, no other group anywhere ever has it, so
@@ -120,7 +121,12 @@ impl<'a> Transaction<'a> {
     /// Puts sold units back on sale, whichever device sold them. However often a spend is refunded, and by
     /// however many devices, its units are freed once.
     pub fn refund(&mut self, spend: &Spend) {
-        self.push(Return::new(spend.grant.clone(), spend.units.clone(), false).refund_edit());
+        let Topology { scopes, root, .. } = self.topology;
+        // A scope may have been added since this device was last online.
+        let is_known = scopes.contains_key(&spend.grant.lender) && scopes.contains_key(&spend.grant.scope);
+        for part in Return::in_parts(&spend.grant, &spend.units, false) {
+            self.push(if is_known { part.refund_edit() } else { part.relayed_refund_edit(*root) });
+        }
     }
 
     /// Leaves a memo on this device alone, saved with the group or not at all. It is how a device that writes

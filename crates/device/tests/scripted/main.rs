@@ -10,4 +10,5 @@ mod model;
 mod pending;
 mod restore;
 mod rights;
+mod stock;
 mod view;

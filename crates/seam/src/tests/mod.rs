@@ -1,6 +1,7 @@
 //! Six routers and a leader, in simulated time. Raft and the lanes are only a delay here; `testing/sim` runs them too.
 
 mod availability;
+mod final_answers;
 mod leading;
 mod waiting;
 
@@ -46,6 +47,7 @@ struct Fleet {
     woken: Vec<usize>,
     /// Whether the leader's messages are being lost.
     is_leader_cut_off: bool,
+    lost_answers: Vec<Answer>,
 }
 
 struct Customer {
@@ -105,6 +107,7 @@ impl Fleet {
             customers: Vec::new(),
             woken: Vec::new(),
             is_leader_cut_off: false,
+            lost_answers: Vec::new(),
         };
         let changes = vec![(ITEM.into(), StockChange::Create(supply))];
         let request = StockRequest { id: RequestId(1), scope: scope(), changes, dry_run: false, key: None };
@@ -229,8 +232,13 @@ impl Fleet {
         if ms.is_multiple_of(self.turn_ms) && self.leader.due_at().is_some_and(|at| at <= now) {
             self.decisions.extend(self.leader.decide(now, &self.rows).map(|group| (ms + SETTLE_MS, group)));
         }
-        let answers = self.leader.take_answers(now).into_iter().filter(|_| !self.is_leader_cut_off);
-        self.answers.extend(answers.map(|(router, answers)| (ms + ONE_WAY_MS, router, answers)));
+        for (router, answers) in self.leader.take_answers(now) {
+            if self.is_leader_cut_off {
+                self.lost_answers.extend(answers.answers.into_iter().map(|(_, answer)| answer));
+            } else {
+                self.answers.push_back((ms + ONE_WAY_MS, router, answers));
+            }
+        }
     }
 
     fn answers(&self) -> Vec<(u64, Answer)> {

@@ -3,7 +3,7 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, outboxes,
-    pruning, rebuilding, schisms, slowness, standstills,
+    plenty, pruning, rebuilding, schisms, slowness, standstills,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -177,6 +177,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("held-told-as-sold-out", General, &[TrueRefusal]),
     // A till that was refused is told when units come back.
     Guard::seeds("refund-wakes-nobody", General, &[OfferedAgain]),
+    // An item is "sold out" only when it has no unit left, whatever the size of the order.
+    Guard::seeds("large-order-told-sold-out", General, &[TrueRefusal]),
+    // A pending sale waits for a site that may have its units.
+    Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
+    // A till whose stock was recalled asks for more.
+    Guard::scene("recall-ends-top-ups", plenty::a_till_is_stocked_again_after_a_recall, &[Stocked]),
+    // A top-up that its site has nothing for goes on to the item's own seam.
+    Guard::scene("top-up-ends-at-the-site", plenty::a_till_is_stocked_with_units_that_its_site_has_given_back, &[Stocked]),
     // A router asks afresh for what it has cached, once it may have missed an update.
     Guard::seeds("stale-availability-trusted", General, &[OfferedAgain, NoLeak]),
 
@@ -285,7 +293,7 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("claim-stays-with-keeper", last_units::a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end, &[NoLeak]),
     // And then only for what the till's own top-up has not met.
     Guard::scene("claim-never-shrinks", last_units::a_site_that_is_cut_off_from_the_keeper_sells_its_slice_to_the_end, &[NoLeak]),
-    // A till sends no top-up that could take units from under its own customer's large order.
+    // A till's own top-up never refuses its customer: it waits behind a large order, and a claim that it overtook is made again.
     Guard::scene("top-up-races-own-order", books::a_lone_customer_can_buy_all_that_is_left, &[NoLeak]),
     // A restore freezes the units that were free at a stock scope.
     Guard::seeds("restore-skips-stock-scope", StockScopes, &[NoOversell]),

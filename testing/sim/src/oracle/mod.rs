@@ -4,6 +4,7 @@
 //! or marks, and works out causality for itself.
 
 mod books;
+mod declines;
 mod forcing;
 mod history;
 mod past;
@@ -13,10 +14,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 pub(crate) use books::{Holders, Stock, seat_label};
+pub(crate) use declines::Decliner;
+use declines::Declines;
 pub(crate) use forcing::is_of_slice;
 pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen, Style};
 pub(crate) use past::{GroupId, Past};
 pub(crate) use sales::Sales;
+use seamline_core::protocol::ToDevice;
+use seamline_core::rights::Refusal;
 use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
 use seamline_device::Need;
 
@@ -31,6 +36,7 @@ pub(crate) type Copies = BTreeMap<Scope, Vec<(ServerId, Rows)>>;
 pub(crate) struct Oracle {
     pub history: History,
     pub sales: Sales,
+    declines: Declines,
     /// What must outlive any device: all that got a receipt, or was shown to anyone but its author.
     promised: Past,
     /// The part of that which was promised when the last backup began.
@@ -99,6 +105,22 @@ impl Oracle {
         if self.has_lost_causes { Ok(()) } else { self.sales.check_gone(need) }
     }
 
+    /// Judges the reason for which a pending sale was declined. A restore gives its own reasons.
+    pub fn check_decline(&mut self, key: &str, need: &Need, reason: Refusal, decliner: &Decliner) -> Verdict {
+        if self.has_lost_causes {
+            return Ok(());
+        }
+        if matches!(reason, Refusal::SoldOut | Refusal::SeatTaken) {
+            self.sales.check_gone(need)?;
+        }
+        self.declines.note(key, need, reason, decliner)
+    }
+
+    /// Notes a message that a device is about to take.
+    pub fn on_message(&mut self, message: &ToDevice) {
+        self.declines.on_message(message);
+    }
+
     /// Judges a cluster at rest, given every host's copy of every scope. Returns the groups that it has.
     pub fn audit(&self, copies: Copies, saved: &[Dot], holders: &Holders) -> Verdict<Past> {
         let scopes = agreed_scopes(copies)?;
@@ -114,6 +136,7 @@ impl Oracle {
         }
         let is_kept = |dot| self.history.is_in(dot, &kept);
         self.sales.audit(&scopes, &is_kept)?;
+        self.declines.audit(&self.sales.stock, &scopes)?;
         books::audit(&scopes, &self.sales, &is_kept, holders)?;
         Ok(kept)
     }

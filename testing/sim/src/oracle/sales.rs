@@ -100,11 +100,10 @@ impl Sales {
         let unsold_min = stock.least - sold.len() as i64;
         let has_withdrawals = stock.least < stock.created as i64;
         let may_be_gone = match &need.want {
-            Want::Count(count) => unsold_min < *count as i64,
+            Want::Count(_) | Want::Together(_) => unsold_min < 1,
             Want::Seats(labels) => {
                 has_withdrawals || sold.iter().any(|unit| labels.contains(&seat_label(unit)))
             }
-            Want::Together(_) => has_withdrawals || !sold.is_empty(),
         };
         Rule::TrueRefusal.require(may_be_gone, || {
             format!("{need:?} was refused as sold, with {unsold_min} units that nobody has ever sold")

@@ -6,7 +6,7 @@ mod sales;
 
 use std::time::Duration;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use memory::Memory;
 use seamline_core::protocol::RequestId;
@@ -62,6 +62,9 @@ pub(crate) struct Run {
     pub failed_requests: u64,
     /// The basket of a customer who will not walk away, and its answer once it has one.
     pub insistent: Option<(BasketId, Option<Result<(), Refusal>>)>,
+    /// The items for which this run has made a forecast that surely still stands.
+    pub forecasts: BTreeSet<String>,
+    has_failed_to_settle: bool,
 }
 
 enum Request {
@@ -95,6 +98,8 @@ impl Run {
             stock_changes: 0,
             failed_requests,
             insistent: None,
+            forecasts: BTreeSet::new(),
+            has_failed_to_settle: false,
         }
     }
 

@@ -1,0 +1,219 @@
+//! A till must keep nothing from customers that it has no use for, and must go on getting what it has.
+
+use std::time::Duration;
+
+use seamline_core::protocol::ToDevice;
+use seamline_core::rights::{Claim, RELAYED_REFUND_PREFIX, Return, Right};
+use seamline_core::{Edit, Op, codec};
+use seamline_device::*;
+
+use crate::bench::*;
+
+fn returns(edits: &[Edit]) -> Vec<Return> {
+    let decode = |edit: &Edit| match &edit.op {
+        Op::Write { value, .. } => codec::decode(value).ok(),
+        _ => None,
+    };
+    edits.iter().filter_map(decode).collect()
+}
+
+fn returned_units(edits: &[Edit]) -> Units {
+    returns(edits).iter().flat_map(|returned| returned.units.ranges()).collect()
+}
+
+/// Leaves a sale of one unit of each item pending.
+fn defer(bench: &mut Bench, key: &str, items: &[&str]) {
+    let needs = items.iter().map(|item| Need::count(home(), *item, 1)).collect();
+    let pending = Pending { key: key.into(), needs, intent: Bytes::new() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    bench.poll();
+    bench.receipt();
+}
+
+fn refuse(bench: &mut Bench, claim: &Claim, reason: Refusal) {
+    bench.receive(ToDevice::Refused(vec![(claim.id, reason)]));
+}
+
+#[test]
+fn a_pending_sale_settles_although_each_unit_that_it_hands_back_is_contested_for_a_second() {
+    let mut bench = Bench::online();
+    let second = Duration::from_secs(1);
+    let (mut contested_until, mut units) = ([bench.now, bench.now + second / 4], 0..);
+    let place = |item: &str| usize::from(item == "mug");
+    defer(&mut bench, "p", &["cap", "mug"]);
+    for _ in 0..300 {
+        for claim in bench.claims() {
+            if bench.now < contested_until[place(&claim.item)] {
+                refuse(&mut bench, &claim, Refusal::Unavailable);
+            } else {
+                let unit = units.next().unwrap();
+                bench.grant(&claim, unit..unit + 1);
+            }
+        }
+        if bench.replica.can_settle() {
+            return;
+        }
+        for returned in returns(&bench.receipt()) {
+            contested_until[place(&returned.grant.item)] = bench.now + second;
+        }
+        bench.idle_ms(100);
+    }
+    panic!("it is still pending after half a minute");
+}
+
+#[test]
+fn a_pending_sale_that_waits_for_one_seam_takes_nothing_else_after_its_first_turn() {
+    let mut bench = Bench::online();
+    bench.stock_up("pin", 0..1);
+    defer(&mut bench, "p", &["cap", "pin", "far"]);
+    bench.idle_ms(5200);
+    bench.claims();
+    // The first line that lacked an answer goes first. Once that is met, the one that is really stuck does.
+    bench.idle_ms(500);
+    let cap = bench.claim();
+    bench.grant(&cap, 0..1);
+    bench.idle_ms(5200);
+    bench.receipt();
+    bench.claims();
+
+    bench.idle_ms(2000);
+    let claims = bench.claims();
+    assert!(!claims.is_empty() && claims.iter().all(|claim| claim.item == "far"), "{claims:?}");
+    let basket = bench.reserve(&[Need::count(home(), "pin", 1)]);
+    assert_eq!(bench.replica.decision(basket), Some(Ok(())), "the till's own stock is on sale too");
+    bench.replica.release(basket);
+
+    bench.grant(&claims[0], 0..1);
+    let cap = bench.claim();
+    bench.grant(&cap, 1..2);
+    assert!(bench.replica.can_settle());
+}
+
+#[test]
+fn one_slow_grant_lengthens_no_first_turn_and_other_turns_only_for_a_while() {
+    let mut bench = Bench::online();
+    defer(&mut bench, "slow", &["cap"]);
+    let slow = bench.claim();
+    bench.idle_ms(20_000);
+    bench.grant(&slow, 0..1);
+    bench.claims();
+
+    let turn = |bench: &mut Bench, ms| {
+        bench.idle_ms(ms);
+        let claims = bench.claims().into_iter().filter(|claim| claim.item == "far");
+        claims.map(|claim| claim.time_left.as_secs()).max().unwrap()
+    };
+    defer(&mut bench, "stuck", &["far"]);
+    assert_eq!(turn(&mut bench, 0), 5);
+    assert!(turn(&mut bench, 6000) > 60);
+    turn(&mut bench, 180_000);
+    assert_eq!(turn(&mut bench, 6000), 5);
+}
+
+#[test]
+fn a_till_whose_stock_was_recalled_asks_for_more() {
+    let mut bench = Bench::online();
+    bench
+        .replica
+        .prepare(&[Forecast { scope: home(), item: "cap".into(), expect: Expect::Units(5) }])
+        .unwrap();
+    let top_up = bench.top_up();
+    let right = bench.fill(&top_up, 0..5);
+    bench.deliver(&Right { recalled: true, ..right });
+    assert_eq!(returned_units(&bench.receipt()), Units::from(0..5));
+    assert_eq!(bench.top_ups(), [], "the customer that it was recalled for goes first");
+    bench.idle_ms(4000);
+    assert!(!bench.top_ups().is_empty());
+}
+
+#[test]
+fn the_late_grant_of_a_refused_hold_goes_back_even_after_a_power_cut() {
+    for is_power_cut in [false, true] {
+        let mut bench = Bench::online();
+        let mut hold = |item| {
+            let basket = bench.replica.hold(bench.now, Need::count(home(), item, 1), WAIT).unwrap();
+            (basket, bench.claim())
+        };
+        let ((kept, prompt), (refused, late)) = (hold("cap"), hold("mug"));
+        let held = bench.grant(&prompt, 0..1);
+        bench.replica.release(kept);
+        bench.idle_ms(4100);
+        assert!(matches!(bench.replica.decision(refused), Some(Err(_))));
+        if is_power_cut {
+            bench.cut_power();
+            bench.connect();
+            bench.deliver(&held);
+        }
+        bench.grant(&late, 7..8);
+        assert_eq!(returned_units(&bench.receipt()), Units::from(7..8), "{is_power_cut}");
+        assert_eq!(bench.replica.holdings().len(), 1);
+    }
+}
+
+/// In more runs than one value can name.
+fn scattered() -> Units {
+    (0..100_000).step_by(2).map(|unit| unit << 20).collect()
+}
+
+#[test]
+fn a_very_scattered_right_is_handed_back_in_parts_of_which_the_last_closes_it() {
+    let mut bench = Bench::online();
+    bench
+        .replica
+        .prepare(&[Forecast { scope: home(), item: "cap".into(), expect: Expect::Units(5) }])
+        .unwrap();
+    let top_up = bench.top_up();
+    let claim = Claim { for_later: true, ..Claim::new(top_up.id, home(), "cap", Want::Count(0)) };
+    let right = Right { units: scattered(), firm: false, ..bench.right(&claim, 0..1) };
+    bench.deliver(&right);
+    bench.replica.hand_back(bench.now, home(), "cap").unwrap();
+    let mut edits = Vec::new();
+    for _ in 0..20 {
+        bench.idle_ms(100);
+        edits.extend(bench.receipt());
+    }
+    assert_eq!(bench.replica.holdings(), []);
+    let closings: Vec<_> = returns(&edits).iter().map(|returned| returned.closes).collect();
+    assert_eq!(closings.iter().position(|&closes| closes), Some(closings.len() - 1));
+    assert!(returned_units(&edits) == scattered());
+}
+
+fn refund(bench: &mut Bench, lender: Scope, units: Units) -> Vec<Edit> {
+    let claim = Claim::new(seamline_core::rights::ClaimId(1), root(), "cap", Want::Count(1));
+    let spend =
+        Spend { grant: Grant { lender, ..bench.right(&claim, 0..1).grant }, units, seats: Vec::new() };
+    let refund = |transaction: &mut Transaction<'_>| {
+        transaction.refund(&spend);
+        Ok(())
+    };
+    bench.commit(refund).unwrap();
+    bench.receipt()
+}
+
+#[test]
+fn a_very_scattered_sale_can_be_refunded() {
+    assert!(returned_units(&refund(&mut Bench::online(), root(), scattered())) == scattered());
+}
+
+#[test]
+fn a_refund_to_a_lender_that_the_device_has_not_heard_of_goes_by_way_of_the_root() {
+    let edits = refund(&mut Bench::online(), "new-stock".parse().unwrap(), (3..5).into());
+    assert_eq!(returned_units(&edits), Units::from(3..5));
+    assert!(edits.iter().all(|edit| edit.scope == root() && edit.key.starts_with(RELAYED_REFUND_PREFIX)));
+}
+
+#[test]
+fn a_till_does_not_stock_up_for_a_vast_order_that_was_refused() {
+    let mut bench = Bench::online();
+    for (count, unit) in [(1, Some(0)), (5000, None)] {
+        let basket = bench.reserve(&[Need::count(home(), "cap", count)]);
+        let claim = bench.claim();
+        if let Some(unit) = unit {
+            bench.grant(&claim, unit..unit + 1);
+            bench.confirm(basket).unwrap();
+        } else {
+            refuse(&mut bench, &claim, Refusal::NoneNow);
+        }
+    }
+    assert_eq!(bench.top_ups(), []);
+}
