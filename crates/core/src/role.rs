@@ -127,10 +127,15 @@ impl Roles {
             roles.push(role, permissions.clone(), id);
         }
         for (role, permissions) in later.defined() {
-            if roles.editions(role).last() != Some(permissions) {
-                roles.push(role, permissions.clone(), EditionId { incarnation, version: 0 });
-            }
+            roles.push(role, permissions.clone(), EditionId { incarnation, version: 0 });
         }
+        roles
+    }
+
+    /// These roles as a configuration would found them: as they are now, and with no past.
+    pub fn as_founded(&self) -> Self {
+        let mut roles = Self::default();
+        self.defined().for_each(|(role, it)| roles.push(role, it.clone(), EditionId::default()));
         roles
     }
 
@@ -161,7 +166,11 @@ impl Roles {
         Ok(())
     }
 
+    /// Adds an edition, unless that would change nothing.
     fn push(&mut self, role: Role, permissions: Permissions, id: EditionId) {
+        if self.editions(role).last() == Some(&permissions) {
+            return;
+        }
         let id = id.max(self.edition(role));
         let editions = self.0.entry(role).or_default();
         editions.ids.push(id);

@@ -137,12 +137,13 @@ async fn a_right_that_a_restore_lost_may_have_been_in_any_number_of_runs() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_loses_no_edition_that_a_device_has_saved_under_and_lets_in_no_earlier_one() {
-    let mut cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
+    let mut cluster = Cluster::start(3).await;
     let may_write = |key: &str| format!("write = [\"@home:{key}\"]");
+    set_clerk(&cluster, &may_write("a")).await;
     back_up(&cluster).await;
     set_clerk(&cluster, &may_write("b")).await;
     set_clerk(&cluster, &may_write("c")).await;
-    let is_known = async |server| cluster.report(server).await.is_some_and(|it| it.status.placement >= 3);
+    let is_known = async |server| cluster.report(server).await.is_some_and(|it| it.status.placement >= 4);
     eventually("the editions", async || is_known(1).await && is_known(2).await && is_known(3).await).await;
     let (clerk, raw) = tokio::join!(
         cluster.device_as("clerk", north(), "clerk"),
@@ -157,6 +158,8 @@ async fn a_restore_loses_no_edition_that_a_device_has_saved_under_and_lets_in_no
     deliver(&cluster, &clerk).await;
     let reason = raw.upload(&cluster, 1, vec![add(north(), "b")]).await.unwrap_err();
     assert!(reason.contains("may not write"), "{reason}");
+    let placement = cluster.report(1).await.unwrap().status.placement;
+    assert!(placement > 1, "a server that loses its disk would take the configuration for the whole truth");
 }
 
 /// The configuration is as old as the backup, so the editions since are really lost.
