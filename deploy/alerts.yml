@@ -44,6 +44,9 @@ groups:
       - alert: DoubleSpend
         expr: increase(seamline_double_spends_total[1h]) > 0
         labels: { severity: ticket }
+      - alert: HistoryLost
+        expr: increase(seamline_lost_cuts_total[1h]) > 0
+        labels: { severity: ticket }
       - alert: GroupForged
         expr: increase(seamline_forged_groups_total[1h]) > 0
         labels: { severity: ticket }

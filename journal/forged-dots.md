@@ -47,6 +47,8 @@ The row that makes devices reload had to move from before the copy to after it, 
 
 ### Why that last case stays open
 
+It has [since been closed](security-4-forgotten-forgery.md), at the cost of a write for each group.
+
 We looked for a simple way to close it, and found none. Each of these was only reasoned about. The root of it is that a host which skips a group it no longer remembers cannot tell a forgery from an honest
 repeat, and honest ones come with every failover: the device uploads again what got no receipt, and the failed server's copy turns up when it returns.
 

@@ -43,6 +43,8 @@ pub struct Counters {
     pub quarantined_groups: u64,
     /// Times that it caught a device giving one dot to two groups. Each is an alarm.
     pub forged_groups: u64,
+    /// Devices that had seen a cut which no server has any more. Each is an alarm.
+    pub lost_cuts: u64,
     /// Requests forwarded to seams, each time that they were sent.
     pub seam_requests: u64,
     /// Decisions proposed as a seam's leader. Each is one Raft entry.

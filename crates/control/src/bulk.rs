@@ -27,7 +27,7 @@ pub(crate) enum Done {
     Copy {
         to: ServerId,
         scope: Scope,
-        page: Page,
+        page: Box<Page>,
     },
     /// With what is left to do of the scope, if anything.
     Scrub(Option<Box<Recount>>),
@@ -42,7 +42,7 @@ impl BulkJob {
                 let frontier = if through.is_none() { snapshot.frontier.clone() } else { Default::default() };
                 let page =
                     Page { at: snapshot.at, digest: snapshot.digest, after, entries, through, frontier };
-                Done::Copy { to, scope, page }
+                Done::Copy { to, scope, page: page.into() }
             }
             Job::Scrub { mut recount, bytes_max } => {
                 Done::Scrub((!recount.step(bytes_max)?).then_some(recount))

@@ -20,7 +20,7 @@ pub mod storage;
 pub use frontier::Frontier;
 pub use records::{Place, Records, Spot, Unchecked};
 pub use state::{
-    Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, ScopeSnapshot,
-    ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, Unread, late_marker,
-    may_be_lost, with_late_sales,
+    Applied, DOUBTED_KEY, Digest, EncodedRows, Entries, MENDED_KEY, Readiness, Recount, Remarks,
+    ScopeSnapshot, ScopeStatus, Stamp, State, Step, StoredRow, Surcharge, UNWATCHABLE_PREFIXES, Unread,
+    late_marker, may_be_lost, named_versions, with_late_sales,
 };

@@ -21,6 +21,7 @@ pub struct Counts {
     pub second_creations: u64,
     pub quarantined_groups: u64,
     pub forged_groups: u64,
+    pub lost_cuts: u64,
 }
 
 impl Counts {
@@ -36,6 +37,7 @@ impl Counts {
         totals.outdated_groups += self.outdated_groups;
         totals.second_creations += self.second_creations;
         totals.quarantined_groups += self.quarantined_groups;
+        totals.lost_cuts += self.lost_cuts;
         totals.forged_groups += self.forged_groups;
     }
 }

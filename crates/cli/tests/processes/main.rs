@@ -10,6 +10,7 @@ mod console_trade;
 mod dealing;
 mod delivery;
 mod disks;
+mod early_versions;
 mod export;
 mod false_alarms;
 mod faults;

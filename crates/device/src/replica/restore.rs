@@ -8,6 +8,9 @@
 //! It goes on showing its old view until the first cut replaces that, and it keeps its outbox, every group of which
 //! is uploaded. The server that takes a sale from it tells the seam, which counts those units as sold.
 //!
+//! **A lost cut.** The device does the same when the servers that had its last cut are gone, though nothing was restored. Its
+//! rights are not frozen then. But it may have sold any of their units in that cut, so it must give them up.
+//!
 //! Those groups are *late*: earlier ones of their runs may be lost, so servers merge them with more care and at more
 //! cost. To put an end to that, the device begins a new run.
 
@@ -27,7 +30,7 @@ use crate::wallet::Holder;
 pub(super) struct Restores {
     has_new_holder: bool,
     is_restored_copy: bool,
-    /// The runs that were in the outbox when the device last heard that the cluster was restored.
+    /// The runs that were in the outbox when the device last started over.
     late_runs: Vec<RunId>,
 }
 
@@ -80,6 +83,21 @@ impl<S: Storage> Replica<S> {
 
     /// Takes the topology of a cluster that was restored, and ends the session.
     pub(super) fn follow_restore(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
+        self.start_over(now, topology, "the cluster was restored from a backup")
+    }
+
+    /// Takes a server's word that the last cut shown here is lost, and ends the session.
+    pub(super) fn give_up_lost_cut(&mut self, now: Moment, topology: Topology) -> Result<(), Error> {
+        if self.uplink.is_welcome()
+            || topology.incarnation != self.topology.incarnation
+            || !self.can_use(&topology)
+        {
+            return Ok(());
+        }
+        self.start_over(now, topology, "the cluster has lost history that this device had seen")
+    }
+
+    fn start_over(&mut self, now: Moment, topology: Topology, reason: &str) -> Result<(), Error> {
         let mut epoch = self.outbox.epoch().advanced();
         epoch.id = LifeId(self.random.random());
         let holder = Holder::new(&self.identity, epoch.id);
@@ -97,7 +115,7 @@ impl<S: Storage> Replica<S> {
         self.uplink.set_hosts(&self.identity, &topology);
         self.topology = topology;
         match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())) {
-            Ok(()) => self.leave(now, "the cluster was restored from a backup"),
+            Ok(()) => self.leave(now, reason),
             Err(error) => self.stop(now, error.to_string()),
         }
         Ok(())

@@ -41,24 +41,32 @@ struct Request {
     may_have_acted: bool,
     /// The server counts it against [`READS_MAX`] until it answers, whether anyone still cares or not.
     abandoned: bool,
+    /// Whether the library asks for itself, so that no caller is told of the answer.
+    is_own: bool,
 }
 
 impl Requests {
-    pub fn add(&mut self, now: Moment, id: RequestId, message: ToServer) -> Result<(), Error> {
+    pub fn add(&mut self, now: Moment, id: RequestId, message: ToServer, is_own: bool) -> Result<(), Error> {
         if self.waiting.len() >= READS_MAX {
             return Err(Error::Busy);
         }
         let deadline = now + ANSWER_TIME;
-        let request =
-            Request { message, deadline, send_at: Some(now), may_have_acted: false, abandoned: false };
+        let request = Request {
+            message,
+            deadline,
+            send_at: Some(now),
+            may_have_acted: false,
+            abandoned: false,
+            is_own,
+        };
         self.waiting.insert(id, request);
         Ok(())
     }
 
     pub fn answer(&mut self, id: RequestId, answer: Result<Reply, Error>, outputs: &mut Vec<Output>) {
-        if self.waiting.remove(&id).is_some_and(|request| !request.abandoned) {
+        if let Some(request) = self.waiting.remove(&id).filter(|request| !request.abandoned) {
             self.answered.insert(id, answer);
-            outputs.push(Output::Signal(Signal::Answered(id)));
+            outputs.extend((!request.is_own).then_some(Output::Signal(Signal::Answered(id))));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Pending transactions.
 
 use seamline_core::codec;
-use seamline_core::protocol::ToDevice;
+use seamline_core::protocol::{Page, ReadError, ToDevice, ToServer};
 use seamline_device::*;
 
 use crate::bench::*;
@@ -93,6 +93,40 @@ fn a_restored_copy_drops_what_it_finds_settled() {
     bench.receive(ToDevice::Welcome);
     bench.cut(&[mark], vec![(FIRST_SHAPE, vec![("p".to_owned(), row).into()])]);
     assert_eq!((state(&bench), bench.replica.status(bench.now).pending), (PendingState::Confirmed, 0));
+}
+
+#[test]
+fn a_restored_copy_reads_a_row_that_it_does_not_watch_before_it_declines() {
+    for found in [PendingState::Confirmed, PendingState::Pending] {
+        let mut bench = deferred(1);
+        bench.replica.unwatch(&Shape::new(home(), "")).unwrap();
+        let backup = bench.backup();
+        bench.connect();
+        settle(&mut bench).unwrap();
+
+        bench.restore(backup);
+        bench.connect();
+        let asked = |bench: &mut Bench| {
+            assert!(!bench.replica.can_settle(), "it was declined unread");
+            let read = |sent| if let ToServer::Read(id, _) = sent { Some(id) } else { None };
+            std::mem::take(&mut bench.sent).into_iter().find_map(read).unwrap()
+        };
+        let id = asked(&mut bench);
+        bench.receive(ToDevice::Read(id, Err(ReadError::Unavailable(home()))));
+        bench.idle_ms(500);
+        let id = asked(&mut bench);
+        let row = codec::encode(&PendingRow { state: found, needs: Vec::new(), intent: "".into() });
+        let page = Page {
+            rows: vec![register("p", row)],
+            stopped_at: None,
+            marks: Vec::new(),
+            standing: Default::default(),
+        };
+        bench.receive(ToDevice::Read(id, Ok(page)));
+        let is_pending = found == PendingState::Pending;
+        assert_eq!(bench.replica.can_settle(), is_pending);
+        assert_eq!(bench.replica.status(bench.now).pending, usize::from(is_pending));
+    }
 }
 
 #[test]

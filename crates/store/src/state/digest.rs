@@ -8,11 +8,15 @@ use super::layout;
 
 /// Sums of hashes, so that a change costs one subtraction and one addition, in any order.
 ///
-/// A scope's marks say exactly which groups it has merged. So two hosts with equal `marks` must have equal `rows`.
+/// A scope's marks say exactly which groups it has merged. So two hosts with equal `marks` must be equal in all.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub marks: Sum,
     pub rows: Sum,
+    /// The sum of its groups' [fingerprints](super::fingerprints). A device can make other sums collide, since their hash
+    /// is quick and public. These are SHA-256, at twice the width.
+    groups: [u8; 16],
+    group_bytes: u64,
 }
 
 /// The sum over some keys and their values.
@@ -47,13 +51,23 @@ impl Sum {
 }
 
 impl Digest {
-    /// The sum that a key of the store counts in.
-    pub(super) fn sum_for(&mut self, scope: Scope, stored: &[u8]) -> &mut Sum {
-        if layout::is_mark(scope, stored) { &mut self.marks } else { &mut self.rows }
+    /// Counts an entry of the store, of any kind.
+    pub(super) fn add(&mut self, scope: Scope, stored: &[u8], value: &[u8]) {
+        if layout::is_fingerprint(scope, stored) {
+            let fingerprint = value.try_into().map_or(0, u128::from_le_bytes);
+            // The key is counted too, so that a copy or a scrub notices one that is damaged.
+            let sum = u128::from_le_bytes(self.groups).wrapping_add(xxh3_64(stored).into());
+            self.groups = sum.wrapping_add(fingerprint).to_le_bytes();
+            self.group_bytes += (stored.len() + value.len()) as u64;
+        } else if layout::is_mark(scope, stored) {
+            self.marks.add(stored, value);
+        } else {
+            self.rows.add(stored, value);
+        }
     }
 
     /// The size of the scope's live data, before compression.
     pub fn bytes(&self) -> u64 {
-        self.marks.bytes.wrapping_add(self.rows.bytes)
+        self.marks.bytes.wrapping_add(self.rows.bytes).wrapping_add(self.group_bytes)
     }
 }

@@ -106,7 +106,7 @@ impl Recount {
         let (scope, (entries, through)) =
             (self.snapshot.scope, self.snapshot.page(&self.through, bytes_max)?);
         for (key, value) in entries {
-            self.digest.sum_for(scope, &key).add(&key, &value);
+            self.digest.add(scope, &key, &value);
         }
         match through {
             Some(through) => self.through = through,
@@ -237,7 +237,7 @@ impl State {
         let kept = self.kept_mut(scope);
         let mut changes = Changes::with_capacity(entries.len() + 1);
         for (key, value) in entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key)) {
-            kept.digest.sum_for(scope, &key).add(&key, &value);
+            kept.digest.add(scope, &key, &value);
             let stored = if layout::is_row(scope, &key) {
                 [&codec::encode(&Stamp::default())[..], &value].concat()
             } else {

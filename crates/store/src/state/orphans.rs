@@ -1,179 +1,111 @@
-//! Groups whose causes were lost in a restore.
+//! Edits that replace a version which has not arrived.
 //!
-//! Merging relies on a write arriving before whatever replaces it. After a restore that can fail. Two outboxes may
-//! hold a write and its replacement, the order between them was in lanes that are gone, and each is uploaded when its
-//! device comes back. Hosts that got them in different orders would differ for good.
+//! Merging relies on a write arriving before whatever replaces it. An honest device breaks that only when history is lost:
+//! two outboxes hold a write and its replacement, and the order between them was in lanes that are gone. A dishonest one
+//! can break it at will, since another run's next dots are easy to guess.
 //!
-//! So in a restored cluster, an edit that replaces a version which has not arrived leaves a note, and that version
-//! is dropped when it comes. A note goes when its group comes, or its writer's mark passes it. Which notes there are thus
-//! depends on which groups were merged and not on their order, so they can be ordinary rows, copied and compared.
+//! A host cannot tell such an edit by itself, since the version may have reached that host first. But the server that took
+//! the group can, and [remarks](super::remarks) that the version is *early*. Then, at every host and in any order:
 //!
-//! | key | its count |
+//! | the version comes | so it is |
 //! | --- | --- |
-//! | `$replaced/<writer>` | how many notes there are for the writer, so that a group with none costs one lookup |
-//! | `$replaced/<writer>/<sequence>/<digest of the key>` | 1: that version was replaced before it came |
+//! | on time, or in a cluster that was never restored | kept, beside the edit as if they were concurrent |
+//! | as a [late](super::late) group, after a restore | replaced. The edit leaves a *note* for that |
+//! | so, after the edit's device was revoked | kept. The server that takes it remarks on that |
+//! | before another upload of the same edit | replaced, by that upload |
+//!
+//! So no device can cancel what another writes in touch with its servers, nor anything once it is revoked.
+//! Notes are marks, and so is each list of early
+//! versions that a group has come with. Which marks there are thus says what was merged, whatever the order.
+//!
+//! A server cannot check a scope that it does not host. There the edit replaces whatever has come, and hosts that differ
+//! for that mend as after a forgery.
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use seamline_core::{DeviceId, Dot, Edit, Group, Op, Scope, WriterId, codec};
 
-use seamline_core::{Dot, Group, Op, Row, Scope, WriterId};
-
-use super::merge::{Marks, Rows};
-use super::{State, late};
+use super::merge::{Applied, Marks};
+use super::{Remarks, State, Surcharge};
 use crate::disk::Result;
 
-pub(super) const NOTES_PREFIX: &str = "$replaced/";
+/// What a note is charged as. It is dear because it is kept for good, and an honest device leaves few.
+const NOTE_ENTRIES: usize = 256;
 
-fn count_key(writer: WriterId) -> String {
-    format!("{NOTES_PREFIX}{writer}")
+/// Its mark is the id of the device that left it, or of the greatest of those.
+fn of_note(version: Dot, key: &str) -> WriterId {
+    version.writer.derive("note", &codec::encode(&(version.sequence, key)))
 }
 
-fn notes_prefix(dot: Dot) -> String {
-    format!("{NOTES_PREFIX}{}/{:016x}/", dot.writer, dot.sequence)
+/// The versions that an edit of the group named `dot` names, but for those that it replaces by being its writer's next.
+pub fn named_versions(dot: Dot, edit: &Edit) -> impl Iterator<Item = Dot> + '_ {
+    edit.replaces().iter().copied().filter(move |it| it.writer != dot.writer || it.sequence > dot.sequence)
 }
 
-fn note_key(dot: Dot, key: &str) -> String {
-    format!("{}{}", notes_prefix(dot), dot.writer.derive("note", key.as_bytes()))
+/// A removal of just these versions: its writer has none of its own.
+pub(super) fn removal(edit: &Edit, replaces: Vec<Dot>) -> (Dot, Edit) {
+    let edit = Edit { scope: edit.scope, key: edit.key.clone(), op: Op::Remove { replaces } };
+    (Dot { writer: WriterId(*b"no-writer."), sequence: 0 }, edit)
 }
 
 impl State {
-    /// Turns a group's writes that are already replaced into removals, and notes what it replaces ahead of time.
-    /// `marks` must include the group itself, and `scopes` are those that it is new to. Returns how many notes it left.
-    pub(super) fn adopt(
-        &mut self,
-        group: &mut Group,
-        scopes: &[Scope],
-        marks: &Marks,
-        rows: &mut Rows,
-    ) -> Result<usize> {
-        let mut left = 0;
-        for &scope in scopes {
-            let notes = self.take_notes(scope, group, rows)?;
-            for edit in group.edits.iter_mut().filter(|edit| edit.scope == scope) {
-                let (Op::Write { replaces, .. } | Op::Remove { replaces }) = &mut edit.op else { continue };
-                for &early in replaces.iter() {
-                    if !self.has_merged(scope, early, marks)? {
-                        self.leave_note(scope, early, &edit.key, rows)?;
-                        left += 1;
-                    }
+    /// Leaves a group's notes in a scope, and takes out of its edits there the early versions that they must not replace.
+    /// Returns whether the group names any version there, and has not come with these early ones before.
+    pub(super) fn spare_early_versions(
+        &self,
+        (scope, group): (Scope, &mut Group),
+        remarks: &Remarks,
+        marks: &mut Marks,
+        applied: &mut Applied,
+    ) -> Result<bool> {
+        let (dot, is_restored) = (group.dot, self.incarnation.is_restored());
+        let (mut names_any, mut notes) = (false, 0);
+        for edit in group.edits.iter_mut().filter(|edit| edit.scope == scope) {
+            let mut spared = std::collections::BTreeSet::new();
+            for version in named_versions(dot, edit) {
+                names_any = true;
+                let is_early = remarks.early.contains(&(scope, version));
+                let is_unchecked = remarks.unchecked.contains(&(scope, version));
+                if is_restored && (is_early || is_unchecked) {
+                    let note = Dot { writer: of_note(version, &edit.key), sequence: remarks.device.0.max(1) };
+                    let is_new = self.advance_mark(scope, note, marks)?;
+                    notes += usize::from(is_new && is_early);
                 }
-                if !notes.is_empty() && notes.contains(&note_key(group.dot, &edit.key)) {
-                    edit.op = Op::Remove { replaces: std::mem::take(replaces) };
+                if is_early && !self.yields_to_notes(scope, version, marks)? {
+                    spared.insert(version);
+                }
+                if is_unchecked && !self.has_merged(scope, version, marks)? {
+                    applied.suspects.insert(remarks.device);
                 }
             }
-        }
-        Ok(left)
-    }
-
-    fn changing_note<'a>(&mut self, scope: Scope, key: String, rows: &'a mut Rows) -> Result<&'a mut Row> {
-        rows.notes.insert((scope, key.clone()));
-        let index = self.open_row((scope, key), rows)?;
-        Ok(&mut rows.all[index])
-    }
-
-    fn leave_note(&mut self, scope: Scope, early: Dot, key: &str, rows: &mut Rows) -> Result<()> {
-        let earlier = std::mem::replace(&mut self.changing_note(scope, note_key(early, key), rows)?.count, 1);
-        self.changing_note(scope, count_key(early.writer), rows)?.count += 1 - earlier;
-        Ok(())
-    }
-
-    /// Removes the notes for a group and for any that can no longer come, and returns their keys.
-    fn take_notes(&mut self, scope: Scope, group: &Group, rows: &mut Rows) -> Result<BTreeSet<String>> {
-        let (dot, place) = (group.dot, (scope, count_key(group.dot.writer)));
-        let count = rows
-            .all
-            .get(&place)
-            .map_or_else(|| self.row(scope, &place.1).map(|it| it.count), |it| Ok(it.count));
-        if count? == 0 {
-            return Ok(BTreeSet::new());
-        }
-        let prefix = if late::is_late(group) { notes_prefix(dot) } else { format!("{}/", place.1) };
-        let end = format!("{}~", notes_prefix(dot));
-        let changing = rows.notes.range((scope, prefix.clone())..(scope, end.clone()));
-        let mut notes: BTreeSet<_> = changing.map(|(_, key)| key.clone()).collect();
-        self.scan(scope, &prefix, None, |stored| {
-            if stored.key >= end.as_str() {
-                return Ok(ControlFlow::Break(()));
-            }
-            notes.insert(stored.key.to_owned());
-            Ok(ControlFlow::Continue(()))
-        })?;
-        let mut taken = BTreeSet::new();
-        for note in notes {
-            if std::mem::take(&mut self.changing_note(scope, note.clone(), rows)?.count) > 0 {
-                taken.insert(note);
+            if let Op::Write { replaces, .. } | Op::Remove { replaces } = &mut edit.op {
+                replaces.retain(|version| !spared.contains(version));
             }
         }
-        self.changing_note(scope, place.1, rows)?.count -= taken.len() as i64;
-        Ok(taken)
-    }
-}
-
-#[cfg(test)]
-#[cfg(feature = "rocksdb")]
-mod tests {
-    use seamline_core::{Edit, Incarnation};
-
-    use super::*;
-    use crate::frontier::Frontier;
-    use crate::state::Readiness;
-    use crate::storage::Database;
-
-    fn dot(writer: u8, sequence: u64) -> Dot {
-        Dot { writer: WriterId([writer; 10]), sequence }
-    }
-
-    /// Writer 1's write is in its outbox, 2 replaced it, and 3 replaced that and also a write of 1's that is lost.
-    #[test]
-    fn writes_and_their_replacements_merge_alike_in_any_order() -> Result<()> {
-        let scope = "north".parse().unwrap();
-        let write = |dot: Dot, replaces| {
-            let op = Op::Write { replaces, value: dot.to_string().into() };
-            Group { dot, home: scope, edits: vec![Edit { scope, key: "key".into(), op }] }
-        };
-        let groups = [
-            write(dot(1, 5), vec![]),
-            write(dot(2, 1), vec![dot(1, 5)]),
-            write(dot(3, 1), vec![dot(2, 1), dot(1, 4), dot(4, 1)]),
-        ];
-        let mut digests = Vec::new();
-        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
-            for together in [1, 3] {
-                let directory = tempfile::tempdir().unwrap();
-                let mut state = State::open(Box::new(Database::open(directory.path())?), 10)?;
-                state.expect_orphans(Incarnation(1));
-                state.start_scope(scope, Readiness::Replaying(Frontier::default()))?;
-                for step in order.map(|index| groups[index].clone()).chunks(together) {
-                    state.replay(scope, step.to_vec(), Frontier::default())?;
-                }
-                assert_eq!(state.row(scope, "key")?.dots(), [dot(3, 1)]);
-                digests.push(state.digest(scope));
-            }
+        if notes > 0 {
+            applied.surcharges.push(Surcharge {
+                writer: dot.writer,
+                entries: notes * NOTE_ENTRIES,
+                bytes: 0,
+            });
         }
-        assert!(digests.iter().all(|digest| *digest == digests[0]));
-        Ok(())
+        if !names_any {
+            return Ok(false);
+        }
+        let early: Vec<_> = remarks.early.iter().filter(|(other, _)| *other == scope).collect();
+        let writer = dot.writer.derive("early", &codec::encode(&(dot.sequence, early)));
+        self.advance_mark(scope, Dot { writer, sequence: 1 }, marks)
     }
 
-    #[test]
-    fn notes_make_no_large_row_and_all_go_when_their_writer_passes_them() -> Result<()> {
-        let (scope, directory) = ("north".parse().unwrap(), tempfile::tempdir().unwrap());
-        let mut state = State::open(Box::new(Database::open(directory.path())?), 10)?;
-        state.expect_orphans(Incarnation(1));
-        state.start_scope(scope, Readiness::Hosted)?;
-        let mut remove = |dot, replaces| {
-            let edits = vec![Edit { scope, key: "k".repeat(500), op: Op::Remove { replaces } }];
-            state.replay(scope, vec![Group { dot, home: scope, edits }], Frontier::default())?;
-            let mut sizes = Vec::new();
-            state.scan(scope, NOTES_PREFIX, None, |stored| {
-                sizes.push(stored.bytes());
-                Ok(ControlFlow::Continue(()))
-            })?;
-            Result::Ok(sizes)
-        };
-        let sizes = remove(dot(2, 1), (1..=1000).map(|sequence| dot(1, sequence)).collect())?;
-        assert!(sizes.len() == 1001 && sizes.iter().all(|&bytes| bytes < 100));
-        assert_eq!(remove(dot(1, 400), Vec::new())?.len(), 601);
-        assert_eq!(remove(dot(1, 1000), Vec::new())?.len(), 0);
-        Ok(())
+    /// Whether an edit of a late group writes a version that was replaced before it came.
+    pub(super) fn is_replaced_already(&self, dot: Dot, edit: &Edit, marks: &Marks) -> Result<bool> {
+        Ok(matches!(edit.op, Op::Write { .. })
+            && self.yields_to_notes(edit.scope, dot, marks)?
+            && self.coming_mark(edit.scope, of_note(dot, &edit.key), marks)? > 0)
+    }
+
+    /// The device that has replaced what an edit writes, before it came.
+    pub fn replacer(&self, dot: Dot, edit: &Edit) -> Result<Option<DeviceId>> {
+        let may_have_note = self.incarnation.is_restored() && self.hosts(edit.scope);
+        let mark = if may_have_note { self.mark(edit.scope, of_note(dot, &edit.key))? } else { 0 };
+        Ok((mark > 0).then_some(DeviceId(mark)))
     }
 }

@@ -48,7 +48,7 @@ impl State {
         spare.readiness = readiness;
         let entries = entries.into_iter().filter(|(key, _)| layout::is_mark_or_row(scope, key));
         let change = |(key, value): (Bytes, Bytes)| {
-            spare.digest.sum_for(scope, &key).add(&key, &value);
+            spare.digest.add(scope, &key, &value);
             (layout::spare(scope, &key), Some(value.into()))
         };
         self.store.write(entries.map(change).collect())

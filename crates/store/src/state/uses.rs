@@ -10,9 +10,32 @@
 //!
 //! The units of such a right are frozen, and seams see no spends. So the server that takes one adds word of it for the
 //! lender to the same group. Nothing then depends on the device, which may be revoked, or a restored copy.
+//!
+//! A right can also be lost with a cut. Its [late](super::late) use then finds no right, and raises the alarm, as it should:
+//! the seam takes those units to be free. If the cut comes after all, the right finds that alarm in its row. So late uses
+//! are also kept in a row of their own, from which the right takes them over as if it had come first.
 
-use seamline_core::rights::{Grant, Return};
-use seamline_core::{Dot, Edit, Incarnation, Op, Row, Units, codec, fail_point};
+use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return};
+use seamline_core::{Dot, Edit, Incarnation, Op, Row, Units, Usage, codec, fail_point};
+
+/// With a right's key after it, the row of that right's late uses.
+pub(super) const LATE_USES_PREFIX: &str = "$late/";
+
+/// Whether an edit brings a right that has been used already.
+pub(super) fn is_used_before_granted(key: &str, row: &Row, op: &Op) -> bool {
+    matches!(op, Op::Write { .. })
+        && row.usage.is_some()
+        && row.versions.is_empty()
+        && key.starts_with(RIGHT_PREFIX)
+}
+
+/// Makes first uses of those that were taken for second ones, for lack of their right.
+pub(super) fn take_over(row: &mut Row, late_uses: Option<Box<Usage>>) {
+    if let (Some(alarm), Some(mut usage)) = (&row.usage, late_uses) {
+        usage.twice = &usage.twice | &(&alarm.twice - &usage.used());
+        row.usage = Some(usage);
+    }
+}
 
 /// Whether a key is that of a right which was granted before the cluster's last restore.
 pub fn may_be_lost(key: &str, incarnation: Incarnation) -> bool {
@@ -40,6 +63,12 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
         told.extend(word.filter(|word| edits.peek() != Some(word)));
     }
     told
+}
+
+/// Whether an edit is such a word. No device may write one.
+pub(super) fn is_word_of_late_sale(edit: &Edit) -> bool {
+    let Op::Write { value, .. } = &edit.op else { return false };
+    edit.key.starts_with(RETURN_PREFIX) && codec::decode::<Return>(value).is_ok_and(|it| !it.sold.is_empty())
 }
 
 /// Whether an edit adds to a seam's list of the units that are out in two places.

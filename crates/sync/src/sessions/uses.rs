@@ -47,7 +47,13 @@ impl Uses {
     }
 
     /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
-    pub fn check(&mut self, edits: &[Edit], identity: &Identity, current: &Current) -> Result<(), Trouble> {
+    pub fn check(
+        &mut self,
+        edits: &[Edit],
+        is_late: bool,
+        identity: &Identity,
+        current: &Current,
+    ) -> Result<(), Trouble> {
         let (mut used, mut scatter, mut granted) =
             (BTreeSet::new(), Scatter::default(), GrantedRuns::default());
         for edit @ Edit { key, op, .. } in edits {
@@ -59,7 +65,13 @@ impl Uses {
                     return Err(format!("a use of {key} names no units").into());
                 }
                 Op::Spend(units) | Op::HandBack(units) => {
-                    granted = granted.with(self.check_use(edit, units, &mut scatter, identity, current)?);
+                    granted = granted.with(self.check_use(
+                        (edit, units),
+                        is_late,
+                        &mut scatter,
+                        identity,
+                        current,
+                    )?);
                     if !granted.fit_a_group() {
                         return Err(InvalidGroup::RightsTooScattered.to_string().into());
                     }
@@ -79,8 +91,8 @@ impl Uses {
     /// Returns how many runs of units the right was granted in.
     fn check_use(
         &mut self,
-        Edit { key, op, .. }: &Edit,
-        units: &Units,
+        (Edit { key, op, .. }, units): (&Edit, &Units),
+        is_late: bool,
         scatter: &mut Scatter,
         identity: &Identity,
         current: &Current,
@@ -92,12 +104,13 @@ impl Uses {
             Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
                 (right.units.ranges().len(), right.allowed_runs())
             }
-            None if may_be_gone(key, identity, current)? => (1, 1),
+            None if may_be_gone(key, is_late, identity, current)? => (1, 1),
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
         let mut usage = *row.usage.unwrap_or_default();
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
         let is_in_doubt = self.is_in_custody
+            || is_late
             || may_be_lost(key, current.topology.incarnation)
             || ((right.is_none() || !usage.handed_back.is_empty()) && was_released(identity, current.state)?);
         if let Some((coming, _)) = self.coming.get(key) {
@@ -117,11 +130,11 @@ impl Uses {
     }
 }
 
-/// Whether a device can have had a right under this key, which has since been retired, or lost by a restore.
+/// Whether a device can have had a right under this key, which has since been retired, or lost by a restore or with a cut.
 ///
 /// No server can check a sale on a lost right, which takes its units off sale. But it can hold the device to its own
 /// name, and to items that it could sell out anyway.
-fn may_be_gone(key: &str, identity: &Identity, current: &Current) -> DiskResult<bool> {
+fn may_be_gone(key: &str, is_late: bool, identity: &Identity, current: &Current) -> DiskResult<bool> {
     let topology = current.topology;
     let is_known =
         |grant: &Grant| [grant.lender, grant.scope].iter().all(|it| topology.scopes.contains_key(it));
@@ -129,7 +142,7 @@ fn may_be_gone(key: &str, identity: &Identity, current: &Current) -> DiskResult<
     let Some(grant) = grant.filter(|_| key.starts_with(&Right::prefix_of_device(identity.device))) else {
         return Ok(false);
     };
-    if may_be_lost(key, topology.incarnation) {
+    if is_late || may_be_lost(key, topology.incarnation) {
         let permit = |permissions| Permit { permissions, ..topology.permit(identity) };
         let mut editions = topology.roles.editions(identity.role).iter();
         return Ok(editions.any(|permissions| permit(permissions).may_sell(grant.scope, &grant.item)));

@@ -65,6 +65,14 @@ impl Host {
         Ok(())
     }
 
+    /// Restores the backup, and keeps the disk that it replaces as the backup.
+    pub fn swap(&mut self) -> Result {
+        let newer = self.volumes.copy();
+        self.restore()?;
+        self.backup = Some(newer);
+        Ok(())
+    }
+
     pub fn status(&self, now: Moment) -> Option<Status> {
         self.server.as_ref().map(|server| server.status(now))
     }

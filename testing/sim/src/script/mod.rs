@@ -67,6 +67,7 @@ pub enum Command {
     Wipe(String),
     BackUp(String),
     Restore(String),
+    Swap(String),
 
     Trace(#[arg(optional)] Vec<String>),
     Advance(String),
@@ -148,6 +149,7 @@ fn carry_out(command: &Command, cluster: &mut Cluster) -> Result {
         Command::Crash(names) => names.iter().try_for_each(|name| cluster.crash(&cluster.node(name)?)),
         Command::Start(names) => names.iter().try_for_each(|name| cluster.start(&cluster.node(name)?)),
         Command::Wipe(name) => cluster.host(parse_server(name)?)?.wipe(),
+        Command::Swap(name) => cluster.host(parse_server(name)?)?.swap(),
         Command::BackUp(name) => match cluster.node(name)? {
             Node::Server(server) => cluster.host(server)?.back_up(),
             Node::Device(device) => cluster.handheld(&device)?.back_up(),

@@ -196,6 +196,7 @@ pub(super) fn describe_to_device(message: &ToDevice) -> String {
             format!("trim {}", join(trims.iter().map(|trim| format!("{} to {}", trim.item, trim.keep)), ", "))
         }
         ToDevice::Goodbye(reason) => format!("goodbye {reason}"),
+        ToDevice::StartOver(_) => "start over".into(),
         ToDevice::Lead(server) => format!("lead is s{server}"),
         other => kind_of(other),
     }

@@ -301,6 +301,7 @@ impl World {
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
             }
+            ToDevice::StartOver(_) => "server: told a device that its cut is lost",
             ToDevice::Lead(_) => "server: told a device of the lead host",
             ToDevice::Goodbye(Goodbye::Isolated) => "server: sent a device away, being isolated",
             ToDevice::Goodbye(Goodbye::CatchingUp) => "server: sent a device away, being behind",

@@ -1,0 +1,109 @@
+//! What a tampered device gains by naming versions that have not arrived, by rewriting before its server knows, or by
+//! saying that its groups are late: nothing, or an alarm.
+
+use std::ops::Range;
+
+use seamline_core::protocol::{Hello, Read, RequestId, ToDevice, ToServer, Upload};
+use seamline_core::{Dot, Edit, Op, Scope, WriterId};
+
+use crate::harness::*;
+use crate::restoring::{back_up, found, restore};
+
+fn removal_of_first_write(device: &RawDevice) -> Edit {
+    let replaces = vec![Dot { writer: WriterId::of_run(device.id, RUN), sequence: 1 }];
+    Edit { scope: north(), key: "hat".into(), op: Op::Remove { replaces } }
+}
+
+async fn has_row(cluster: &Cluster, reader: &RawDevice, server: u16, (scope, key): (Scope, &str)) -> bool {
+    let read = Read { scope, keys: vec![key.into()], prefixes: Vec::new(), after: None };
+    in_time("a page", async {
+        loop {
+            let mut session = reader.welcomed(cluster, server).await;
+            let _ = session.sender.send(&ToServer::Read(RequestId(1), read.clone())).await;
+            if let Ok(ToDevice::Read(_, Ok(page))) =
+                session.until(|it| matches!(it, ToDevice::Read(..))).await
+            {
+                return !page.rows.is_empty();
+            }
+        }
+    })
+    .await
+}
+
+async fn upload_late(cluster: &Cluster, device: &RawDevice, first: u64, edit: Edit) {
+    let late = Hello { late_runs: vec![Range { start: first, end: first + 1 }], ..hello(vec![RUN]) };
+    let upload = ToServer::Upload(Upload { run: RUN, first, groups: vec![vec![edit]] });
+    eventually("a receipt", async || {
+        let (mut session, _) = device.greeted_with(cluster, 1, &late).await;
+        session.sender.send(&upload).await.is_ok()
+            && session.until(|message| matches!(message, ToDevice::Receipt(_))).await.is_ok()
+    })
+    .await;
+}
+
+async fn until_alarm(cluster: &Cluster, alarm: &str) {
+    eventually(alarm, async || cluster.alarms().await.contains(alarm)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_device_cancels_anothers_future_write_after_a_restore() {
+    let mut cluster = Cluster::start(3).await;
+    let (honest, thief) =
+        (RawDevice::join(&cluster, north()).await, RawDevice::join(&cluster, north()).await);
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    thief.upload(&cluster, 1, vec![removal_of_first_write(&honest)]).await.unwrap();
+    honest.upload(&cluster, 1, vec![blind_write(north(), "hat", b"2".into())]).await.unwrap();
+    assert!(has_row(&cluster, &honest, 1, (north(), "hat")).await, "a received write is gone");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_devices_notes_cancel_no_late_write() {
+    let mut cluster = Cluster::start(3).await;
+    let (honest, thief) =
+        (RawDevice::join(&cluster, north()).await, RawDevice::join(&cluster, north()).await);
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    thief.upload(&cluster, 1, vec![removal_of_first_write(&honest)]).await.unwrap();
+    cluster.order(&format!("revoke {}", thief.id)).await;
+    eventually("the revocation", async || thief.greeted(&cluster, 1).await.1.is_some()).await;
+    upload_late(&cluster, &honest, 1, blind_write(north(), "hat", b"2".into())).await;
+    assert!(has_row(&cluster, &honest, 1, (north(), "hat")).await, "a received write is gone");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_that_races_with_its_version_makes_no_host_differ() {
+    let cluster = Cluster::start(4).await;
+    let (writer, thief) =
+        (RawDevice::join(&cluster, north()).await, RawDevice::join(&cluster, north()).await);
+    cluster.set_linked(&[1, 4], &[2, 3], false);
+    writer.upload(&cluster, 1, vec![blind_write(north(), "hat", b"2".into())]).await.unwrap();
+    let edits = vec![removal_of_first_write(&writer), add(north(), "removals")];
+    thief.upload(&cluster, 2, edits).await.unwrap();
+    cluster.set_linked(&[1, 4], &[2, 3], true);
+    eventually("the removal", async || has_row(&cluster, &writer, 1, (north(), "removals")).await).await;
+    assert!(has_row(&cluster, &writer, 1, (north(), "hat")).await, "the host that had it first removed it");
+    eventually("the write", async || has_row(&cluster, &writer, 2, (north(), "hat")).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_is_rewritten_where_its_server_cannot_see_it_raises_the_alarm() {
+    let cluster = Cluster::start_with(4, "[role.clerk]\ncreate = [\"*:\"]\n").await;
+    let raw = RawDevice::join_as(&cluster, north(), "clerk").await;
+    // Server 1 does not host the south.
+    for (sequence, value) in [(1, "paid"), (2, "")] {
+        raw.upload_at(&cluster, 1, sequence, vec![blind_write(south(), "sale", value.into())]).await.unwrap();
+    }
+    until_alarm(&cluster, "Second Creation").await;
+    assert!((2..=4).any(|server| cluster.log(server).contains(&raw.id.to_string())));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_group_is_late_in_a_cluster_that_was_never_restored_without_an_alarm_that_names_its_device() {
+    let cluster = Cluster::start(3).await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    upload_late(&cluster, &raw, 9, add(north(), "count")).await;
+    until_alarm(&cluster, "Lost History: raw.").await;
+}

@@ -1,0 +1,51 @@
+//! What the server that takes a device's group tells the hosts that will merge it.
+//!
+//! Only that server knows whose the group is, what its role allows, and what had arrived when it came. It says so in one
+//! more edit, after the device's own and before any [late marker](super::late). That edit is never merged. A group that
+//! is uploaded twice may have other remarks each time.
+
+use std::collections::BTreeSet;
+
+use seamline_core::{DeviceId, Dot, Edit, Group, Op, Scope, codec};
+use serde::{Deserialize, Serialize};
+
+use super::late::LATE_KEY;
+
+const REMARKS_KEY: &str = "$r";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remarks {
+    /// Whose the group is.
+    pub device: DeviceId,
+    /// The edits that its role allows only as creations, by their places among those of keys that are not Seamline's.
+    pub creations: Vec<usize>,
+    /// The versions that it replaces and that had not arrived. See [`super::orphans`].
+    pub early: BTreeSet<(Scope, Dot)>,
+    /// Those that it replaces in scopes which the server does not host.
+    pub unchecked: BTreeSet<(Scope, Dot)>,
+    /// Whether it is late, and a device that is revoked has left a note against it. Then it yields to no note.
+    pub defies_notes: bool,
+}
+
+impl Remarks {
+    /// The edit that carries them.
+    pub fn edit(&self, home: Scope) -> Edit {
+        let op = Op::Write { replaces: Vec::new(), value: codec::encode(self).into() };
+        Edit { scope: home, key: REMARKS_KEY.into(), op }
+    }
+
+    /// Leaves a group with its writer's own edits, and returns its remarks.
+    pub fn take(group: &mut Group) -> Option<Self> {
+        let own = own_edits(&group.edits).len();
+        group.edits.drain(own..).find_map(|edit| match edit.op {
+            Op::Write { value, .. } => codec::decode(&value).ok(),
+            _ => None,
+        })
+    }
+}
+
+/// A group's edits, less those that a server has added.
+pub(super) fn own_edits(edits: &[Edit]) -> &[Edit] {
+    let added = edits.iter().rev().take_while(|edit| edit.key == LATE_KEY || edit.key == REMARKS_KEY);
+    &edits[..edits.len() - added.count()]
+}

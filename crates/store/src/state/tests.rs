@@ -1,0 +1,284 @@
+//! Hosts that meet the same copies of the same groups must end alike, in whatever order those come.
+
+use proptest::prelude::*;
+use seamline_core::rights::{ClaimId, Grant, RIGHT_PREFIX};
+use seamline_core::{DeviceId, Dot, Edit, HolderId, Op, Units};
+
+use super::*;
+use crate::storage::Database;
+
+const KEY: &str = "key";
+const RESTORED: Incarnation = Incarnation(1);
+const THIEF: DeviceId = DeviceId(7);
+
+struct Host {
+    state: State,
+    steps: u64,
+    _directory: tempfile::TempDir,
+}
+
+fn north() -> Scope {
+    "north".parse().unwrap()
+}
+
+fn dot(writer: u8, sequence: u64) -> Dot {
+    Dot { writer: WriterId([writer; 10]), sequence }
+}
+
+fn group(dot: Dot, edits: impl IntoIterator<Item = (impl Into<String>, Op)>) -> Group {
+    let edit = |(key, op)| Edit { scope: north(), key: Into::into(key), op };
+    Group { dot, home: north(), edits: edits.into_iter().map(edit).collect() }
+}
+
+fn write(dot: Dot, replaces: &[Dot]) -> Group {
+    group(dot, [(KEY, Op::Write { replaces: replaces.to_vec(), value: dot.to_string().into() })])
+}
+
+fn remarked(mut group: Group, fill: impl FnOnce(&mut Remarks)) -> Group {
+    let mut remarks = Remarks {
+        device: THIEF,
+        creations: Vec::new(),
+        early: [].into(),
+        unchecked: [].into(),
+        defies_notes: false,
+    };
+    fill(&mut remarks);
+    group.edits.push(remarks.edit(north()));
+    group
+}
+
+/// As a server takes it that has none of these versions.
+fn early(group: Group, versions: &[Dot]) -> Group {
+    remarked(group, |remarks| remarks.early.extend(versions.iter().map(|&version| (north(), version))))
+}
+
+fn late(mut group: Group) -> Group {
+    group.edits.push(late_marker(north()));
+    group
+}
+
+impl Host {
+    fn new(incarnation: Incarnation) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut state = State::open(Box::new(Database::open(directory.path()).unwrap()), 10).unwrap();
+        state.expect_orphans(incarnation);
+        state.start_scope(north(), Readiness::Hosted).unwrap();
+        Self { state, steps: 0, _directory: directory }
+    }
+
+    fn merge(&mut self, groups: &[Group]) -> Applied {
+        self.steps += 1;
+        let lane = seamline_core::LaneId { server: seamline_core::ServerId(1), nonce: 1 };
+        let position = Position { lane, number: self.steps };
+        self.state.apply(Step { position, causes: Vec::new(), groups: groups.to_vec() }).unwrap()
+    }
+
+    fn row(&self, key: &str) -> Row {
+        self.state.row(north(), key).unwrap()
+    }
+
+    fn digest(&self) -> Digest {
+        self.state.digest(north()).unwrap()
+    }
+}
+
+/// Merges the groups in each order, in one step and in many, and returns the row that all must then have.
+fn row_in_orders<const N: usize>(
+    incarnation: Incarnation,
+    groups: &[Group; N],
+    orders: &[[usize; N]],
+) -> Row {
+    let mut ends = Vec::new();
+    for (order, together) in orders.iter().flat_map(|order| [(order, 1), (order, N)]) {
+        let mut host = Host::new(incarnation);
+        for step in order.map(|index| groups[index].clone()).chunks(together) {
+            assert_eq!(host.merge(step).forged, []);
+        }
+        ends.push((host.row(KEY), host.digest()));
+    }
+    assert!(ends.iter().all(|end| *end == ends[0]), "hosts differ: {ends:?}");
+    ends.swap_remove(0).0
+}
+
+const ORDERS_OF_THREE: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+/// Writer 1's write is in its outbox, 2 replaced it, and 3 replaced that and also a write of 1's that is lost.
+#[test]
+fn writes_and_their_replacements_merge_alike_in_any_order() {
+    let taken = |dot, replaces: &[Dot]| late(early(write(dot, replaces), replaces));
+    let groups = [
+        late(write(dot(1, 5), &[])),
+        taken(dot(2, 1), &[dot(1, 5)]),
+        taken(dot(3, 1), &[dot(2, 1), dot(1, 4), dot(4, 1)]),
+    ];
+    assert_eq!(row_in_orders(RESTORED, &groups, &ORDERS_OF_THREE).dots(), [dot(3, 1)]);
+}
+
+#[test]
+fn an_early_removal_neither_cancels_a_write_that_is_on_time_nor_makes_hosts_differ() {
+    let removal = early(group(dot(2, 1), [(KEY, Op::Remove { replaces: vec![dot(1, 1)] })]), &[dot(1, 1)]);
+    for incarnation in [Incarnation::FIRST, RESTORED] {
+        for removal in [removal.clone(), late(removal.clone())] {
+            let row = row_in_orders(incarnation, &[write(dot(1, 1), &[]), removal], &[[0, 1], [1, 0]]);
+            assert_eq!(row.dots(), [dot(1, 1)]);
+        }
+    }
+    // Nor one that is late for a lost cut.
+    let groups = [late(write(dot(1, 1), &[])), removal];
+    assert_eq!(row_in_orders(Incarnation::FIRST, &groups, &[[0, 1], [1, 0]]).dots(), [dot(1, 1)]);
+}
+
+#[test]
+fn a_removal_that_is_early_at_one_server_and_not_at_another_counts_everywhere() {
+    let (version, replacement) = (write(dot(1, 1), &[]), write(dot(2, 1), &[dot(1, 1)]));
+    let groups = [version, early(replacement.clone(), &[]), late(early(replacement, &[dot(1, 1)]))];
+    let row = row_in_orders(Incarnation::FIRST, &groups, &[[0, 1, 2], [0, 2, 1], [2, 0, 1]]);
+    assert_eq!(row.dots(), [dot(2, 1)]);
+}
+
+#[test]
+fn a_noted_version_that_comes_both_late_and_on_time_ends_alike() {
+    let version = write(dot(1, 1), &[]);
+    let groups = [version.clone(), late(version), early(write(dot(2, 1), &[dot(1, 1)]), &[dot(1, 1)])];
+    assert_eq!(row_in_orders(RESTORED, &groups, &ORDERS_OF_THREE).dots(), [dot(2, 1)]);
+}
+
+#[test]
+fn a_late_version_is_kept_only_if_every_copy_of_it_defies_notes() {
+    let (version, removal) = (write(dot(1, 1), &[]), early(write(dot(2, 1), &[dot(1, 1)]), &[dot(1, 1)]));
+    let defiant = late(remarked(version.clone(), |remarks| remarks.defies_notes = true));
+    let row = row_in_orders(RESTORED, &[defiant.clone(), removal.clone()], &[[0, 1], [1, 0]]);
+    assert_eq!(row.versions.len(), 2);
+    let row = row_in_orders(RESTORED, &[defiant, late(version), removal], &ORDERS_OF_THREE);
+    assert_eq!(row.dots(), [dot(2, 1)]);
+}
+
+#[test]
+fn notes_make_no_rows_and_are_charged_for() {
+    let (mut host, versions) = (Host::new(RESTORED), Vec::from_iter((1..=1000).map(|it| dot(1, it))));
+    let removal = group(dot(2, 1), [("k".repeat(500), Op::Remove { replaces: versions.clone() })]);
+    let applied = host.merge(&[early(removal, &versions)]);
+    assert!(applied.surcharges[0].entries >= 1000 && host.digest().bytes() < 1001 * 100);
+    assert_eq!(host.digest().rows, Default::default());
+    // The writer that they are about pays nothing, and takes no time over them.
+    let applied = host.merge(&[write(dot(1, 1000), &[])]);
+    assert_eq!((applied.surcharges.len(), applied.rows.len()), (0, 1));
+}
+
+#[test]
+#[should_panic(expected = "hosts differ")]
+fn an_early_removal_in_a_scope_that_its_server_does_not_host_merges_alike() {
+    let removal = remarked(write(dot(2, 1), &[dot(1, 1)]), |it| it.unchecked = [(north(), dot(1, 1))].into());
+    row_in_orders(Incarnation::FIRST, &[write(dot(1, 1), &[]), removal], &[[0, 1], [1, 0]]);
+}
+
+#[test]
+fn hosts_that_differ_for_such_a_removal_can_mend_and_know_whom_to_blame() {
+    let removal = remarked(write(dot(2, 1), &[dot(1, 1)]), |it| it.unchecked = [(north(), dot(1, 1))].into());
+    let (mut one, mut other) = (Host::new(RESTORED), Host::new(RESTORED));
+    assert_eq!(one.merge(&[write(dot(1, 1), &[]), removal.clone()]).suspects, [].into());
+    assert_eq!(other.merge(&[removal, write(dot(1, 1), &[])]).suspects, [THIEF].into());
+    assert_eq!(one.digest().marks, other.digest().marks);
+}
+
+#[test]
+fn a_forgery_is_noticed_however_long_after_and_at_a_host_that_only_copied_the_scope() {
+    let add = |sequence, amount| group(dot(1, sequence), [(KEY, Op::Add(amount))]);
+    let (mut source, mut copy) = (Host::new(Incarnation::FIRST), Host::new(Incarnation::FIRST));
+    source.merge(&Vec::from_iter((1..=450_000).map(|sequence| add(sequence, 1))));
+    let (entries, _) = source.state.snapshot(north()).unwrap().page(&[], usize::MAX).unwrap();
+    copy.state.copy_in(north(), entries, Readiness::Hosted).unwrap();
+    assert_eq!(source.digest(), copy.digest());
+    for host in [&mut source, &mut copy] {
+        assert!(
+            host.state.has_namesake(&add(1, 2)).unwrap() && !host.state.has_namesake(&add(1, 1)).unwrap()
+        );
+        assert_eq!(host.merge(&[add(1, 1), late(early(add(2, 1), &[]))]).forged, []);
+        assert_eq!(host.merge(&[add(1, 2)]).forged, [(north(), dot(1, 1))]);
+    }
+}
+
+#[test]
+fn hosts_that_merged_different_groups_have_different_digests_even_if_their_rows_sum_alike() {
+    let digest = |key: &str| {
+        let mut host = Host::new(Incarnation::FIRST);
+        host.merge(&[group(dot(1, 1), [(key, Op::Add(0))])]);
+        host.digest()
+    };
+    let (one, other) = (digest("one"), digest("other"));
+    assert!(one.marks == other.marks && one.rows == other.rows && one != other);
+}
+
+#[test]
+fn a_sale_that_a_backup_has_is_the_same_group_when_it_is_uploaded_again_after_the_restore() {
+    let (holder, claim, incarnation) = (HolderId([7; 10]), ClaimId(3), Incarnation::FIRST);
+    let grant =
+        Grant { scope: north(), item: "cap".into(), lender: north(), number: 1, holder, claim, incarnation };
+    let (mut host, sale) =
+        (Host::new(RESTORED), group(dot(1, 1), [(grant.right_key(), Op::Spend((0..1).into()))]));
+    host.merge(std::slice::from_ref(&sale));
+    let again = late(Group { edits: with_late_sales(sale.edits, RESTORED), ..sale });
+    assert!(again.edits.len() == 3 && host.state.has_merged_same(&again).unwrap());
+}
+
+#[test]
+fn a_stand_in_accuses_no_copy_of_its_device_that_still_has_the_group() {
+    let mut host = Host::new(Incarnation::FIRST);
+    host.merge(&[Group { dot: dot(1, 1), home: north(), edits: Vec::new() }]);
+    assert!(!host.state.has_namesake(&write(dot(1, 1), &[])).unwrap());
+}
+
+#[test]
+fn a_creation_that_replaces_its_own_runs_row_is_noticed_by_the_merge() {
+    let create = |sequence| remarked(write(dot(1, sequence), &[]), |remarks| remarks.creations = vec![0]);
+    let mut host = Host::new(Incarnation::FIRST);
+    assert_eq!(host.merge(&[create(1), create(1)]).recreated, []);
+    assert_eq!(host.merge(&[create(2)]).recreated, [(THIEF, north(), KEY.to_owned())]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// The lost side has a right and the first of a till's groups. The till has uploaded the last ones late.
+    #[test]
+    fn a_cut_that_was_given_up_and_comes_after_all_merges_once_and_alike(
+        on_time in 0..7usize,
+        covered in 0..7usize,
+        turns in prop::collection::vec(any::<bool>(), 14),
+        together in 1..4usize,
+    ) {
+        let right = format!("{RIGHT_PREFIX}0/north/1");
+        let sale = |sequence: u64| {
+            let (dot, units) = (dot(1, sequence), Units::from(sequence..sequence + 1));
+            let using = if sequence.is_multiple_of(3) { Op::HandBack(units) } else { Op::Spend(units) };
+            let mut sale = group(dot, [(right.as_str(), using), ("count", Op::Add(1))]);
+            sale.edits.extend(write(dot, &[]).edits);
+            sale
+        };
+        let grant = group(dot(9, 1), [(&right, Op::Write { replaces: Vec::new(), value: "granted".into() })]);
+        let all = Vec::from_iter([grant].into_iter().chain((1..=6).map(sale)));
+        let lost_side = all[..=on_time].to_vec();
+        let outbox = Vec::from_iter(all[covered.min(on_time) + 1..].iter().cloned().map(late));
+
+        let (mut sides, mut order) = ([lost_side.iter(), outbox.iter()], Vec::new());
+        order.extend(turns.iter().filter_map(|&turn| sides[usize::from(turn)].next()).cloned());
+        order.extend(sides.into_iter().flatten().cloned());
+        let [mut host, mut other, mut unharmed] = [(); 3].map(|()| Host::new(Incarnation::FIRST));
+        for step in order.chunks(together) {
+            prop_assert_eq!(host.merge(step).forged, []);
+        }
+        other.merge(&[lost_side, outbox].concat());
+        unharmed.merge(&all);
+        prop_assert_eq!(host.digest(), other.digest());
+        for key in [KEY, "count", &right] {
+            prop_assert_eq!(host.row(key), unharmed.row(key));
+        }
+    }
+}
+
+#[test]
+fn a_late_sale_on_a_right_that_is_lost_is_kept_and_raises_the_alarm() {
+    let (mut host, right) = (Host::new(Incarnation::FIRST), format!("{RIGHT_PREFIX}0/north/1"));
+    let sale = group(dot(1, 4), [(right.as_str(), Op::Spend((0..1).into())), ("count", Op::Add(1))]);
+    assert_eq!((host.merge(&[late(sale)]).double_spends, host.row("count").count), (1, 1));
+}

@@ -1,0 +1,13 @@
+# security-5: a till made hosts differ for good
+
+**How it showed.** A till gave one dot to two groups whose rows had the same XXH3 hash. The alarm named it, but the hosts' digests agreed, so they never mended.
+
+**Cause.** A digest summed a quick hash with a public secret, in which a collision needs no search.
+
+**Fix.** A digest has a third sum, 128 bits wide, of the groups' [fingerprints](security-4-forgotten-forgery.md). Hosts that merged different groups differ in it, whatever their rows sum to. One pair of groups that collide takes about 2^64 tries.
+
+The digest is not keyed. Servers share no secret that also outlasts a restore, and a backup must add up without one. A forger who splits thousands of chosen pairs between hosts just as it likes can search for a sum of zero more cheaply. It is named all the same.
+
+**Cost.** The format changes: each digest in gossip is about 20 bytes longer.
+
+**Tests.** `hosts_that_merged_different_groups_have_different_digests_even_if_their_rows_sum_alike`, in the store.
