@@ -80,6 +80,12 @@ impl ClusterMap {
             && self.charters.values().any(|charter| charter.voters.contains(&server))
     }
 
+    /// Whether a server votes in every seam that it should. A force leaves out the hosts that are away.
+    pub fn has_all_votes(&self, server: ServerId) -> bool {
+        let mut duties = self.topology().scopes.iter().filter(|(_, voters)| voters.contains(&server));
+        duties.all(|(&scope, _)| self.voters(scope).contains(&server))
+    }
+
     /// Whether a server is a member, or once was.
     pub fn knows(&self, server: ServerId) -> bool {
         self.topology().servers.contains_key(&server) || self.placement.removed.contains_key(&server)

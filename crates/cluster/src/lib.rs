@@ -29,7 +29,7 @@ pub use counters::Counters;
 pub use current::{Current, TICK_INTERVAL};
 pub use deferred::{Deferred, Errand};
 pub use floor::{Checkpoint, FLOOR_KEY, Floor};
-pub use majority::{Mandate, is_majority, ratification};
+pub use majority::{Mandate, has_heard_enough, is_majority, ratification};
 pub use outbox::{Action, EnrolError, Outbox, SessionId};
 pub use placement::{FOUNDING_VERSION, PLACEMENT_KEY, Placement, Progress, are_same};
 pub use pressure::Pressure;

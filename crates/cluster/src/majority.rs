@@ -16,8 +16,12 @@
 //! Every later floor covers the ratification, and so covers every floor of the old epoch: there is only ever one.
 //! Members join and leave one at a time, each change backed by a majority that has the one before it on disk. So
 //! neither side can shrink the cluster until it is a majority of what is left.
+//!
+//! A lost or old disk does take a checkpoint back, and a server cannot tell that from a restart. So after every start it counts
+//! for no majority until [enough](has_heard_enough) other members have told it their cluster maps. One of them was in any
+//! majority that it was ever part of. An operator's vouch, or a force of the root, stands in for members that are dead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::{Scope, ServerId, Topology, codec, fail_point};
 use seamline_escrow::{Decree, decided_value};
@@ -52,7 +56,7 @@ impl Mandate {
     /// Whether a majority of the members have this mandate on disk.
     pub fn is_backed(self, checkpoints: &BTreeMap<ServerId, Checkpoint>, topology: &Topology) -> bool {
         is_majority(topology, |member| {
-            checkpoints.get(&member).is_some_and(|at| at.backs(self, topology.root))
+            checkpoints.get(&member).is_some_and(|at| at.is_sure && at.backs(self, topology.root))
         })
     }
 }
@@ -63,6 +67,14 @@ pub fn is_majority(topology: &Topology, mut passes: impl FnMut(ServerId) -> bool
         || fail_point!("minority-is-majority")
 }
 
+/// Whether these servers include another member of every majority that `me` can have been in.
+pub fn has_heard_enough(topology: &Topology, me: ServerId, heard: &BTreeSet<ServerId>) -> bool {
+    let others = || topology.servers.keys().filter(|&&member| member != me);
+    let needed = topology.servers.len().div_ceil(2).min(others().count());
+    others().filter(|member| heard.contains(member)).count() >= needed
+        || fail_point!("forgetful-member-counts")
+}
+
 /// The decree that ratifies a forced root, once a majority has left the old epoch and this server's cut covers them.
 pub fn ratification<Message, Counts>(
     checkpoints: &BTreeMap<ServerId, Checkpoint>,
@@ -71,7 +83,7 @@ pub fn ratification<Message, Counts>(
 ) -> Result<Option<Decree>> {
     let (topology, forced_at) = (current.topology, current.cluster_map.mandate().forced_at);
     let mut has_come_over = |at: &Checkpoint| {
-        let is_forced = at.mandate.forced_at == forced_at && at.scopes.contains(&topology.root);
+        let is_forced = at.is_sure && at.mandate.forced_at == forced_at && at.scopes.contains(&topology.root);
         is_forced
             && at.frontier.positions().filter(|&last| !outbox.await_position(last, current.state)).count()
                 == 0

@@ -48,6 +48,7 @@ impl Report {
             frontier: checkpoint.frontier.beyond(&floor.frontier).collect(),
             scopes: checkpoint.scopes.iter().copied().filter(|&scope| state.hosts(scope)).collect(),
             mandate: checkpoint.mandate,
+            is_sure: checkpoint.is_sure,
         };
         let is_above = checkpoint.frontier.covers(&floor.frontier);
         Self {

@@ -16,7 +16,7 @@ pub struct Status {
     /// Whether it takes devices, and if not, why.
     pub condition: Condition,
     /// Whether it has caught up with *every* peer since it started, has all its scopes on disk and has rejoined
-    /// all its seams, and so holds again whatever it may have acknowledged or promised and lost.
+    /// the seams of all of them, and so holds again whatever it may have acknowledged or promised and lost.
     pub repaired: bool,
     /// The name of its latest cut.
     pub cut: Option<String>,

@@ -15,6 +15,8 @@ pub(crate) const RECOVERY_TIME_MAX: Duration = Duration::from_secs(90);
 pub(crate) const SPREAD_TIME_MAX: Duration = Duration::from_secs(15);
 /// Longer than any delay that a server puts before a batch of its own accord.
 const QUIET_TIME: Duration = Duration::from_millis(2500);
+/// Several times as long as leaders last, when each is deserted like the one before.
+const ELECTION_QUIET_TIME: Duration = Duration::from_secs(10);
 /// By now every server that is cut off has sent its devices away.
 pub(crate) const STANDOFF_SETTLING_TIME: Duration = Duration::from_secs(4);
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,7 +33,7 @@ pub(crate) fn heal(world: &mut World) -> Verdict {
     come_to_rest(world)
 }
 
-/// Waits until nothing is left to do, and no server has sealed a batch for a good while.
+/// Waits until nothing is left to do, and for a good while no server has sealed a batch and no seam has held an election.
 pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
     let deadline = world.now + RECOVERY_TIME_MAX;
     let sealed = |world: &World| -> u64 {
@@ -42,13 +44,23 @@ pub(crate) fn come_to_rest(world: &mut World) -> Verdict {
             .map(|status| status.counters.sealed_batches)
             .sum()
     };
+    let terms = |world: &World| -> u64 {
+        let statuses = world.hosts.values().filter_map(|host| host.status(world.now));
+        statuses.flat_map(|status| status.seams).map(|seam| seam.term).sum()
+    };
     let (mut batches, mut quiet_since) = (0, world.now);
-    while world.now - quiet_since < QUIET_TIME {
+    let mut led_by = world.now;
+    while world.now - quiet_since < QUIET_TIME || world.now < led_by {
         wait(world, deadline.saturating_sub(world.now), unrest)?;
         wait(world, deadline.saturating_sub(world.now), lagging_server)?;
         if std::mem::replace(&mut batches, sealed(world)) != batches {
             quiet_since = world.now;
             Rule::Quiet.require(world.now < deadline, || "the servers never stop sealing batches".into())?;
+        }
+        let terms = terms(world);
+        if world.terms_at_rest.replace(terms).is_some_and(|before| before != terms) {
+            led_by = world.now + ELECTION_QUIET_TIME;
+            Rule::Quiet.require(led_by < deadline, || "the seams never stop holding elections".into())?;
         }
     }
     Ok(())

@@ -91,6 +91,12 @@ pub fn scope_state(overview: &Overview, scope: Scope) -> String {
     if !waiting.is_empty() {
         remarks.push(format!("if no disk was restored, run `seamline cluster vouch {}`", list(&waiting)));
     }
+    let unsure = overview.unsure_members();
+    if scope == overview.placement.topology.root && overview.leader(scope).is_some() && !unsure.is_empty() {
+        let advice =
+            format!("if the silent members are stopped, run `seamline cluster vouch {}`", list(&unsure));
+        remarks.push(format!("no log can be pruned: {advice}"));
+    }
     if overview.leader(scope).is_some() && !overview.is_in_force(scope) {
         remarks.push("waiting for a majority of the members".to_owned());
     }

@@ -6,8 +6,10 @@
 //!
 //! A vouch names one start of the server, and acts at once on the seams that are waiting. Nothing of it is kept, so
 //! it cannot cover a disk that is put in later. A server refuses it if it knows its disk to be unsound.
+//!
+//! For the same reason, a server that has heard from too few members counts for no majority of them. A vouch ends that too.
 
-use seamline_cluster::Progress;
+use seamline_cluster::{Progress, is_majority};
 use seamline_core::{Scope, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -28,11 +30,21 @@ pub(super) fn verdict(server: ServerId, start: Start, overview: &Overview) -> Ve
     }
     match standing.waiting.iter().find_map(|&(scope, unsound)| Some((scope, unsound?))) {
         Some((scope, unsound)) => Err(OrderRefusal::CannotVouch(server, scope, unsound)),
+        None if standing.is_unsure => Ok(Progress::Submitted),
         None => Ok(Progress::Agreed),
     }
 }
 
 impl Overview {
+    /// The members that count for no majority yet, if there would be one with them and is none without.
+    pub fn unsure_members(&self) -> Vec<ServerId> {
+        let topology = &self.placement.topology;
+        let is_unsure = |member: &ServerId| self.present.get(member).is_some_and(|it| it.is_unsure);
+        let are_needed = is_majority(topology, |member| self.present.contains_key(&member))
+            && !is_majority(topology, |member| self.present.contains_key(&member) && !is_unsure(&member));
+        topology.servers.keys().copied().filter(|member| are_needed && is_unsure(member)).collect()
+    }
+
     /// The servers that an operator could vouch for, if that would give a seam with a silent voter its quorum back.
     pub fn to_vouch_for(&self, scope: Scope) -> Vec<ServerId> {
         let voters = self.voters(scope);

@@ -9,7 +9,7 @@ mod restart;
 mod tests;
 mod wire;
 
-pub use log::{Change, Memory};
+pub use log::{Change, Entry, Memory};
 pub use node::{Node, TICK};
 pub use restart::{Recollection, Restart, StartId};
 pub use wire::RaftMessage;

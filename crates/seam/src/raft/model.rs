@@ -2,7 +2,8 @@
 //!
 //! A message, once sent, stays in the network for ever and can be delivered at any time, any number of times,
 //! to any life of its addressee. A voter can crash at any step, and come back with its own disk or an old one.
-//! An operator may vouch for it at any step of its restart.
+//! An operator may vouch for it at any step of its restart. And the voters may begin as founders, each of
+//! which goes on at any step, whatever it has heard by then, while the others are already at work.
 //! Each check visits every state within its bounds.
 
 use seamline_core::{Bytes, ServerId};
@@ -24,6 +25,17 @@ struct Seam {
     /// How many voters may have lost a disk and not yet recovered.
     forgetful_at_once: usize,
     vouches: Vouches,
+    founders: Founders,
+}
+
+/// Which starts take themselves for founders.
+#[derive(Clone, Copy, PartialEq)]
+enum Founders {
+    /// The voters have all heard each other when the model begins.
+    None,
+    FirstStarts,
+    /// As if a charter named servers, and not their starts.
+    AllStarts,
 }
 
 /// For which disks the operator may vouch.
@@ -92,9 +104,14 @@ enum Step {
     Propose,
     Receive(Message),
     Crash,
-    LoseDisk { term: u8, log: EntryTerms },
+    LoseDisk {
+        term: u8,
+        log: EntryTerms,
+    },
     Hear(u8),
     Vouch,
+    /// It finds the voters that it has not heard to be silent.
+    GiveUp,
 }
 
 impl Model for Seam {
@@ -103,7 +120,12 @@ impl Model for Seam {
 
     /// The voters are alike, so the first to campaign may as well be voter 0.
     fn init_states(&self) -> Vec<State> {
-        self.next_state(&State::default(), (0, Step::Campaign)).into_iter().collect()
+        let mut state = State::default();
+        if self.founders != Founders::None {
+            let role = Role::Starting { heard: None, is_forgetful: false };
+            state.voters[1..].fill(Voter { has_voted: true, role, ..Voter::default() });
+        }
+        self.next_state(&state, (0, Step::Campaign)).into_iter().collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<(u8, Step)>) {
@@ -115,6 +137,7 @@ impl Model for Seam {
                 if self.vouches == Vouches::Any || (self.vouches == Vouches::Intact && !is_forgetful) {
                     add(Step::Vouch);
                 }
+                (self.founders != Founders::None).then(|| add(Step::GiveUp));
             } else {
                 state.network.iter().copied().map(Step::Receive).for_each(&mut add);
                 (voter.term < self.terms).then(|| add(Step::Campaign));
@@ -159,6 +182,17 @@ impl Model for Seam {
                     VOTERS.into_iter().filter(|&other| other != me).map(|other| ServerId(other.into()));
                 let mut restart = Restart::new(recollection(voter.term, voter.log), others);
                 restart.vouch();
+                voter.take_part(restart.outcome()?);
+            }
+            Step::GiveUp => {
+                let others =
+                    VOTERS.into_iter().filter(|&other| other != me).map(|other| ServerId(other.into()));
+                let mut restart = Restart::new(recollection(voter.term, voter.log), others);
+                if let Role::Starting { heard: Some((other, term, log)), .. } = voter.role {
+                    restart.hear(ServerId(other.into()), recollection(term, log));
+                }
+                restart.is_founder = voter.life == 0 || self.founders == Founders::AllStarts;
+                restart.are_the_unheard_gone = true;
                 voter.take_part(restart.outcome()?);
             }
             Step::Hear(other) => {
@@ -313,6 +347,7 @@ const ONE_CRASH: Seam = Seam {
     crashes: 1,
     forgetful_at_once: 1,
     vouches: Vouches::None,
+    founders: Founders::None,
 };
 const TWO_CRASHES: Seam = Seam { terms: 1, crashes: 2, ..ONE_CRASH };
 
@@ -350,6 +385,19 @@ fn a_vouch_for_an_intact_disk_is_safe_before_and_after_another_is_lost() {
 #[test]
 fn a_vouch_for_an_old_disk_is_not() {
     assert!(!is_safe(Seam { vouches: Vouches::Any, ..ONE_CRASH }));
+}
+
+#[test]
+fn a_founder_need_not_hear_from_the_others_whatever_disks_are_lost_before_and_after() {
+    let seam = Seam { founders: Founders::FirstStarts, ..TWO_CRASHES };
+    assert!(is_safe(Seam { founders: Founders::FirstStarts, ..ONE_CRASH }));
+    assert!(is_safe(Seam { terms: 2, entries: 1, ..seam }));
+    assert!(is_safe(Seam { crashes: 3, vouches: Vouches::Intact, ..seam }));
+}
+
+#[test]
+fn a_later_start_of_a_founder_must() {
+    assert!(!is_safe(Seam { founders: Founders::AllStarts, ..ONE_CRASH }));
 }
 
 #[test]

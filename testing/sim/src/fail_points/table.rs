@@ -3,7 +3,7 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, outboxes,
-    plenty, pruning, rebuilding, schisms, slowness, standstills,
+    plenty, pruning, rebuilding, schisms, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -48,6 +48,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("gossip-vouches-for-scopes", disks::two_hosts_do_not_give_a_scope_up_for_a_third_that_has_just_done_so, &[Durability]),
     // Timeouts stretch when every server is slow.
     Guard::scene("timeouts-never-stretch", slowness::the_one_server_with_a_good_disk_stays_in_service, &[Progress]),
+    // They also stretch when all of a region's links are slow.
+    Guard::scene("slow-links-stretch-nothing", voters::seams_keep_their_leaders_when_all_neighbours_are_equally_slow, &[Quiet]),
     // A server that hears from nobody takes no new devices, however patient it is.
     Guard::scene("doubting-server-takes-devices", slowness::a_patient_server_that_is_cut_off_takes_no_new_devices, &[Progress]),
     // An acknowledger that lacks a batch's causes pulls them at once.
@@ -237,10 +239,20 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("cut-unread-at-start", orders::a_power_cut_does_not_take_back_an_order_that_was_agreed, &[Durability]),
     // A server does not count its own pause, or its clock's leap, as another's silence.
     Guard::scene("own-pause-counts-as-silence", orders::a_clock_that_leaps_does_not_replace_a_host_that_is_restarting, &[Soundness]),
+    // A start that a charter names goes on without a voter that has died.
+    Guard::scene("founder-waits-for-the-dead", voters::a_seam_goes_on_although_a_voter_dies_as_it_is_handed_over, &[Progress]),
+    // No later start does.
+    Guard::scene("every-start-is-a-founder", voters::a_founder_that_has_restarted_waits_for_all_the_others, &[NoOversell]),
+    // A force first emits the decisions that the present voters have in their logs.
+    Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
+    // A host is repaired only once it votes in its scopes' seams.
+    Guard::scene("repaired-without-a-vote", voters::a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again, &[Progress]),
     // Forcing the root, or changing the members, takes a majority of them.
     Guard::scene("minority-is-majority", schisms::a_minority_can_neither_force_the_root_nor_shrink_the_cluster, &[Convergence]),
     // The floor never leaves half of the members behind.
     Guard::scene("minority-prunes", schisms::the_sides_merge_however_much_each_has_written, &[Convergence]),
+    // After a start, a member counts for no majority until it has heard from enough others.
+    Guard::scene("forgetful-member-counts", schisms::the_sides_merge_if_a_server_that_backed_the_force_loses_its_disk_and_joins_the_old_voters, &[Convergence]),
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.
     Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
     // A forced seam looks for an overruled version of an item before it uses the copy that it has kept.

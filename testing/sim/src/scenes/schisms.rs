@@ -203,3 +203,45 @@ fn of_two_servers_that_force_the_root_at_once_the_winners_placement_stands() -> 
     }
     Ok(())
 }
+
+/// Server 5 gives the force its majority. It then forgets that, and comes up beside the old voters.
+#[cfg_attr(test, test)]
+pub(crate) fn the_sides_merge_if_a_server_that_backed_the_force_loses_its_disk_and_joins_the_old_voters()
+-> Verdict {
+    for (seed, is_rolled_back) in [(0, false), (1, true), (2, false), (3, true)] {
+        let mut world = cluster(seed, &[1, 2, 3], 0)?;
+        let disk = if is_rolled_back { world.snapshot(ServerId(5)) } else { Default::default() };
+        divide(&mut world, &[1, 2], &[3, 4, 5])?;
+        take_over(&mut world, 3)?;
+        // With fewer members, the forced side still has a majority when server 5 has left it.
+        for leaver in ids(&[1, 2]) {
+            let is_idle = |overview: &Overview| overview.duties(leaver).is_empty();
+            insist(&mut world, ServerId(3), &Order::Drain(leaver, None), is_idle)?;
+            let is_removed = |overview: &Overview| overview.placement.removed.contains_key(&leaver);
+            insist(&mut world, ServerId(3), &Order::RemoveServer(leaver), is_removed)?;
+        }
+        world.replace_disk(ServerId(5), disk, Duration::from_secs(1));
+        divide(&mut world, &[1, 2, 5], &[3, 4])?;
+        write_at(&mut world, &[1, 2], 1000)?;
+        write_at(&mut world, &[3, 4], 1000)?;
+        require_merging(&mut world, 2000)?;
+    }
+    Ok(())
+}
+
+/// Three of five members are left, and one of them restarts. It cannot tell the dead from a side that it has forgotten.
+#[test]
+fn a_member_that_hears_too_few_others_counts_again_once_it_is_vouched_for() -> Verdict {
+    let (mut world, first, restarted) = (cluster(0, &[1, 2, 3], 0)?, ServerId(1), ServerId(3));
+    [4, 5].into_iter().for_each(|member| world.cut_server_power(ServerId(member), FOR_GOOD));
+    world.stop_server(restarted, Duration::ZERO);
+    world.run_for(Duration::from_secs(5))?;
+    let removal = Order::RemoveServer(ServerId(5));
+    let overview = urge(&mut world, 1, &removal)?;
+    assert!(overview.placement.removed.is_empty());
+    assert_eq!(overview.unsure_members(), [restarted]);
+
+    let vouch = Order::Vouch(restarted, overview.present[&restarted].start);
+    insist(&mut world, first, &vouch, |overview| overview.unsure_members().is_empty())?;
+    insist(&mut world, first, &removal, |overview| !overview.placement.removed.is_empty())
+}

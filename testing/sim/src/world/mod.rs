@@ -101,6 +101,8 @@ pub(crate) struct World {
     pub dice: Dice,
     pub has_traffic: bool,
     pub has_faults: bool,
+    /// The sum of the seams' terms, when the cluster was last seen to be at rest.
+    pub terms_at_rest: Option<u64>,
     pub links: Links,
     /// A whole backup of the cluster, once there is one.
     pub backup: Option<(Label, Vec<Piece>)>,
@@ -126,6 +128,7 @@ impl World {
             coverage: Coverage::default(),
             has_traffic: false,
             has_faults: false,
+            terms_at_rest: None,
             links: Links::default(),
             backup: None,
             wires: Vec::new(),

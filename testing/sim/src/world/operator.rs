@@ -165,6 +165,12 @@ impl World {
                 self.give_order(host, &Order::ForceSeam(scope, overview.charters[&scope].epoch));
             }
         }
+        // Only a dead member excuses a server that has heard from too few.
+        let topology = &overview.placement.topology;
+        let is_any_dead = topology.servers.keys().any(|member| self.hosts[member].is_gone);
+        if may_force && is_any_dead && overview.leader(topology.root).is_some() {
+            overview.unsure_members().into_iter().for_each(|server| self.vouch(server, &overview));
+        }
         if let Some(order) = self.next_chore(&overview) {
             self.give_order(ServerId(1), &order);
             return Some(format!("{order:?} is never done: {overview:?}"));

@@ -1,0 +1,186 @@
+//! A seam's voters die, restart and are replaced at the worst moments. It must go on, and forget no decision.
+
+use std::time::Duration;
+
+use seamline_core::{Scope, ServerId};
+use seamline_server::{Epoch, Order, Overview, SeamStatus};
+
+use super::leads::gather;
+use super::{all_but, catch_moment, ids, machine, ms, one_site, show, stage};
+use crate::oracle::Stock;
+use crate::ousting::insist;
+use crate::plan::{Plan, scope};
+use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const FIRST: ServerId = ServerId(1);
+const SECOND: ServerId = ServerId(2);
+const THIRD: ServerId = ServerId(3);
+const STOCK: u64 = 4;
+
+/// A running server's seams.
+fn seams(world: &World, server: ServerId) -> Vec<SeamStatus> {
+    world.hosts[&server].status(world.now).expect("the server is running").seams
+}
+
+fn seam(world: &World, server: ServerId, scope: Scope) -> SeamStatus {
+    seams(world, server).into_iter().find(|seam| seam.scope == scope).expect("the server votes there")
+}
+
+/// The site has one item and two tills, and the first server leads it.
+fn site_with_stock(seed: u64) -> Verdict<World> {
+    let stock = vec![Stock::new(0, scope("north"), false, STOCK)];
+    let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(3, 2) }, seed)?;
+    gather(&mut world)?;
+    come_to_rest(&mut world).map(|()| world)
+}
+
+/// Forces the site's seam from its first epoch, and waits for the next to be led.
+fn force(world: &mut World, server: ServerId) -> Verdict {
+    let site = scope("north");
+    let is_led = |overview: &Overview| {
+        !overview.charters[&site].overruled.is_empty() && overview.leader(site).is_some()
+    };
+    insist(world, server, &Order::ForceSeam(site, Epoch::default()), is_led)
+}
+
+/// The leader commits a grant and writes it to its own lane, and dies before that batch leaves it. When it boots again,
+/// the batch spreads.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted() -> Verdict {
+    let troubles: [fn(&mut World); 4] = [
+        |world| world.stop_server(SECOND, Duration::ZERO),
+        |world| ids(&[2, 3]).into_iter().for_each(|voter| world.cut_server_power(voter, Duration::ZERO)),
+        |world| world.replace_disk(SECOND, Default::default(), Duration::ZERO),
+        |world| world.replace_disk(THIRD, Default::default(), Duration::ZERO),
+    ];
+    for (seed, trouble) in (0..8).zip(troubles.into_iter().cycle()) {
+        let (mut world, site) = (site_with_stock(seed)?, scope("north"));
+        let entries = seam(&world, FIRST, site).entries;
+        world.with_app(0, |app| app.insist(0, 1))?;
+        // Until then, it cannot commit.
+        catch_moment(&mut world, "the leader decides", |world| seam(world, FIRST, site).entries > entries)?;
+        world.links.divide(&ids(&[2, 3]), &[FIRST], true, FOR_GOOD);
+        let has_it = |world: &World, voter| seam(world, voter, site).entries > entries;
+        catch_moment(&mut world, "both have it", |world| has_it(world, SECOND) && has_it(world, THIRD))?;
+        world.links.rejoin();
+        world.links.divide(&[FIRST], &ids(&[2, 3]), true, FOR_GOOD);
+        let sealed =
+            |world: &World| world.hosts[&FIRST].status(world.now).map(|it| it.counters.sealed_groups);
+        let before = sealed(&world);
+        catch_moment(&mut world, "it is in the leader's lane", |world| sealed(world) > before)?;
+        world.run_for(ms(60))?;
+        world.take_offline(0, FOR_GOOD);
+        world.stop_server(FIRST, FOR_GOOD);
+        trouble(&mut world);
+
+        world.run_for(ms(3000))?;
+        force(&mut world, ServerId(2 + (seed / 4) as u16))?;
+        world.run_for(ms(3000))?;
+        world.with_app(1, |app| app.insist(0, STOCK))?;
+        world.run_for(ms(5000))?;
+        let answer = world.handhelds[1].run.as_ref().and_then(|run| run.insistent?.1);
+        Rule::NoOversell
+            .require(answer != Some(Ok(())), || "a unit that was granted is sold to another".into())?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+        assert!(world.servers().iter().all(|server| {
+            world.hosts[server].status(world.now).is_some_and(|it| it.counters.overruled_decisions == 0)
+        }));
+    }
+    Ok(())
+}
+
+/// The leader goes by reports that are a moment old, so it hands the seam to a voter that has just died.
+#[cfg_attr(test, test)]
+pub(crate) fn a_seam_goes_on_although_a_voter_dies_as_it_is_handed_over() -> Verdict {
+    for (seed, (name, victim)) in (0..).zip([("north", 1), ("north", 2), ("root", 1), ("root", 2)]) {
+        let (mut world, moved) = (stage(one_site(4, 1), seed)?, scope(name));
+        gather(&mut world)?;
+        come_to_rest(&mut world)?;
+        let leader = show(&mut world, FIRST).leader(moved).expect("a seam at rest is led");
+        let hosts = vec![leader, all_but(&world, leader)[0], ServerId(4)];
+        world.give_order(leader, &Order::Move(moved, hosts.clone()));
+        catch_moment(&mut world, "the hosts change", |world| {
+            show(world, leader).placement.topology.voters(moved).contains(&ServerId(4))
+        })?;
+        world.cut_server_power(hosts[victim], FOR_GOOD);
+        world.run_for(ms(10_000))?;
+        let overview = show(&mut world, leader);
+        assert!(overview.voters(moved).contains(&ServerId(4)), "the seam was not handed over");
+        Rule::Progress.require(overview.leader(moved).is_some(), || format!("{name} has no leader"))?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_scope_is_led_although_one_of_its_hosts_has_just_died() -> Verdict {
+    let (mut world, east) = (stage(one_site(4, 1), 0)?, scope("east"));
+    world.cut_server_power(ServerId(4), FOR_GOOD);
+    insist(&mut world, FIRST, &Order::AddScope(east, ids(&[1, 2, 4])), |it| it.leader(east).is_some())
+}
+
+/// A start that is later than the charter may have an old disk, so it is no founder.
+#[cfg_attr(test, test)]
+pub(crate) fn a_founder_that_has_restarted_waits_for_all_the_others() -> Verdict {
+    let (mut world, site) = (stage(one_site(4, 1), 0)?, scope("north"));
+    let is_moved = |overview: &Overview| overview.is_settled(site) && !overview.voters(site).contains(&THIRD);
+    insist(&mut world, FIRST, &Order::Move(site, ids(&[1, 2, 4])), is_moved)?;
+    heal(&mut world)?;
+    world.cut_server_power(ServerId(4), FOR_GOOD);
+    world.replace_disk(SECOND, Default::default(), Duration::ZERO);
+    world.run_for(ms(20_000))?;
+    let is_led = show(&mut world, FIRST).leader(site).is_some();
+    Rule::NoOversell.require(!is_led, || "a voter that has forgotten its promises makes a quorum".into())
+}
+
+/// The operator touches the next server as soon as all say that they are repaired.
+#[cfg_attr(test, test)]
+pub(crate) fn a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again() -> Verdict {
+    for seed in 0..4 {
+        let (mut world, site) = (stage(one_site(3, 1), seed)?, scope("north"));
+        world.stop_server(THIRD, FOR_GOOD);
+        world.stop_server(SECOND, Duration::ZERO);
+        world.run_for(ms(3000))?;
+        force(&mut world, FIRST)?;
+        // A handover takes a decision, and so a sync.
+        machine(&mut world, FIRST).seam_sync_delay = ms(400);
+        world.stop_server(THIRD, Duration::ZERO);
+        catch_moment(&mut world, "all are repaired", |world| {
+            world.hosts.values().all(|host| host.is_whole(world.now))
+        })?;
+        world.cut_server_power(SECOND, FOR_GOOD);
+        world.run_for(ms(20_000))?;
+        let is_led = show(&mut world, FIRST).leader(site).is_some();
+        Rule::Progress.require(is_led, || "all were repaired, and yet one death stops the seam".into())?;
+    }
+    Ok(())
+}
+
+/// The terms of the first server's seams, added up.
+fn terms(world: &World) -> u64 {
+    seams(world, FIRST).iter().map(|seam| seam.term).sum()
+}
+
+/// Each neighbour's echo is then about as old as makes it late, now just over and now just under.
+#[cfg_attr(test, test)]
+pub(crate) fn seams_keep_their_leaders_when_all_neighbours_are_equally_slow() -> Verdict {
+    let mut elections = Vec::new();
+    for one_way_ms in (80..=240).step_by(20) {
+        let mut world = stage(one_site(3, 3), one_way_ms)?;
+        gather(&mut world)?;
+        world.plan.near_delay = ms(one_way_ms);
+        world.run_for(ms(10_000))?;
+        let before = terms(&world);
+        world.run_for(ms(120_000))?;
+        elections.push((one_way_ms, terms(&world) - before));
+        come_to_rest(&mut world)?;
+    }
+    elections.retain(|&(_, count)| count > 0);
+    Rule::Quiet.require(elections.is_empty(), || {
+        format!("an idle cluster with no fault held elections: (one way in ms, terms) {elections:?}")
+    })
+}
