@@ -18,6 +18,9 @@ groups:
       - alert: DigestsDiverged
         expr: seamline_digests_differed_total > 0
         labels: { severity: page }
+      - alert: HistoryLost
+        expr: increase(seamline_dead_ends_total[15m]) > 0
+        labels: { severity: page }
       - alert: ServerNotServing
         expr: up{job="seamline"} == 0 or seamline_serving == 0
         for: 2m

@@ -59,6 +59,8 @@ pub struct Counters {
     pub digests_differed: u64,
     /// Batches that its log skipped, since no log had them all any more and its state did.
     pub lost_batches: u64,
+    /// Times that it found itself still without batches that no log has, and with no peer's state to copy. Each is an alarm.
+    pub dead_ends: u64,
     /// Scopes copied from another host.
     pub scopes_copied: u64,
     /// Times that the whole log and state were read through, and found intact.

@@ -70,7 +70,7 @@ pub fn is_majority(topology: &Topology, mut passes: impl FnMut(ServerId) -> bool
 /// Whether these servers include another member of every majority that `me` can have been in.
 pub fn has_heard_enough(topology: &Topology, me: ServerId, heard: &BTreeSet<ServerId>) -> bool {
     let others = || topology.servers.keys().filter(|&&member| member != me);
-    let needed = topology.servers.len().div_ceil(2).min(others().count());
+    let needed = topology.servers.len().div_ceil(2);
     others().filter(|member| heard.contains(member)).count() >= needed
         || fail_point!("forgetful-member-counts")
 }

@@ -158,6 +158,7 @@ impl Lanes {
         let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
         if !is_state_spare && !base.positions().all(is_at_hand) {
             tracing::warn!(peer = %from, "a peer's log lacks batches that this server needs, and its state will not do");
+            self.note_dead_end(base, context);
             return Ok(());
         }
         self.skip_to(base)?;

@@ -111,6 +111,7 @@ pub struct Counts {
     pub digests_compared: u64,
     pub digests_differed: u64,
     pub lost_batches: u64,
+    pub dead_ends: u64,
 }
 
 impl ToLog {
@@ -166,5 +167,6 @@ impl Counts {
         totals.digests_compared += self.digests_compared;
         totals.digests_differed += self.digests_differed;
         totals.lost_batches += self.lost_batches;
+        totals.dead_ends += self.dead_ends;
     }
 }

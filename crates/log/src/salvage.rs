@@ -19,7 +19,28 @@ const LOSS_TIMEOUTS: u32 = 3;
 /// How much of the state the log has, and since when.
 pub(super) type Refill = (Frontier, Moment);
 
+/// For how many timeouts no peer must have been of use, before that is an alarm.
+const DEAD_END_TIMEOUTS: u32 = 10;
+
+/// Where a peer's log begins, if this server can neither get there nor copy that peer's state, and when that is next an alarm.
+pub(super) type DeadEnd = (Frontier, Moment);
+
 impl Lanes {
+    /// Raises an alarm, again and again, for as long as no other peer does better than one whose log begins at `base`.
+    pub(super) fn note_dead_end(&mut self, base: &Frontier, context: &mut Context) {
+        let is_at_hand = |last| context.state.frontier().includes(last) || self.log.held().includes(last);
+        self.dead_end.take_if(|(base, _)| base.positions().all(is_at_hand));
+        let next_at = context.now + DEAD_END_TIMEOUTS * self.peers.timeout();
+        let (_, alarm_at) = self.dead_end.get_or_insert_with(|| (base.clone(), next_at));
+        if *alarm_at <= context.now && !fail_point!("dead-end-is-silent") {
+            *alarm_at = next_at;
+            tracing::error!(
+                "alarm: this server lacks batches that are in no log, and no peer's state can stand in for its own"
+            );
+            context.output.counters.dead_ends += 1;
+        }
+    }
+
     /// The damage that this start has found, if any. The state applies only what is synced, so no crash leaves it ahead.
     pub fn damage(&self, state: &StoreSummary) -> Option<DiskError> {
         let is_short = !self.log.held().covers(state.frontier());

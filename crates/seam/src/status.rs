@@ -16,7 +16,7 @@ pub struct SeamStatus {
     pub term: u64,
     /// How many Raft entries the seam has had, as far as this voter knows.
     pub entries: u64,
-    /// For how long it has led with decisions under way, and none has reached its cut.
+    /// For how long it has led or been taking over with decisions under way, and none has reached its cut.
     pub stalled_ms: u64,
 }
 
@@ -26,7 +26,7 @@ pub struct SeamStatus {
 pub enum SeamCondition {
     /// Learning from the other voters what it may have promised before it started, or syncing that.
     Starting,
-    /// All have answered, but too many of their disks are empty, and none was told to found the seam.
+    /// All have answered, but too many of their disks are empty or damaged, and none was told to found the seam.
     Unfounded,
     /// It knows of no leader.
     Electing,
@@ -42,7 +42,7 @@ pub enum SeamCondition {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each message is its variant's documentation")]
 pub enum Unsound {
-    #[error("it was emptied, or is new to the seam: start the missing voter, or see `force-seam`")]
+    #[error("it was emptied, or is new to the cluster: start the missing voter, or see `force-seam`")]
     Empty,
     #[error("it was found damaged: start the missing voter, even with an empty disk, or see `force-seam`")]
     Damaged,

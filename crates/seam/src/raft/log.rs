@@ -47,6 +47,8 @@ pub struct Memory {
     pub log: Log,
     /// Whether it was read from a damaged disk, and may lack something. The restart rule gives one that is whole again.
     pub is_damaged: bool,
+    /// Whether the damage may have taken a change of this memory that had been synced, and was not just a garbled tail.
+    pub has_lost: bool,
 }
 
 /// A change to a [`Memory`], as it is written to disk.

@@ -181,6 +181,7 @@ impl Model for Seam {
                 let others =
                     VOTERS.into_iter().filter(|&other| other != me).map(|other| ServerId(other.into()));
                 let mut restart = Restart::new(recollection(voter.term, voter.log), others);
+                restart.is_disk_seasoned = true;
                 restart.vouch();
                 voter.take_part(restart.outcome()?);
             }
@@ -335,7 +336,11 @@ impl EntryTerms {
 fn recollection(term: u8, log: EntryTerms) -> Recollection {
     let entries = log.entries().iter().map(|&term| Entry { term: term.into(), data: Bytes::new() }).collect();
     Recollection {
-        memory: Some(Memory { term: term.into(), log: Log { entries, ..Log::default() }, is_damaged: false }),
+        memory: Some(Memory {
+            term: term.into(),
+            log: Log { entries, ..Log::default() },
+            ..Memory::default()
+        }),
         founding: false,
     }
 }
@@ -390,7 +395,7 @@ fn a_vouch_for_an_old_disk_is_not() {
 #[test]
 fn a_founder_need_not_hear_from_the_others_whatever_disks_are_lost_before_and_after() {
     let seam = Seam { founders: Founders::FirstStarts, ..TWO_CRASHES };
-    assert!(is_safe(Seam { founders: Founders::FirstStarts, ..ONE_CRASH }));
+    assert!(is_safe(Seam { founders: Founders::FirstStarts, vouches: Vouches::Intact, ..ONE_CRASH }));
     assert!(is_safe(Seam { terms: 2, entries: 1, ..seam }));
     assert!(is_safe(Seam { crashes: 3, vouches: Vouches::Intact, ..seam }));
 }

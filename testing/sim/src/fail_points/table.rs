@@ -243,6 +243,14 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("founder-waits-for-the-dead", voters::a_seam_goes_on_although_a_voter_dies_as_it_is_handed_over, &[Progress]),
     // No later start does.
     Guard::scene("every-start-is-a-founder", voters::a_founder_that_has_restarted_waits_for_all_the_others, &[NoOversell]),
+    // A voter that is new to an epoch, on a disk that was not emptied, can be vouched for.
+    Guard::scene("newcomer-taken-for-emptied", voters::a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for, &[Progress]),
+    // Two voters whose logs have lost synced records do not answer for each other.
+    Guard::scene("damaged-logs-count-as-sound", voters::two_damaged_seam_logs_stop_the_seam_until_it_is_forced, &[NoOversell]),
+    // A leader that waits in vain for an earlier decision is not repaired.
+    Guard::scene("stuck-seam-is-repaired", voters::a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced, &[Alarm]),
+    // A server that can neither replay nor copy what it lacks raises an alarm.
+    Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // A force first emits the decisions that the present voters have in their logs.
     Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
     // A host is repaired only once it votes in its scopes' seams.

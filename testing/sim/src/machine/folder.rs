@@ -72,6 +72,13 @@ impl Folder {
         }
     }
 
+    /// Flips one bit, so many bytes before the end of the log.
+    pub fn flip_bit_before_end(&mut self, bytes: usize) {
+        if let Some(byte) = self.files.values_mut().flat_map(|file| &mut file.bytes).nth_back(bytes) {
+            *byte ^= 1;
+        }
+    }
+
     /// Flips one bit in the older half of the log.
     pub fn flip_old_bit(&mut self, dice: &mut Dice) {
         let half = self.contents().map(<[u8]>::len).sum::<usize>() / 2;

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use seamline_core::{Scope, ServerId};
-use seamline_server::{Epoch, Order, Overview, SeamStatus};
+use seamline_server::{Epoch, Order, Overview, SeamCondition, SeamStatus};
 
+use super::disks::rot_log;
 use super::leads::gather;
 use super::{all_but, catch_moment, ids, machine, ms, one_site, show, stage};
 use crate::oracle::Stock;
@@ -135,6 +136,86 @@ pub(crate) fn a_founder_that_has_restarted_waits_for_all_the_others() -> Verdict
     world.run_for(ms(20_000))?;
     let is_led = show(&mut world, FIRST).leader(site).is_some();
     Rule::NoOversell.require(!is_led, || "a voter that has forgotten its promises makes a quorum".into())
+}
+
+/// One voter of the next epoch is dead, and another has restarted before it could promise anything there.
+#[cfg_attr(test, test)]
+pub(crate) fn a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for() -> Verdict {
+    for (seed, delay_ms) in (0..).zip([0, 50, 100, 150, 300]) {
+        let (mut world, site, newcomer) = (stage(one_site(4, 1), seed)?, scope("north"), ServerId(4));
+        gather(&mut world)?;
+        let has_moved = |overview: &Overview| overview.placement.topology.voters(site).contains(&newcomer);
+        world.give_order(FIRST, &Order::Move(site, ids(&[1, 2, 4])));
+        catch_moment(&mut world, "the hosts change", |world| has_moved(&show(world, FIRST)))?;
+        world.cut_server_power(SECOND, FOR_GOOD);
+        world.run_for(ms(delay_ms))?;
+        world.stop_server(newcomer, ms(2000));
+        world.run_for(ms(10_000))?;
+        let overview = show(&mut world, FIRST);
+        assert!(overview.voters(site).contains(&newcomer) && overview.leader(site).is_none());
+        let vouch = Order::Vouch(newcomer, overview.present[&newcomer].start);
+        insist(&mut world, FIRST, &vouch, |overview| overview.leader(site).is_some())?;
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
+}
+
+/// Each of the two may have lost the same decision, which the third never had. Only an operator may take that risk.
+#[cfg_attr(test, test)]
+pub(crate) fn two_damaged_seam_logs_stop_the_seam_until_it_is_forced() -> Verdict {
+    let (mut world, site) = (site_with_stock(0)?, scope("north"));
+    world.stop_server(THIRD, FOR_GOOD);
+    world.with_app(0, |app| app.insist(0, 1))?;
+    world.run_for(ms(3000))?;
+    for voter in [FIRST, SECOND] {
+        world.stop_server(voter, Duration::ZERO);
+        world.hosts[&voter].volumes.seams.borrow_mut().flip_bit_before_end(60);
+    }
+    world.mend_servers();
+    // A second start must not forget the damage.
+    for _ in 0..2 {
+        world.run_for(ms(10_000))?;
+        let is_stopped = [FIRST, SECOND].into_iter().all(|voter| {
+            seam(&world, voter, site).condition == SeamCondition::Unfounded
+                && !world.hosts[&voter].is_whole(world.now)
+        });
+        Rule::NoOversell.require(is_stopped, || "two damaged logs have answered for each other".into())?;
+        [FIRST, SECOND].into_iter().for_each(|voter| world.stop_server(voter, Duration::ZERO));
+    }
+    let root = scope("root");
+    insist(&mut world, FIRST, &Order::ForceSeam(root, Epoch::default()), |it| it.is_in_force(root))?;
+    force(&mut world, FIRST)?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// The cluster crashes, and the batches since its checkpoints are then bad in every log. The voters remember a decision
+/// that was among them.
+#[cfg_attr(test, test)]
+pub(crate) fn a_seam_whose_last_decision_is_in_no_log_says_so_and_can_be_forced() -> Verdict {
+    let (mut world, site) = (site_with_stock(0)?, scope("north"));
+    world.run_for(world.plan.tuning.checkpoint_interval + ms(2000))?;
+    let states: Vec<_> =
+        world.servers().into_iter().map(|server| (server, world.snapshot(server).state)).collect();
+    world.with_app(0, |app| app.insist(0, 1))?;
+    world.run_for(ms(1000))?;
+    (0..2).for_each(|device| world.take_offline(device, FOR_GOOD));
+    for (server, state) in states {
+        rot_log(&mut world, server);
+        world.hosts.get_mut(&server).expect("the server exists").volumes.state = state;
+    }
+    world.run_for(ms(40_000))?;
+    let is_alarmed =
+        |server| seam(&world, server, site).stalled_ms > 10_000 && !world.hosts[&server].is_whole(world.now);
+    assert!(
+        world
+            .servers()
+            .into_iter()
+            .any(|server| seam(&world, server, site).condition == SeamCondition::TakingOver)
+    );
+    Rule::Alarm.require(world.servers().into_iter().any(is_alarmed), || "a stuck seam looks well".into())?;
+    force(&mut world, FIRST)
 }
 
 /// The operator touches the next server as soon as all say that they are repaired.
