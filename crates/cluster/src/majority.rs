@@ -95,11 +95,13 @@ pub fn ratification<Message, Counts>(
     // Each version takes a decision, so this is past any that an overruled epoch can reach.
     placement.topology.version = forced_at.0;
     placement.members_version = forced_at.0;
+    let read = placement.take_in_overruled(current.state)?;
     // The cluster map may know of a placement whose decision was lost with the old voters, so the guard is the row itself.
     let row = current.state.row(topology.root, PLACEMENT_KEY)?;
     let unchanged = (PLACEMENT_KEY.to_owned(), decided_value(&row).map(|value| value.to_vec().into()));
     Ok(Some(Decree {
         guards: vec![unchanged, current.cluster_map.root_guard()],
         writes: vec![(PLACEMENT_KEY.to_owned(), Some(codec::encode(&placement).into()))],
+        taken_in: Some((PLACEMENT_KEY.to_owned(), read)),
     }))
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use seamline_core::{Bytes, Scope, ServerId, Topology, codec};
+use seamline_core::{Bytes, Dot, Scope, ServerId, Topology, codec, fail_point};
 use seamline_escrow::decided_value;
 use seamline_store::State;
 use seamline_store::disk::{Result, Volume};
@@ -85,6 +85,21 @@ impl Placement {
         }
         let row = state.row(root, PLACEMENT_KEY)?;
         decided_value(&row).map(|value| codec::decode(value).map_err(Volume::State.damaged())).transpose()
+    }
+
+    /// Takes in the revocations and changes of role that a forced root's old voters have made. Doing so twice changes nothing.
+    ///
+    /// Returns the versions of the row that it has read, which a decree may then replace.
+    pub fn take_in_overruled(&mut self, state: &State) -> Result<Vec<Dot>> {
+        let row = state.row(self.topology.root, PLACEMENT_KEY)?;
+        let is_contested = row.versions.len() > 1 && !fail_point!("overruled-revocation-is-lost");
+        for version in row.versions.iter().filter(|_| is_contested) {
+            let theirs: Self = codec::decode(&version.value).map_err(Volume::State.damaged())?;
+            self.rulings.insist_on_all(&theirs.rulings);
+            self.topology.revoked = self.rulings.revoked();
+            self.topology.roles.take_in(&theirs.topology.roles);
+        }
+        Ok(row.dots())
     }
 
     /// The value that [`PLACEMENT_KEY`] has while this placement holds.

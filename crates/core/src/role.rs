@@ -139,6 +139,19 @@ impl Roles {
         roles
     }
 
+    /// Adds the editions that another history has and this one lacks, each in its place. So where a forced root and its old
+    /// voters have both changed a role, the forced root's edition stays current.
+    pub fn take_in(&mut self, other: &Self) {
+        for (role, id, edition) in other.history() {
+            let Editions { ids, permissions } = self.0.entry(role).or_default();
+            if !ids.iter().zip(&*permissions).any(|known| known == (&id, edition)) {
+                let place = ids.partition_point(|&known| known < id);
+                ids.insert(place, id);
+                permissions.insert(place, edition.clone());
+            }
+        }
+    }
+
     /// Defines a role for a cluster's founding.
     pub fn define(&mut self, role: Role, permissions: Permissions) -> Result<(), InvalidRole> {
         self.define_as(role, permissions, EditionId::default())
@@ -211,5 +224,37 @@ impl TryFrom<String> for Role {
 impl From<Role> for String {
     fn from(role: Role) -> Self {
         role.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One role, with an edition for each of these versions.
+    fn history(versions: &[u64]) -> Roles {
+        let mut roles = Roles::default();
+        for &version in versions {
+            let permissions = Permissions { units_max: Some(version), ..Permissions::default() };
+            roles.push("clerk".parse().unwrap(), permissions, EditionId { version, ..EditionId::default() });
+        }
+        roles
+    }
+
+    #[test]
+    fn another_history_is_taken_in_once_and_the_latest_edition_stays_current() {
+        let cases: [[&[u64]; 3]; 4] = [
+            [&[1], &[1, 2], &[1, 2]],
+            [&[1, 2], &[1], &[1, 2]],
+            [&[1, 9], &[1, 2], &[1, 2, 9]],
+            [&[], &[1], &[1]],
+        ];
+        for [ours, theirs, due] in cases {
+            let mut roles = history(ours);
+            for _ in 0..2 {
+                roles.take_in(&history(theirs));
+                assert_eq!(roles, history(due));
+            }
+        }
     }
 }

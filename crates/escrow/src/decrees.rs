@@ -1,7 +1,7 @@
 //! What else needs agreement: that a token is used once, and the servers' own settings.
 
-use seamline_core::Bytes;
 use seamline_core::rights::Enrolment;
+use seamline_core::{Bytes, Dot, fail_point};
 use serde::{Deserialize, Serialize};
 
 use super::Draft;
@@ -16,6 +16,9 @@ pub struct Decree {
     pub guards: Vec<Guard>,
     /// The rows to write, or with no value, to remove.
     pub writes: Vec<(String, Option<Bytes>)>,
+    /// A row whose overruled versions must not be replaced unread, and those that the writes have taken in. Any other is
+    /// like a guard that fails.
+    pub taken_in: Option<(String, Vec<Dot>)>,
 }
 
 impl Draft<'_> {
@@ -33,7 +36,10 @@ impl Draft<'_> {
 
     /// Makes a decree's writes if its guards hold.
     pub fn decree(&mut self, decree: Decree) {
-        if decree.guards.iter().all(|(key, expected)| self.value(key) == *expected) {
+        let has_read_all = decree.taken_in.as_ref().is_none_or(|(key, read)| {
+            self.standing_overruled_versions(key).iter().all(|version| read.contains(&version.dot))
+        }) || fail_point!("order-replaces-overruled-placement");
+        if has_read_all && decree.guards.iter().all(|(key, expected)| self.value(key) == *expected) {
             for (key, value) in decree.writes {
                 self.put(self.scope(), key, value);
             }

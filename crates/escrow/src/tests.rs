@@ -299,7 +299,11 @@ fn a_token_belongs_to_the_first_key_and_a_decree_needs_its_guard() {
     for (expected, value) in [(None, 1), (None, 2), (Some(1), 3), (Some(1), 4)] {
         let writes = vec![("$floor".into(), Some(byte(value)))];
         seam.decide(|draft| {
-            draft.decree(Decree { guards: vec![("$floor".into(), expected.map(byte))], writes })
+            draft.decree(Decree {
+                guards: vec![("$floor".into(), expected.map(byte))],
+                writes,
+                taken_in: None,
+            })
         });
     }
     assert_eq!(seam.values::<u8>("$floor"), [3]);

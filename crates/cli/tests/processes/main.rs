@@ -24,6 +24,7 @@ mod hostile;
 mod identity;
 mod judged;
 mod last_copies;
+mod lost_rulings;
 mod lost_sales;
 mod moving;
 mod mute_logs;

@@ -261,6 +261,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("minority-prunes", schisms::the_sides_merge_however_much_each_has_written, &[Convergence]),
     // After a start, a member counts for no majority until it has heard from enough others.
     Guard::scene("forgetful-member-counts", schisms::the_sides_merge_if_a_server_that_backed_the_force_loses_its_disk_and_joins_the_old_voters, &[Convergence]),
+    // A forced root takes in what its old voters have ruled about devices.
+    Guard::scene("overruled-revocation-is-lost", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
+    // No order replaces their placement before that.
+    Guard::scene("order-replaces-overruled-placement", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
+    // And a revocation that a reinstatement has answered stays answered.
+    Guard::scene("overruled-revocation-counts-again", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
     // A unit that a forced seam finds to be out twice is not freed by its return from one place.
     Guard::seeds("unit-out-twice-freed", Ousting, &[NoOversell]),
     // A forced seam looks for an overruled version of an item before it uses the copy that it has kept.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use seamline_core::ServerId;
-use seamline_server::{Epoch, Order, Overview, Tuning};
+use seamline_core::{Role, Roles, ServerId};
+use seamline_server::{AccessOrder, Epoch, Order, Overview, Ruling, Tuning};
 
 use super::{ids, put, show, stage};
 use crate::ousting::insist;
@@ -244,4 +244,50 @@ fn a_member_that_hears_too_few_others_counts_again_once_it_is_vouched_for() -> V
     let vouch = Order::Vouch(restarted, overview.present[&restarted].start);
     insist(&mut world, first, &vouch, |overview| overview.unsure_members().is_empty())?;
     insist(&mut world, first, &removal, |overview| !overview.placement.removed.is_empty())
+}
+
+/// Before the partition one device is revoked, and in it the forced side reinstates that. The old voters revoke another,
+/// discard a third and define a role. As the sides merge, an operator gives one order after another.
+#[cfg_attr(test, test)]
+pub(crate) fn what_the_old_voters_ruled_about_devices_outlasts_the_force() -> Verdict {
+    let rule = |world: &mut World, server, device: usize, ruling| {
+        let device = world.handhelds[device].identity.device;
+        let order = Order::Access(AccessOrder::Rule(device, ruling));
+        insist(world, ServerId(server), &order, |it| it.placement.rulings.on(device) == Some(ruling))
+    };
+    for seed in 0..3 {
+        let mut world = cluster(seed, &[1, 2, 3], 0)?;
+        rule(&mut world, 3, 0, Ruling::Revoked)?;
+        divide(&mut world, &[1, 2], &[3, 4, 5])?;
+        take_over(&mut world, 3)?;
+        rule(&mut world, 3, 0, Ruling::Reinstated(0))?;
+        rule(&mut world, 1, 1, Ruling::Revoked)?;
+        rule(&mut world, 1, 2, Ruling::Revoked)?;
+        rule(&mut world, 1, 2, Ruling::Discarded)?;
+        let role = "clerk".parse().expect("the name is valid");
+        let order = Order::Access(AccessOrder::SetRoles(vec![(
+            role,
+            Roles::default().current(Role::Member).clone(),
+        )]));
+        let has_role = |overview: &Overview| !overview.placement.topology.roles.editions(role).is_empty();
+        insist(&mut world, ServerId(1), &order, has_role)?;
+
+        world.mend_servers();
+        for step in 1..=1000 {
+            world.give_order(ServerId(3), &Order::ReplaceAfter(Some(FOR_GOOD * step)));
+            world.run_for(Duration::from_millis(5))?;
+        }
+        world.run_for(Duration::from_secs(10))?;
+        for server in world.servers() {
+            let overview = show(&mut world, server);
+            let rulings =
+                [0, 1, 2].map(|it| overview.placement.rulings.on(world.handhelds[it].identity.device));
+            let due = [Ruling::Reinstated(0), Ruling::Revoked, Ruling::Discarded].map(Some);
+            Rule::Durability.require(rulings == due && has_role(&overview), || {
+                format!("server {server} has the rulings {rulings:?}, or lacks the role")
+            })?;
+        }
+        rule(&mut world, 3, 1, Ruling::Reinstated(0))?;
+    }
+    Ok(())
 }

@@ -1,0 +1,101 @@
+//! A force or a restore loses the cluster's last orders. The operator's directory remembers those about devices.
+
+use std::fs;
+
+use seamline_core::{DeviceId, Permissions, Role};
+use seamline_server::{Overview, Ruling};
+
+use crate::harness::*;
+use crate::placement::{FORCE, change};
+use crate::restoring::{back_up, found, restore};
+
+const WIDE: &str = "[role.clerk]\nread = [\"@home:\"]\n";
+const NARROW: &str = "[role.clerk]\nread = [\"@home:desk/\"]\n";
+
+async fn overview(cluster: &Cluster) -> Overview {
+    serde_json::from_str(&change(cluster, "show --json").await).unwrap()
+}
+
+/// The rulings on some devices, and what a clerk may do.
+async fn access(cluster: &Cluster, devices: &[DeviceId]) -> (Vec<Option<Ruling>>, Permissions) {
+    let (placement, clerk) = (overview(cluster).await.placement, "clerk".parse::<Role>().unwrap());
+    let rulings = devices.iter().map(|&device| placement.rulings.on(device)).collect();
+    (rulings, placement.topology.roles.current(clerk).clone())
+}
+
+async fn enrol_two(cluster: &Cluster) -> [DeviceId; 2] {
+    let devices = [cluster.device("lost", north()).await, cluster.device("stolen", north()).await];
+    devices.map(|device| device.identity().device)
+}
+
+async fn narrow_the_role(cluster: &Cluster) {
+    fs::write(cluster.path("roles.toml"), NARROW).unwrap();
+    change(cluster, "set-roles roles.toml").await;
+}
+
+async fn clamp_down(cluster: &Cluster) {
+    for order in ["revoke lost", "revoke stolen", "discard stolen"] {
+        change(cluster, order).await;
+    }
+    narrow_the_role(cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_root_whose_last_orders_died_with_it_can_be_forced_and_gets_them_again() {
+    let mut cluster = Cluster::start_with(5, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    cluster.set_linked(&[1, 2], &[3, 4, 5], false);
+    for server in [1, 2] {
+        cluster.let_name_reach("operator", &[server]);
+        eventually("the rest to be missed", async || overview(&cluster).await.absent.len() == 3).await;
+    }
+    cluster.let_name_reach("operator", &[1, 2]);
+    change(&cluster, "replace-after 1000").await;
+    eventually("both devices to be known", async || {
+        let devices = change(&cluster, "devices").await;
+        devices.contains("lost") && devices.contains("stolen")
+    })
+    .await;
+    clamp_down(&cluster).await;
+    let due = access(&cluster, &devices).await;
+    assert_eq!(due.0, [Some(Ruling::Revoked), Some(Ruling::Discarded)]);
+
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.let_name_reach("operator", &[3, 4, 5]);
+    eventually("the rest to serve with no leader", async || {
+        let overview = overview(&cluster).await;
+        overview.leader(tour()).is_none() && overview.present.values().filter(|it| it.is_serving).count() == 3
+    })
+    .await;
+    change(&cluster, &format!("force-seam tour {FORCE}")).await;
+    assert_eq!(access(&cluster, &devices).await, due);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_keeps_what_was_ruled_after_the_backup() {
+    let mut cluster = Cluster::start_with(3, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    back_up(&cluster).await;
+    clamp_down(&cluster).await;
+    let due = access(&cluster, &devices).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    assert_eq!(access(&cluster, &devices).await, due);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_directory_from_before_the_backup_neither_widens_a_role_nor_revokes_a_device_again() {
+    let mut cluster = Cluster::start_with(3, WIDE).await;
+    let devices = enrol_two(&cluster).await;
+    change(&cluster, "revoke lost").await;
+    let copy = fs::read(cluster.path("cluster.toml")).unwrap();
+    change(&cluster, "reinstate lost").await;
+    narrow_the_role(&cluster).await;
+    let due = access(&cluster, &devices).await;
+    back_up(&cluster).await;
+    fs::write(cluster.path("cluster.toml"), copy).unwrap();
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    assert_eq!(access(&cluster, &devices).await, due);
+}
