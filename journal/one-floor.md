@@ -23,5 +23,5 @@ a server takes one at once when its root or its members change. Adding a scope n
 - Reports still name a floor by its hash, since a forced root may reuse the number of its old voters' last step.
 - A server still refuses to drop its scopes for a history that lacks something which it has itself forgotten. [Damaged logs](damaged-logs.md) need that too.
 
-**What is left.** A promise is on one disk. If a server backs a forced root, loses its disk, and then joins the old voters while the partition lasts, both sides have had a majority, and may part as before.
+**What was left,** until [recovery-9](recovery-9-parted-root.md). A promise is on one disk. If a server backs a forced root, loses its disk, and then joins the old voters while the partition lasts, both sides have had a majority, and may part as before.
 Making it hear from a majority of the *others* first would stop three servers with one dead from ever replacing it after a restart. The runbook says to stop the other side before starting an empty member.

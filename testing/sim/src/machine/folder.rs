@@ -72,9 +72,9 @@ impl Folder {
         }
     }
 
-    /// Flips one bit, so many bytes before the end of the log.
-    pub fn flip_bit_before_end(&mut self, bytes: usize) {
-        if let Some(byte) = self.files.values_mut().flat_map(|file| &mut file.bytes).nth_back(bytes) {
+    /// Flips one bit, so many bytes into the log.
+    pub fn flip_bit_at(&mut self, offset: usize) {
+        if let Some(byte) = self.files.values_mut().flat_map(|file| &mut file.bytes).nth(offset) {
             *byte ^= 1;
         }
     }

@@ -166,11 +166,19 @@ pub(crate) fn a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for
 pub(crate) fn two_damaged_seam_logs_stop_the_seam_until_it_is_forced() -> Verdict {
     let (mut world, site) = (site_with_stock(0)?, scope("north"));
     world.stop_server(THIRD, FOR_GOOD);
-    world.with_app(0, |app| app.insist(0, 1))?;
     world.run_for(ms(3000))?;
-    for voter in [FIRST, SECOND] {
+    let length =
+        |voter| world.hosts[&voter].volumes.seams.borrow().contents().map(<[u8]>::len).sum::<usize>();
+    let ends = [FIRST, SECOND].map(|voter| (voter, length(voter)));
+    // The second decision's record shows that the first one's was synced.
+    for (device, voter) in [(0, FIRST), (1, SECOND)] {
+        let entries = seam(&world, FIRST, site).entries;
+        world.with_app(device, |app| app.insist(0, 1))?;
+        catch_moment(&mut world, "it is decided", |world| seam(world, voter, site).entries > entries)?;
+    }
+    for (voter, end) in ends {
         world.stop_server(voter, Duration::ZERO);
-        world.hosts[&voter].volumes.seams.borrow_mut().flip_bit_before_end(60);
+        world.hosts[&voter].volumes.seams.borrow_mut().flip_bit_at(end + 20);
     }
     world.mend_servers();
     // A second start must not forget the damage.
@@ -188,6 +196,23 @@ pub(crate) fn two_damaged_seam_logs_stop_the_seam_until_it_is_forced() -> Verdic
     force(&mut world, FIRST)?;
     heal(&mut world)?;
     audit(&mut world, false)
+}
+
+/// Whichever record is bad, another has the same.
+#[test]
+fn one_bad_bit_in_each_quiet_seam_log_stops_nothing() -> Verdict {
+    for seed in 0..30 {
+        let mut world = site_with_stock(seed)?;
+        world.with_app(0, |app| app.insist(0, 1))?;
+        come_to_rest(&mut world)?;
+        for voter in world.servers() {
+            world.stop_server(voter, Duration::ZERO);
+            world.hosts[&voter].volumes.seams.borrow_mut().flip_bit(&mut world.dice);
+        }
+        heal(&mut world)?;
+        audit(&mut world, false)?;
+    }
+    Ok(())
 }
 
 /// The cluster crashes, and the batches since its checkpoints are then bad in every log. The voters remember a decision
