@@ -37,6 +37,7 @@ impl OperatorCall {
 /// The answer to the [`OperatorCall`] of the same name.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is documented with its call")]
+#[allow(clippy::large_enum_variant, reason = "one is made for each call, and sent at once")]
 pub enum OperatorAnswer {
     Order(Verdict, Overview),
     Backup(BackupAnswer),
