@@ -86,9 +86,11 @@ impl ClusterMap {
         duties.all(|(&scope, _)| self.voters(scope).contains(&server))
     }
 
-    /// Whether a server is a member, or once was.
+    /// Whether a server is a member, or once was and has not been shut out.
     pub fn knows(&self, server: ServerId) -> bool {
-        self.topology().servers.contains_key(&server) || self.placement.removed.contains_key(&server)
+        let Placement { removed, shut_out, .. } = &self.placement;
+        self.topology().servers.contains_key(&server)
+            || (removed.contains_key(&server) && !shut_out.contains(&server))
     }
 
     pub fn edition(&self) -> Edition {

@@ -38,6 +38,8 @@ pub enum EnrolError {
     TokenUsed,
     #[error("the token's home scope is not in this cluster")]
     UnknownHome,
+    #[error("the token has been revoked: ask for a new one")]
+    Revoked,
 }
 
 impl<Message> Action<Message> {

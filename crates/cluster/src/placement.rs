@@ -36,6 +36,8 @@ pub struct Placement {
     pub draining: BTreeMap<ServerId, Option<ServerId>>,
     /// Where each removed server was. Its id is never used again, and if it comes back it is told so.
     pub removed: BTreeMap<ServerId, String>,
+    /// The removed servers that are no longer heard at all. The others may still have sales that no member has.
+    pub shut_out: BTreeSet<ServerId>,
     /// How long a host may be silent before its scopes are moved off it. None leaves that to a person.
     pub replace_after: Option<Duration>,
     /// Which devices are revoked, and when certificates expire.
@@ -73,6 +75,7 @@ impl Placement {
             moves,
             draining,
             removed,
+            shut_out: BTreeSet::new(),
             rulings,
             replace_after: Some(REPLACE_AFTER_DEFAULT),
         }

@@ -29,17 +29,19 @@ mod stock;
 mod survey;
 mod tap_to_gate;
 mod trade;
+mod walker;
 mod web;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use seamline_core::{Scope, ServerId, Topology};
+use seamline_core::{Role, Scope, ServerId, Topology};
 use seamline_link::Dialer;
 use seamline_server::Span;
 
 pub use self::alarms::{Alarm, AlarmKind, Attention};
+pub use self::audit::Unordered;
 pub use self::axis::Axis;
 use self::cluster::RollCall;
 pub use self::cluster::{Cluster, ScopeRow, ServerRow};
@@ -85,6 +87,8 @@ pub enum Error {
     UnknownItem(Scope, String),
     #[error("no scope that is being served has a device with the id {0:?}")]
     UnknownDevice(String),
+    #[error("the role {0} is not for ticketing alone, so what it spends need not have an order")]
+    NoTicketSeller(Role),
 }
 
 impl Console {

@@ -13,7 +13,7 @@ use seamline_core::protocol::{KeyedRow, Read};
 use seamline_core::rights::{RIGHT_PREFIX, Right, Slice, TWICE_PREFIX};
 use seamline_core::{DeviceId, Scope, Shape, Units, codec};
 use seamline_device::{Entry, Need, PendingRow, PendingState};
-use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve};
+use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve};
 use seamline_stock_report::RowSource;
 use seamline_tickets::{Account, Ending, Endings, Landmark, SaleName, Sample, Scan, Ticket, Verdict};
 use serde::Serialize;
@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 use crate::audit::{self, Audit};
 use crate::lines::lock;
+use crate::walker::Walker;
 use crate::{Console, Error};
 
 /// With a step of a millisecond or two, this keeps a pass to a few percent of its host's time.
@@ -30,6 +31,8 @@ const STEP_PAUSE: Duration = Duration::from_millis(40);
 const REST_MIN: Duration = Duration::from_secs(2);
 /// How long after the last request somebody is taken to be looking.
 const ATTENTION_SPAN: Duration = Duration::from_secs(5);
+/// While an audit runs, the last one counts as the whole answer only until it is this old.
+const AUDIT_LIFE: Duration = Duration::from_secs(30);
 /// How many of each kind are kept for a scope. The rest are only counted.
 const EXAMPLES_MAX: usize = 50;
 /// How many tickets one step reads in full.
@@ -40,7 +43,8 @@ const ENDED_LINES_MAX: usize = 1 << 16;
 /// How much of the cluster has been searched.
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Coverage {
-    /// The scopes whose first pass or first audit is still under way, so that not all of theirs is listed yet.
+    /// The scopes whose first pass or first audit is still under way, so that not all of theirs is listed yet. So it is
+    /// during a later audit, once the last one is half a minute old.
     pub searching: Vec<Scope>,
     /// The scopes whose last pass failed, because no host served them.
     pub unserved: Vec<Scope>,
@@ -92,6 +96,8 @@ pub(crate) struct Examples<T> {
 pub(crate) struct Surveys {
     scopes: Mutex<BTreeMap<Scope, Survey<Findings>>>,
     audit: Mutex<Survey<Audit>>,
+    /// What the audit that is under way has found so far.
+    pub audit_so_far: Mutex<Audit>,
     looked_at: Mutex<Option<Instant>>,
     on_look: Notify,
 }
@@ -169,11 +175,15 @@ impl Console {
         if survey.start_if_due() {
             tokio::spawn(self.clone().run_audit());
         }
-        let Some((audit, began_at)) = &survey.latest else {
+        if survey
+            .latest
+            .as_ref()
+            .is_none_or(|(_, began_at)| survey.is_running && began_at.elapsed() > AUDIT_LIFE)
+        {
             coverage.searching =
                 scopes.iter().copied().filter(|it| !coverage.unserved.contains(it)).collect();
-            return Arc::default();
-        };
+        }
+        let Some((audit, began_at)) = &survey.latest else { return Arc::default() };
         coverage.age_ms = coverage.age_ms.max(began_at.elapsed().as_millis() as u64);
         coverage.unserved = Vec::from_iter(&audit.unserved | &coverage.unserved.iter().copied().collect());
         audit.clone()
@@ -181,9 +191,11 @@ impl Console {
 
     async fn run_audit(self: Arc<Self>) {
         let began_at = Instant::now();
-        let audit = self.audit().await;
+        self.audit(&self.surveys.audit_so_far).await;
+        let mut survey = lock(&self.surveys.audit);
+        let audit = std::mem::take(&mut *lock(&self.surveys.audit_so_far));
         let pauses = audit::STEP_PAUSE * audit.steps;
-        lock(&self.surveys.audit).finish(Some(audit), began_at, pauses);
+        survey.finish(Some(audit), began_at, pauses);
     }
 }
 
@@ -357,13 +369,11 @@ impl Surveyor<'_> {
         mut visit: impl FnMut(KeyedRow),
     ) -> Result<(), Error> {
         let (scope, prefix) = (self.scope, prefix.to_owned());
-        let mut search = Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX };
+        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
         loop {
             self.console.surveys.until_looked_at().await;
-            let page = self.console.page(scope, Inquiry::Search(search.clone())).await?;
-            page.rows.into_iter().for_each(&mut visit);
-            search.after = page.stopped_at;
-            if search.after.is_none() {
+            walker.step(self.console).await?.into_iter().for_each(&mut visit);
+            if walker.is_done() {
                 return Ok(());
             }
             self.steps += 1;
@@ -376,6 +386,17 @@ impl Surveys {
     pub fn note_look(&self) {
         *lock(&self.looked_at) = Some(Instant::now());
         self.on_look.notify_waiters();
+    }
+
+    /// Does some work that somebody is waiting for, however long it takes.
+    pub async fn looking_at<T>(&self, work: impl Future<Output = T>) -> T {
+        let look = async {
+            loop {
+                self.note_look();
+                sleep(ATTENTION_SPAN / 2).await;
+            }
+        };
+        tokio::select! { never = look => never, outcome = work => outcome }
     }
 
     pub async fn until_looked_at(&self) {

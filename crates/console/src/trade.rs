@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use seamline_core::{DeviceId, Entry, Scope};
-use seamline_server::{Inquiry, SEARCH_ROWS_MAX, Search, Sieve, Span};
+use seamline_server::{SEARCH_ROWS_MAX, Search, Sieve, Span};
 use seamline_tickets::{Books, Money, Paid};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -21,6 +21,7 @@ use crate::axis::{Axis, unix_ms};
 use crate::devices::Fleet;
 use crate::lines::lock;
 use crate::survey::Survey;
+use crate::walker::Walker;
 use crate::{Console, Coverage, Error};
 
 /// Between any two steps, of whichever passes.
@@ -186,7 +187,7 @@ impl Console {
         let tag = device.map(DeviceId::tag);
         let prefix = Books { site: scope, day: None }.ledger().prefix;
         let sieve = Sieve::KeyContains(tag.clone().unwrap_or_default());
-        let mut search = Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX };
+        let mut walker = Walker::new(Search { scope, prefix, after: None, sieve, rows_max: SEARCH_ROWS_MAX });
         let mut tally = Tally::default();
         loop {
             self.surveys.until_looked_at().await;
@@ -194,9 +195,9 @@ impl Console {
             sleep(STEP_PAUSE).await;
             drop(turn);
             *steps += 1;
-            let page = self.page(scope, Inquiry::Search(search.clone())).await?;
+            let rows = walker.step(self).await?;
             let now_ms = unix_ms();
-            for (key, row) in page.rows.into_iter().map(Arc::unwrap_or_clone) {
+            for (key, row) in rows.into_iter().map(Arc::unwrap_or_clone) {
                 match Paid::of(&Entry { scope, key, row }) {
                     Some(Ok(paid)) if tag.as_ref().is_none_or(|tag| *tag == paid.tag) => {
                         tally.add(paid, now_ms)
@@ -205,8 +206,7 @@ impl Console {
                     _ => {}
                 }
             }
-            search.after = page.stopped_at;
-            if search.after.is_none() {
+            if walker.is_done() {
                 return Ok(tally);
             }
         }

@@ -55,6 +55,16 @@ impl Area {
         Self { scopes: Scopes::All, prefix: prefix.to_owned(), form: None }
     }
 
+    /// What all its keys start with.
+    pub fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
+    /// Whether it is in a device's home alone.
+    pub fn is_at_home(&self) -> bool {
+        self.scopes == Scopes::Home
+    }
+
     pub(crate) fn is_form(&self) -> bool {
         self.form.is_some()
     }

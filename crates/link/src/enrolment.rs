@@ -62,6 +62,8 @@ pub enum EnrolRefusal {
     Unavailable,
     #[error("the token's home scope is not in this cluster")]
     UnknownHome,
+    #[error("the token has been revoked: ask for a new one")]
+    Revoked,
 }
 
 /// Why [`enrol`] failed.

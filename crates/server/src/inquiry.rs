@@ -7,8 +7,8 @@ use std::ops::ControlFlow;
 use seamline_control::Overview;
 use seamline_core::protocol::{Page, Read};
 use seamline_core::{Position, Row, Scope};
-use seamline_store::State;
 use seamline_store::disk::Result;
+use seamline_store::{ScopeSnapshot, State, StoredRow};
 use seamline_sync::{Contact, Span, TimingSlot};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub enum Inquiry {
     Read(Read),
     /// Which of the next rows with a prefix are of interest?
     Search(Search),
+    /// The same, as a step of a walk that must come to an end.
+    Stride(Stride),
     /// What have tills told it of their sales' speed?
     Timings(Span),
     /// What is its latest cut, and which of these other servers' cuts does that include? It is to include them soon.
@@ -40,7 +42,9 @@ pub enum Finding {
     Contacts(Vec<Contact>),
     /// To a read or a search.
     Page(Page),
-    /// The same, from a server that does not serve the scope.
+    /// With the cut that it is from.
+    Stride(Page, Option<Position>),
+    /// To any of those, from a server that does not serve the scope, or lacks a cut that the stride must include.
     NotAHost,
     Timings(Vec<TimingSlot>),
     Cut {
@@ -64,6 +68,17 @@ pub struct Search {
     pub rows_max: usize,
 }
 
+/// A [`Search`], and which cut it is to read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stride {
+    /// The search.
+    pub search: Search,
+    /// Only a cut that includes these. They are the same at each step of a walk.
+    pub includes: Vec<Position>,
+    /// A name under which to hold the cut for the walk's further steps. With none, each reads the latest.
+    pub hold: Option<u64>,
+}
+
 /// Which rows a [`Search`] finds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sieve {
@@ -73,11 +88,21 @@ pub enum Sieve {
     UsedTwice,
 }
 
+type Visit<'a> = &'a mut dyn FnMut(StoredRow) -> Result<ControlFlow<()>>;
+
 impl Search {
     pub(crate) fn step(&self, state: &State, page_bytes: usize) -> Result<Page> {
+        self.sift(page_bytes, |visit| state.scan(self.scope, &self.prefix, self.after.as_deref(), visit))
+    }
+
+    pub(crate) fn step_in(&self, cut: &ScopeSnapshot, page_bytes: usize) -> Result<Page> {
+        self.sift(page_bytes, |visit| cut.scan(&self.prefix, self.after.as_deref(), visit))
+    }
+
+    fn sift(&self, page_bytes: usize, scan: impl FnOnce(Visit<'_>) -> Result<()>) -> Result<Page> {
         let mut page = Page { rows: Vec::new(), stopped_at: None, marks: Vec::new(), standing: None };
         let (mut seen, mut bytes) = (0, 0);
-        state.scan(self.scope, &self.prefix, self.after.as_deref(), |stored| {
+        scan(&mut |stored| {
             let found = match &self.sieve {
                 Sieve::KeyContains(text) if !stored.key.contains(text) => None,
                 Sieve::KeyContains(_) => Some(stored.decode()?).filter(|row| !row.is_empty()),

@@ -14,7 +14,9 @@ mod cuts;
 mod outbox;
 mod sessions;
 
-pub use access::{DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, QuarantinedRun, Unsold};
+pub use access::{
+    DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, QuarantinedRun, Unsold, may_enrol,
+};
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page};
 pub use sessions::{CanvassMessage, Contact, Legs, Presence, Sessions, Span, TimingSlot};

@@ -50,6 +50,9 @@ pub enum Command {
         /// Go ahead, although the device may have sold some of it offline
         #[arg(long)]
         accept_selling_twice: bool,
+        /// Also what a discarded device has spent that no order names, as the alarm `Stock Without Order` reports
+        #[arg(long)]
+        unordered: bool,
     },
     /// Set how long a device may stay away before its certificate expires. At first, 365 days
     CertificateLife {
@@ -73,9 +76,9 @@ pub async fn order_for(command: Command, operator: &mut Operator<'_>) -> Result<
             let device = find(operator, &device).await?;
             return quarantine::accept(operator, device, through.as_deref()).await.map(|()| None);
         }
-        Command::Release { device, accept_selling_twice } => {
+        Command::Release { device, accept_selling_twice, unordered } => {
             let device = find(operator, &device).await?;
-            return release::run(operator, device, accept_selling_twice).await.map(|()| None);
+            return release::run(operator, device, accept_selling_twice, unordered).await.map(|()| None);
         }
         Command::SetRoles { file } => AccessOrder::SetRoles(read_roles(&file)?),
         Command::Revoke { device } => AccessOrder::Rule(find(operator, &device).await?, Ruling::Revoked),

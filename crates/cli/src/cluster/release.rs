@@ -1,16 +1,36 @@
 //! `seamline cluster release`: puts what a lost device holds back on sale.
 
-use anyhow::{Result, bail};
-use seamline_core::DeviceId;
-use seamline_server::{DeviceAnswer, DeviceCall, Unsold};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
 
-use super::operator::Operator;
+use anyhow::{Context, Result, bail, ensure};
+use seamline_console::{Console, Unordered};
+use seamline_core::{DeviceId, codec};
+use seamline_server::{DeviceAnswer, DeviceCall, DeviceRefusal, Ruling, Unsold};
+use tokio::time::sleep;
+
+use super::operator::{Operator, PATIENCE, POLL_INTERVAL};
+
+/// How much is refunded at a time.
+const CALL_GRANTS_MAX: usize = 512;
+const CALL_BYTES_MAX: usize = 48 << 10;
+const UNORDERED_WARNING: &str = "If any of its orders were removed from the books, their units are listed too, \
+although customers have them.";
 
 const WARNING: &str = "nothing was released. The device may have sold these units offline, and no server would \
 know. If it did, releasing them lets them be SOLD TWICE. Check its payments and printed tickets, and then add \
 --accept-selling-twice";
 
-pub async fn run(operator: &mut Operator<'_>, device: DeviceId, is_risk_accepted: bool) -> Result<()> {
+pub async fn run(
+    operator: &mut Operator<'_>,
+    device: DeviceId,
+    is_risk_accepted: bool,
+    with_unordered: bool,
+) -> Result<()> {
+    let console = operator.console();
+    let unordered =
+        if with_unordered { find_unordered(operator, &console, device).await? } else { Vec::new() };
     let (mut homes, mut total) = (Vec::new(), 0);
     // A restore can lose a device's enrolment, so its home is found by its rights.
     for home in operator.served_homes() {
@@ -23,12 +43,63 @@ pub async fn run(operator: &mut Operator<'_>, device: DeviceId, is_risk_accepted
             total += count;
         }
     }
+    let mut counts = BTreeMap::<_, u64>::new();
+    for Unordered { grant, units, .. } in &unordered {
+        *counts.entry((grant.scope, &grant.item)).or_default() += units.len();
+    }
+    for ((scope, item), count) in counts {
+        println!("{count:>8} {scope}:{item}, spent with no order");
+        total += count;
+    }
+    if !unordered.is_empty() && !is_risk_accepted {
+        eprintln!("{UNORDERED_WARNING}");
+    }
     if total > 0 && !is_risk_accepted {
         bail!(WARNING);
     }
     for home in homes {
         operator.until_released(home, device).await?;
     }
+    refund(operator, &console, unordered).await?;
     println!("Released {total} units.");
+    Ok(())
+}
+
+async fn find_unordered(
+    operator: &Operator<'_>,
+    console: &Arc<Console>,
+    device: DeviceId,
+) -> Result<Vec<Unordered>> {
+    let ruling = operator.overview().placement.rulings.on(device);
+    ensure!(ruling == Some(Ruling::Discarded), DeviceRefusal::NotDiscarded(device));
+    console.unordered(device).await.context("nothing was released, since its orders cannot all be read")
+}
+
+/// Asks for the refunds until the loans show them. A repeat frees nothing more.
+async fn refund(operator: &mut Operator<'_>, console: &Arc<Console>, mut left: Vec<Unordered>) -> Result<()> {
+    let count = |part: &[Unordered]| part.iter().map(|it| u128::from(it.units.len())).sum::<u128>();
+    while let Some(&Unordered { device, home, .. }) = left.last() {
+        let mut bytes = 0;
+        let fitting = left.iter().rev().take(CALL_GRANTS_MAX).take_while(|it| {
+            bytes += codec::encoded_len(&(&it.grant, &it.units));
+            bytes <= CALL_BYTES_MAX
+        });
+        let mut part = left.split_off(left.len() - fitting.count().max(1));
+        let mut moved_at = Instant::now();
+        while !part.is_empty() {
+            let spent = part.iter().map(|it| (it.grant.clone(), it.units.clone())).collect();
+            operator.ask_home(home, DeviceCall::Refund(device, spent)).await?;
+            sleep(POLL_INTERVAL).await;
+            let before = count(&part);
+            part = console.still_out(part).await?;
+            if count(&part) < before {
+                moved_at = Instant::now();
+            }
+            ensure!(
+                moved_at.elapsed() < PATIENCE,
+                "some units are not back on sale yet. Check that every seam has a leader, and run this again"
+            );
+        }
+    }
     Ok(())
 }

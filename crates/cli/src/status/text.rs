@@ -55,7 +55,11 @@ fn way_out(scopes: &[ScopeRow]) -> Option<String> {
 pub fn attention(
     Attention { alarm_count, alarms, pending_count, pending, coverage }: &Attention,
 ) -> Vec<String> {
-    let mut lines = vec![format!("Alarms: {alarm_count}")];
+    let mut lines = vec![match alarm_count {
+        _ if coverage.searching.is_empty() => format!("Alarms: {alarm_count}"),
+        0 => "Alarms: not known yet".to_owned(),
+        _ => format!("Alarms: {alarm_count} so far"),
+    }];
     lines.extend(alarms.iter().map(|it| format!("  {}: {}. {}", it.kind, it.subject, it.detail)));
     lines.push(format!("Pending sales: {pending_count}"));
     lines

@@ -97,7 +97,7 @@ impl Auditor<'_> {
         let Unbooked { units, sales } = std::mem::take(&mut *lock(&self.unbooked));
         for ((item, tag), sales) in sales {
             if unsold_if_exceeded.get(&item).is_some_and(|&unsold| units[&item] > unsold) {
-                lock(&self.found).charges.entry((tag, Flaw::BeyondStock)).or_default().merge(sales);
+                lock(self.found).charges.entry((tag, Flaw::BeyondStock)).or_default().merge(sales);
             }
         }
     }

@@ -74,6 +74,20 @@ impl Kept {
 }
 
 impl ScopeSnapshot {
+    pub fn scope(&self) -> Scope {
+        self.scope
+    }
+
+    /// As [`State::scan`].
+    pub fn scan(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        visit: impl FnMut(StoredRow) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        super::scan_rows(&*self.store, self.scope, prefix, after, visit)
+    }
+
     /// About `bytes_max` of the entries after the key `after`, and the key to go on from if there may be more.
     pub fn page(&self, after: &[u8], bytes_max: usize) -> Result<(Entries, Option<Bytes>)> {
         let (first, end) = layout::marks_and_rows(self.scope);

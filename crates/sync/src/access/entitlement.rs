@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use seamline_cluster::{Current, Placement, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
-use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment};
+use seamline_core::rights::Enrolment;
+use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment, codec};
+use seamline_store::disk;
 
 use crate::outbox::Outbox;
 
@@ -22,6 +24,21 @@ pub struct Presented {
     pub issuance: Issuance,
     /// The server's date when the device connected.
     pub unix_s: u64,
+}
+
+/// Whether the rulings let a token be traded for a certificate. A revoked device that has enrolled may ask again with
+/// the same key, since its answer may have been lost.
+pub fn may_enrol(enrolment: &Enrolment, current: &Current) -> disk::Result<bool> {
+    let Identity { device, home, .. } = enrolment.identity;
+    Ok(match current.cluster_map.placement.rulings.on(device) {
+        None | Some(Ruling::Reinstated(_)) => true,
+        Some(Ruling::Discarded) => false,
+        Some(Ruling::Revoked) => {
+            let row = current.state.row(home, &Enrolment::key(device))?;
+            let earlier = row.value().and_then(|value| codec::decode::<Enrolment>(value).ok());
+            earlier.is_some_and(|earlier| earlier.key_hash == enrolment.key_hash)
+        }
+    })
 }
 
 /// Fixed for as long as a session lasts. If an operator changes it, the session ends.

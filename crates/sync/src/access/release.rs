@@ -91,6 +91,36 @@ fn released_key(device: DeviceId) -> String {
     format!("$released/{device}")
 }
 
+/// Refunds units that a discarded device has spent, unless the last group is still on its way. These are ordinary
+/// refunds, so a seam frees only what is still out on each grant, however often it is asked.
+pub(super) fn refund(
+    home: Scope,
+    device: DeviceId,
+    spent: Vec<(Grant, Units)>,
+    clerk: &mut Clerk,
+    current: &Current,
+) -> Result<DeviceAnswer> {
+    if current.cluster_map.placement.rulings.on(device) != Some(Ruling::Discarded) {
+        return Ok(DeviceAnswer::Refused(DeviceRefusal::NotDiscarded(device)));
+    } else if clerk.is_releasing(current.state)? {
+        return Ok(DeviceAnswer::Refund(Progress::Submitted));
+    }
+    let (mut edits, mut bytes) = (Vec::new(), 0);
+    for (grant, units) in spent {
+        let row = current.state.row(home, &grant.right_key())?;
+        let is_its_own =
+            Right::from_row(&row).is_some_and(|(it, _)| it.device == device && it.grant == grant);
+        let units = &units & &row.usage.unwrap_or_default().spent;
+        if is_its_own && !units.is_empty() && bytes < GROUP_BYTES {
+            let edit = Return::new(grant, units, false).refund_edit();
+            bytes += codec::encoded_len(&edit);
+            edits.push(edit);
+        }
+    }
+    clerk.release = (!edits.is_empty()).then_some((home, edits));
+    Ok(DeviceAnswer::Refund(Progress::Agreed))
+}
+
 /// The rights of all of a device's lives that have units left, but for those whose units a restore has frozen.
 fn unsold_rights(home: Scope, device: DeviceId, current: &Current) -> Result<Vec<(Grant, Units)>> {
     let mut rights = Vec::new();

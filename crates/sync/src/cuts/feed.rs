@@ -155,6 +155,7 @@ impl Feed {
     }
 
     /// Scans one page for the first shape that needs it. Held shapes go first, since cuts wait for them.
+    /// Returns the size of what it has sent, which one large row can make far more than a page.
     pub fn scan(
         &mut self,
         watches: &mut Watches,
@@ -162,15 +163,17 @@ impl Feed {
         budget_bytes: &mut usize,
         current: &Current,
         outbox: &mut Outbox,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let behind =
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
         if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
             && let Some(stage) = follower.scan(watches, current.state, latest, budget_bytes)?
         {
+            let bytes = codec::encoded_len(&stage.rows);
             self.send_stage(stage, current, outbox);
+            return Ok(bytes);
         }
-        Ok(())
+        Ok(0)
     }
 
     fn send_stage(&mut self, stage: Stage, current: &Current, outbox: &mut Outbox) {

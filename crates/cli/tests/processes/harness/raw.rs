@@ -8,7 +8,7 @@ use seamline_core::protocol::{Bar, Goodbye, Hello, ToDevice, ToServer, Upload};
 use seamline_core::rights::{Claim, ClaimId, Return, Right, Supply, Want};
 use seamline_core::{DeviceId, Edit, Incarnation, LifeId, Op, RunId, Scope, ServerId, WriterId, codec};
 use seamline_device::Device;
-use seamline_link::{DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
+use seamline_link::{Credentials, DeviceKey, Dialer, EnrolError, Enrolled, Receiver, Sender, Token, enrol};
 use serde::Serialize;
 
 use super::{Cluster, eventually, in_time, north};
@@ -56,8 +56,11 @@ impl RawDevice {
     pub async fn join_as(cluster: &Cluster, home: Scope, role: &str) -> Self {
         let token = cluster.token_as("raw", home, role).await;
         let enrolled = Self::enrol(&token, &DeviceKey::generate()).await.unwrap();
-        let id = enrolled.credentials.identity().unwrap().device;
-        Self { id, dialer: Dialer::new(&enrolled.credentials, None).unwrap() }
+        Self::with(&enrolled.credentials)
+    }
+
+    pub fn with(credentials: &Credentials) -> Self {
+        Self { id: credentials.identity().unwrap().device, dialer: Dialer::new(credentials, None).unwrap() }
     }
 
     /// Asks until it gets a verdict.
@@ -178,6 +181,22 @@ impl RawDevice {
             };
             eventually("receipts", is_received).await;
         }
+    }
+
+    /// Claims some of north's shirts.
+    pub async fn right_to_shirts(&self, cluster: &Cluster, operator: &Device, count: u64) -> Right {
+        let claim = Claim::new(ClaimId(1), north(), "shirt", Want::Count(count));
+        let mut right = None;
+        eventually("a right", async || {
+            let mut session = self.welcomed(cluster, 1).await;
+            session.sender.send(&ToServer::Claims(vec![claim.clone()])).await.ok();
+            operator.sync().await.unwrap();
+            let rows = operator.fetch(north(), &[], &[&Right::prefix_of_device(self.id)]).await.unwrap();
+            right = rows.entries.iter().find_map(|entry| Right::from_row(&entry.row));
+            right.is_some()
+        })
+        .await;
+        right.unwrap().0
     }
 
     /// Creates an item at its home, north, and is granted every other unit of it: [`SCATTER_MAX`] runs in one right.

@@ -1,0 +1,85 @@
+//! What the key of a removed server can still do.
+
+use seamline_core::protocol::{Read, RequestId, ToDevice, ToServer};
+use seamline_core::{Bytes, DeviceId, Role, ServerId, codec};
+use seamline_link::{Acceptor, Caller, Credentials, DeviceKey, Dialer, ServerIdentity};
+use tokio::net::TcpListener;
+
+use crate::harness::*;
+
+fn identity_of(cluster: &Cluster, server: u16) -> ServerIdentity {
+    ServerIdentity::from_pem(&cluster.secret(&format!("server-{server}.pem"))).unwrap()
+}
+
+/// Whether server 1 answers a link from this server with the pulse that keeps it up.
+async fn is_taken_for_a_peer(cluster: &Cluster, server: u16) -> bool {
+    let dialer = Dialer::new(identity_of(cluster, server).credentials(), None).unwrap();
+    let address = cluster.address(1).to_string();
+    let (_frames, mut pulses) = dialer.connect::<Bytes, ()>(ServerId(1), &address).await.unwrap();
+    in_time("a pulse, or the end", pulses.receive()).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_running_server_is_shut_out_once_the_members_have_all_that_it_holds() {
+    let cluster = Cluster::start(4).await;
+    let tills = Tills::open(&cluster, south()).await;
+    assert_fails(&mut cluster.command("cluster", "shut-out 4 --cluster ."), "has not been removed").await;
+    let mut said = String::new();
+    eventually("server 4 to be shut out", async || {
+        said = cluster.order("replace 4").await;
+        said.contains("is shut out")
+    })
+    .await;
+    assert!(said.contains("DESTROY server-4.pem") && said.contains("mint devices"), "{said}");
+    eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
+    assert!(is_taken_for_a_peer(&cluster, 2).await);
+
+    // It can still tell an old device where to go.
+    let version = async |server| cluster.report(server).await.map(|it| it.status.placement);
+    cluster.order("replace-after 77").await;
+    eventually("the next placement", async || version(4).await == version(1).await).await;
+    tills.audit(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_silent_server_is_heard_until_an_operator_shuts_it_out() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.kill(4).await;
+    let said = cluster.order("replace 4").await;
+    assert!(said.contains("seamline cluster shut-out 4") && said.contains("DESTROY"), "{said}");
+    assert!(is_taken_for_a_peer(&cluster, 4).await);
+    cluster.order("shut-out 4").await;
+    eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
+}
+
+/// security-11, which is open: every server has the key of the one device issuer.
+#[tokio::test]
+#[should_panic(expected = "a removed server's key has minted an operator")]
+async fn the_key_of_a_server_that_is_shut_out_mints_no_device() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.kill(4).await;
+    cluster.order("replace 4").await;
+    cluster.order("shut-out 4").await;
+    let stolen = identity_of(&cluster, 4);
+
+    // Any certificate will do as a pattern, and a handshake is the way to have one parsed.
+    let token = cluster.token("pattern", north()).await;
+    let pattern = RawDevice::enrol(&token, &DeviceKey::generate()).await.unwrap().credentials;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (dialer, address) =
+        (Dialer::new(&pattern, None).unwrap(), listener.local_addr().unwrap().to_string());
+    let accept = async { Acceptor::new(&stolen).unwrap().accept(listener.accept().await.unwrap().0).await };
+    let (accepted, _) = tokio::join!(accept, dialer.connect::<(), ()>(ServerId(4), &address));
+    let Caller::Device(mut certificate) = accepted.unwrap().0 else { panic!("it is no device") };
+    certificate.identity.device = DeviceId(1);
+    certificate.identity.role = Role::Operator;
+    let (root, mut chain, key): (Vec<u8>, Vec<Vec<u8>>, Vec<u8>) =
+        codec::decode(&codec::encode(&pattern)).unwrap();
+    chain[0] = stolen.renew(&certificate, std::time::UNIX_EPOCH).unwrap();
+    let minted: Credentials = codec::decode(&codec::encode(&(root, chain, key))).unwrap();
+
+    let mut session = RawDevice::with(&minted).welcomed(&cluster, 1).await;
+    let read = Read { scope: north(), keys: Vec::new(), prefixes: vec!["order/".into()], after: None };
+    let answer = session.ask(ToServer::Read(RequestId(1), read), |it| matches!(it, ToDevice::Read(..))).await;
+    assert!(!matches!(answer, ToDevice::Read(_, Ok(_))), "a removed server's key has minted an operator");
+}

@@ -1,0 +1,80 @@
+//! A hold that is under way counts against `hold_max`, whatever else its device does under that hold's number.
+
+use seamline_cluster::{ClusterMap, Placement};
+use seamline_core::rights::{Grant, Want};
+use seamline_core::{Dot, Op, ServerId, Topology, Units, WriterId, codec};
+use seamline_store::State;
+use seamline_store::storage::Database;
+
+use super::*;
+
+const HOLDER: HolderId = HolderId([0; 10]);
+const DEVICE: DeviceId = DeviceId(1);
+
+fn north() -> Scope {
+    "north".parse().unwrap()
+}
+
+/// Whether a second hold of all that the role allows gets through, after the first and then `meanwhile`. That is given a
+/// way to screen a claim, which says whether it went on unchanged.
+fn can_hold_twice(meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool)) -> bool {
+    let identity =
+        Identity { device: DEVICE, name: "till".into(), home: north(), role: "till".parse().unwrap() };
+    let (incarnation, servers, scopes, stock_scopes, roles, revoked) = Default::default();
+    let mut topology =
+        Topology { incarnation, version: 1, root: north(), servers, scopes, stock_scopes, roles, revoked };
+    let sell = vec!["north:".parse().unwrap()];
+    topology
+        .roles
+        .define(identity.role, Permissions { sell, hold_max: 10, ..Permissions::default() })
+        .unwrap();
+    let cluster_map = ClusterMap { placement: Placement::seed(topology), charters: BTreeMap::new() };
+    let directory = tempfile::tempdir().unwrap();
+    let state = State::open(Box::new(Database::open(directory.path()).unwrap()), 1).unwrap();
+    let current = Current::new(Moment::default(), ServerId(1), &cluster_map, &state);
+    let passes = |allowances: &mut Allowances, claim: Claim| {
+        let asker = (SessionId(1), &identity, HOLDER);
+        allowances.screen(asker, vec![claim.clone()], &current, &mut Outbox::default()).unwrap() == [claim]
+    };
+    let hold = |id| Claim { for_later: true, ..Claim::new(ClaimId(id), north(), "cap", Want::Count(10)) };
+    let mut allowances = Allowances::default();
+    assert!(passes(&mut allowances, hold(1)));
+    meanwhile(&mut allowances, &passes);
+    passes(&mut allowances, hold(2))
+}
+
+fn refuse(allowances: &mut Allowances, refusal: Refusal) {
+    allowances.on_sent(DEVICE, HOLDER, &ToDevice::Refused(vec![(ClaimId(1), refusal)]));
+}
+
+#[test]
+fn its_own_refusal_makes_room() {
+    assert!(can_hold_twice(|allowances, _| refuse(allowances, Refusal::NoneNow)));
+}
+
+#[test]
+fn the_refusal_of_a_forbidden_claim_makes_none() {
+    assert!(!can_hold_twice(|allowances, _| refuse(allowances, Refusal::NotAllowed)));
+}
+
+#[test]
+fn a_claim_that_the_role_does_not_limit_makes_none() {
+    assert!(!can_hold_twice(|allowances, passes| {
+        if passes(allowances, Claim::new(ClaimId(1), north(), "no-such-item", Want::Count(1))) {
+            refuse(allowances, Refusal::UnknownItem);
+        }
+    }));
+}
+
+#[test]
+fn a_cancellation_of_the_claims_before_it_makes_none() {
+    assert!(!can_hold_twice(|allowances, _| {
+        let grant = Grant::of_cancellation(north(), HOLDER, ClaimId(1));
+        let (key, units, seats) = (grant.right_key(), Units::default(), Vec::new());
+        let right =
+            Right { grant, device: DEVICE, units, seats, for_later: false, recalled: false, firm: false };
+        let (mut row, dot) = (Row::default(), Dot { writer: WriterId::of_seam(north()), sequence: 1 });
+        row.merge(dot, &Op::Write { replaces: Vec::new(), value: codec::encode(&right).into() });
+        allowances.holdings.values_mut().for_each(|holdings| holdings.note(&key, &row));
+    }));
+}
