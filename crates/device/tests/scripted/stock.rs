@@ -217,3 +217,31 @@ fn a_till_does_not_stock_up_for_a_vast_order_that_was_refused() {
     }
     assert_eq!(bench.top_ups(), []);
 }
+
+#[test]
+fn a_pending_sale_is_too_many_only_once_its_server_has_seen_what_the_till_has_sold() {
+    let mut bench = Bench::online();
+    bench.stock_up("pin", 0..10);
+    let customer = bench.reserve(&[Need::count(home(), "pin", 9)]);
+    let pending =
+        Pending { key: "p".into(), needs: vec![Need::count(home(), "cap", 1)], intent: Bytes::new() };
+    bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+    let cover = |bench: &mut Bench| {
+        bench.poll();
+        let (dot, _) = bench.uploads().pop().unwrap();
+        bench.receive(ToDevice::Receipt(dot));
+        bench.cut(&[dot], Vec::new());
+    };
+    let is_declined = |bench: &mut Bench| {
+        let claim = bench.claim();
+        refuse(bench, &claim, Refusal::HoldsTooMany);
+        bench.idle_ms(500);
+        bench.replica.can_settle()
+    };
+    cover(&mut bench);
+    assert!(!is_declined(&mut bench), "a customer is about to take nine");
+    bench.confirm(customer).unwrap();
+    assert!(!is_declined(&mut bench), "no cut shows that sale");
+    cover(&mut bench);
+    assert!(is_declined(&mut bench));
+}
