@@ -4,7 +4,7 @@
 
 **Cause.** Only writers kept to 256 lines, and the audit decoded 512 orders at once. The export held a copy of the order for each line.
 
-**Fix.** Every reader refuses more lines as it decodes. The audit decodes 128 KiB at a time, a larger sale in one scope at a time, and a gate list's orders one by one. It reads at most 2 MiB of one sale. The export makes one record at a time.
+**Fix.** Every reader refuses more lines as it decodes, and an order with an empty line is broken. The audit decodes 128 KiB at a time, a larger sale in one scope at a time, and a gate list's orders one by one. It reads at most 2 MiB of one sale. The export and the gateway's stream turn one order at a time into text.
 
 A first form stopped at 256 KiB, which 1,300 honest refunds of one sale can pass. It then judged the rest without them, and called the writer of the largest row tampered with. Now an oversized sale raises only its own alarm, which names the device that wrote most of it, and accuses nobody.
 

@@ -48,6 +48,7 @@ impl From<TicketError> for Failure {
             TicketError::NameInUse(_) => Some("confirmed"),
             TicketError::NamePending(_) => Some("pending"),
             TicketError::NameDeclined(_) => Some("declined"),
+            TicketError::NameTaken(_) => Some("another_till"),
             _ => None,
         };
         Self { state, ..Self::new(ticket_code(&error), error) }
@@ -95,6 +96,7 @@ fn ticket_code(error: &TicketError) -> Code {
         E::NameInUse(_)
         | E::NamePending(_)
         | E::NameDeclined(_)
+        | E::NameTaken(_)
         | E::Ambiguous(..)
         | E::NotConfirmed(_)
         | E::LineInUse(_)

@@ -48,6 +48,8 @@ pub enum Error {
     NamePending(SaleName),
     #[error("sale {0} was pending, and was declined: to try again, choose another id")]
     NameDeclined(SaleName),
+    #[error("another till has a sale named {0}, and this one has sold nothing: choose another id")]
+    NameTaken(SaleName),
     #[error("{0} could be {1} or {2}: give the whole name, with its stamp")]
     Ambiguous(String, String, String),
     #[error("there is no sale named {0}")]

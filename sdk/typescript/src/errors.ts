@@ -29,7 +29,7 @@ export class SeamlineError extends Error {
     readonly code: ErrorCode,
     message: string,
     /** For a sale under a name that has been used, how the earlier sale stands. Only `confirmed` means that it was made. */
-    readonly state?: "confirmed" | "pending" | "declined",
+    readonly state?: "confirmed" | "pending" | "declined" | "another_till",
   ) {
     super(message);
   }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
+use seamline_core::ServerId;
 use serde_json::json;
 
 use crate::harness::*;
@@ -16,11 +17,11 @@ async fn a_restored_gateway_answers_nobody_until_every_host_has_told_it_of_its_k
     let back_up_and_split = async {
         copy_directory(&cluster, "web", "backup");
         cluster.let_name_reach("web", &[1]);
-        let witness = cluster.device_at("witness", north(), 3).await;
-        in_time("all that server 3 has", witness.sync()).await.unwrap();
-        cluster.move_to(&witness, 1).await;
-        in_time("the same at server 1", witness.sync()).await.unwrap();
-        witness.close().await;
+        // Server 1 takes the gateway only once it has all that server 3 has shown it.
+        cluster.let_name_reach("helper", &[1]);
+        let helper = cluster.device("helper", north()).await;
+        eventually("server 1 to catch up", async || helper.catch_up_with(ServerId(3)).await.is_ok()).await;
+        helper.close().await;
         cluster.set_linked(&[1, 2], &[3, 4], false);
     };
     // Its own disk has its keys, so it starts although a host is silent.

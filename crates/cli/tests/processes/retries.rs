@@ -37,6 +37,14 @@ async fn a_second_tap_is_told_that_the_sale_was_made_only_if_the_first_makes_it(
     // An app may make its till afresh for each tap.
     let tap = async |id, label| Till::new(device.clone()).sell(order(id, seat(label))).await;
 
+    let mut cancelled = Box::pin(tap("again", "1D"));
+    let mut retry = pin!(tap("again", "1D"));
+    assert!(poll_immediate(&mut cancelled).await.is_none());
+    assert!(poll_immediate(&mut retry).await.is_none());
+    drop(cancelled);
+    let answer = in_time("the retry to try for itself", retry).await;
+    assert!(answer.is_ok(), "{answer:?}");
+
     let (first, second) = tokio::join!(biased; tap("lost", "1A"), tap("lost", "1A"));
     assert!(
         matches!((&first, &second), (Ok(Answer::Refused(_)), Ok(Answer::Refused(_)))),
@@ -45,14 +53,6 @@ async fn a_second_tap_is_told_that_the_sale_was_made_only_if_the_first_makes_it(
 
     let (first, second) = tokio::join!(biased; tap("won", "1B"), tap("won", "1C"));
     assert_eq!(is_confirmed(&first), matches!(second, Err(Error::NameInUse(_))), "{first:?} {second:?}");
-
-    let mut cancelled = Box::pin(tap("again", "1D"));
-    let mut retry = pin!(tap("again", "1D"));
-    assert!(poll_immediate(&mut cancelled).await.is_none());
-    assert!(poll_immediate(&mut retry).await.is_none());
-    drop(cancelled);
-    let answer = in_time("the retry to try for itself", retry).await;
-    assert!(answer.is_ok(), "{answer:?}");
 }
 
 #[tokio::test]
@@ -93,7 +93,7 @@ async fn a_retry_hears_of_a_cancelled_try_only_once_that_is_saved() {
 }
 
 #[tokio::test]
-async fn a_retry_is_told_if_its_sale_is_only_pending_or_was_declined() {
+async fn a_retry_is_told_if_its_sale_is_pending_or_declined_or_another_tills() {
     let cluster = Cluster::start(3).await;
     let mut rival = Staff::open_shop(&cluster, "rival", north()).await;
     rival.sell("taken", &[line("1A", 100)]).await;
@@ -110,12 +110,15 @@ async fn a_retry_is_told_if_its_sale_is_only_pending_or_was_declined() {
     till.ask(json!({ "op": "set_offline", "offline": false })).await;
     for (seat, state) in [("1A", "declined"), ("1B", "confirmed")] {
         till.event(json!({ "event": "settled", "sale": sale(seat), "outcome": state })).await;
-        // The rival goes by the orders that it watches, and the till by what it remembers.
-        rival
-            .until(json!({ "op": "order", "sale": sale(seat) }), json!({ "order": { "state": state } }))
-            .await;
-        for staff in [&mut till, &mut rival] {
-            assert_has(&staff.whole_error(sell(seat)).await, json!({ "code": "conflict", "state": state }));
-        }
+        assert_has(&till.whole_error(sell(seat)).await, json!({ "code": "conflict", "state": state }));
+    }
+
+    // It now goes by the orders that it watches, and not by what it remembers.
+    till.sync().await;
+    till.ask(json!({ "op": "forget_day", "day": "fri" })).await;
+    till.ask(json!({ "op": "watch_orders", "day": "fri" })).await;
+    till.until(json!({ "op": "order", "sale": sale("taken") }), json!({})).await;
+    for (id, state) in [("1A", "declined"), ("1B", "confirmed"), ("taken", "another_till")] {
+        assert_has(&till.whole_error(sell(id)).await, json!({ "code": "conflict", "state": state }));
     }
 }

@@ -75,6 +75,7 @@ impl Sold {
         let purchase = &self.line.detail;
         let mut items = purchase.spends.iter().map(|spend| (spend.grant.scope, spend.grant.item.as_str()));
         self.line.places.len() == purchase.count()
+            && purchase.item().is_some()
             && (purchase.unlimited.is_none() || purchase.spends.is_empty())
             && items.all(|item| Some(item) == purchase.item())
     }
