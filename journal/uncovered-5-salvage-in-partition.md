@@ -13,4 +13,4 @@ The other way was a stand-in that leaves its dot open. All the run's later group
 
 **Cost.** Availability: a salvaged device delivers nothing while a host of its home is down or cut off, until that is back or replaced. It can claim and sell meanwhile. There are two new messages between a device and its server, two between servers, and one new record on the device.
 
-**Test.** `a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_received`, in [the scenes](../testing/sim/src/scenes/outboxes.rs), with the fail point `salvage-asks-one-host`.
+**Test.** `a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_received`, in [the scenes](../testing/sim/src/scenes/outboxes.rs), with the fail point `salvage-asks-one-host`. Beside it are the same for a host that has been replaced, with `salvage-forgets-old-hosts`, and `a_salvaged_device_waits_for_a_dead_host_only_until_that_is_replaced`.

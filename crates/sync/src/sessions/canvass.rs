@@ -89,6 +89,7 @@ impl Canvasses {
             let Canvass { id, home, .. } = *call;
             let has_moved =
                 current.cluster_map.charters.get(&home).is_none_or(|it| it.epoch != Epoch::default());
+            let has_moved = has_moved && !fail_point!("salvage-forgets-old-hosts");
             let mut unheard = if has_moved { topology.hosts(topology.root) } else { topology.hosts(home) };
             unheard.retain(|server| {
                 let mut answers = call.answers.get(server).into_iter().flatten();

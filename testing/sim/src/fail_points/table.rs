@@ -101,6 +101,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("forbidden-shape-announced", devices::a_device_announces_no_shape_that_its_new_role_forbids, &[Soundness]),
     // A salvaged device uploads only where all that any host of its home has is merged.
     Guard::scene("salvage-asks-one-host", outboxes::a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_received, &[Durability, Soundness]),
+    // Or any that it once had.
+    Guard::scene("salvage-forgets-old-hosts", outboxes::a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received, &[Durability, Soundness]),
     // A group in quarantine takes the place of its stand-in.
     Guard::scene("stand-in-hides-quarantine", outboxes::a_stand_in_brings_its_group_out_of_quarantine, &[Durability]),
     // Accepted groups are queued for the lane only once the last are merged.

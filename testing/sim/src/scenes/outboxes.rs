@@ -3,13 +3,14 @@
 
 use seamline_core::{Dot, ServerId};
 use seamline_device::{Error, Record, Storage, salvage_records};
-use seamline_server::{DeviceAnswer, DeviceCall, Progress, Ruling};
+use seamline_server::{DeviceAnswer, DeviceCall, Order, Overview, Progress, Ruling};
 
 use super::{catch_moment, ids, ms, one_site, put, stage};
 use crate::machine::OpenMap;
 use crate::oracle::agreed_scopes;
+use crate::ousting::insist;
 use crate::plan::scope;
-use crate::steps::{FOR_GOOD, copies, heal};
+use crate::steps::{FOR_GOOD, copies, finish_changes, heal};
 use crate::violation::{Rule, Verdict};
 use crate::world::World;
 
@@ -77,9 +78,25 @@ fn salvage(world: &mut World, mut records: Vec<Record>, lost: &str) -> Verdict {
     world.run_for(ms(20))
 }
 
-/// The first host gives receipts while only a far server hears it. The device is salvaged on the other side.
+/// Moves the device's home off the first server, which is not heard.
+fn replace_first_host(world: &mut World) -> Verdict {
+    let (home, hosts) = (scope("north"), ids(&[2, 3, 5]));
+    let has_moved = |overview: &Overview| !overview.placement.topology.is_host(FIRST, home);
+    insist(world, ServerId(2), &Order::Move(home, hosts), has_moved)
+}
+
 #[cfg_attr(test, test)]
 pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_received() -> Verdict {
+    salvage_in_partition(|_| Ok(()))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_replaced_host_has_received() -> Verdict {
+    salvage_in_partition(replace_first_host)
+}
+
+/// The first host gives receipts while only a far server hears it. The device is salvaged on the other side.
+fn salvage_in_partition(meanwhile: fn(&mut World) -> Verdict) -> Verdict {
     let mut world = stage(one_site(5, 1), 0)?;
     world.take_offline(TILL, FOR_GOOD);
     world.links.divide(&ids(&[1, 4]), &ids(&[2, 3, 5]), false, FOR_GOOD);
@@ -92,8 +109,11 @@ pub(crate) fn a_stand_in_does_not_replace_a_group_that_a_cut_off_host_has_receiv
 
     world.handhelds[TILL].confined_to = Some(ServerId(2));
     salvage(&mut world, before_any_cut, "sale/2/")?;
+    meanwhile(&mut world)?;
     world.run_for(ms(20_000))?;
     world.links.rejoin();
+    world.handhelds[TILL].confined_to = None;
+    finish_changes(&mut world)?;
     heal(&mut world)?;
     require_sold(&mut world, 5)
 }
@@ -265,6 +285,23 @@ mod tests {
         restore(&mut world)?;
         heal(&mut world)?;
         require_sold(&mut world, RUNS as i64)
+    }
+
+    #[test]
+    fn a_salvaged_device_waits_for_a_dead_host_only_until_that_is_replaced() -> Verdict {
+        let mut world = stage(one_site(5, 1), 0)?;
+        world.take_offline(TILL, FOR_GOOD);
+        sell(&mut world, 0..3, 20)?;
+        world.cut_server_power(FIRST, FOR_GOOD);
+        let records = records(&world);
+        salvage(&mut world, records, "sale/1/")?;
+        go_online(&mut world);
+        world.run_for(ms(20_000))?;
+        let status = world.handhelds[TILL].status(world.now).expect("the app is running");
+        assert!(status.server.is_some() && status.unreceived_groups == 3, "{status:?}");
+        assert!(status.last_error.is_some_and(|why| why.contains("all hosts")));
+        replace_first_host(&mut world)?;
+        until_received(&mut world)
     }
 
     /// It gets no marks, so it sends stand-ins also for the groups that had left its outbox.
