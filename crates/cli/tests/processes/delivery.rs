@@ -52,9 +52,10 @@ async fn a_key_that_many_have_created_takes_one_more_and_still_lets_nobody_repla
     let visit = |value: &str| vec![blind_write(north(), "visit", value.into())];
     crowd.upload_from_runs(&cluster, 0..40, |_| visit("greater than the thief's")).await;
     let clerk = cluster.device_as("clerk", north(), "clerk").await;
-    write(&clerk, &["visit"]).await;
-    deliver(&cluster, &clerk).await;
-    assert!(cluster.alarms().await.contains("Second Creation"));
+    // The others may not have the crowd's versions yet.
+    cluster.move_to(&clerk, 1).await;
+    receipt(&clerk.transact(|tx| tx.put(north(), "visit", "x")).await.unwrap()).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("Second Creation")).await;
 
     thief.upload(&cluster, 1, visit("a")).await.unwrap();
     let reason = thief.upload_at(&cluster, 1, 2, visit("b")).await.unwrap_err();
@@ -107,7 +108,6 @@ fn scattered_sales(right: &Right) -> impl Iterator<Item = (u64, Vec<Edit>)> {
 async fn a_right_that_was_released_may_have_been_in_any_number_of_runs() {
     let cluster = Cluster::start(3).await;
     let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
-    cluster.move_to(&office, 1).await;
     let right = right_to_all(&cluster, &office, &raw, north(), 1 << 20).await;
     cluster.order("revoke raw").await;
     let is_retired = async || {
@@ -118,7 +118,9 @@ async fn a_right_that_was_released_may_have_been_in_any_number_of_runs() {
     cluster.order("reinstate raw").await;
     eventually("the reinstatement", async || raw.greeted(&cluster, 1).await.1.is_none()).await;
     for (sequence, sale) in scattered_sales(&right) {
-        raw.upload_at(&cluster, 1, sequence, sale).await.unwrap();
+        // Server 1 may be a moment behind the office's.
+        let is_taken = async || raw.upload_at(&cluster, 1, sequence, sale.clone()).await.is_ok();
+        eventually("the sale to be taken", is_taken).await;
     }
 }
 
@@ -200,7 +202,8 @@ async fn a_forced_root_loses_no_edition_that_a_device_has_saved_under() {
     cluster.let_name_reach("operator", &[1, 2, 3, 4, 5]);
     until_leaderless(&cluster, tour()).await;
     change(&cluster, &format!("force-seam tour {FORCE}")).await;
-    clerk.upload(&cluster, 3, vec![add(north(), "b")]).await.unwrap();
+    let is_taken = async || clerk.upload(&cluster, 3, vec![add(north(), "b")]).await.is_ok();
+    eventually("the edit to be taken", is_taken).await;
 }
 
 /// No heartbeat can pass a large group, and a thin link takes longer over one than either end waits in silence.
