@@ -58,5 +58,5 @@ and offered everyone their sum. And a scope that only the old side knew of was s
 - A refund of part of a loan, which only the old voters acted on, can be lost. Its units are then never sold again. The oracle allows that, at an alarmed site only, and not for the forced seam's own grants.
 - The theme seldom or never has both epochs answer one claim: a mutant of that fix was still alive when we stopped it after 18 minutes of CPU. A unit test guards it instead. Nothing guards the alarm for a rival.
 - The oracle cannot tell which epoch gave a unit back.
-- Seams with items of their own are still never forced rashly in the simulator. They share the audit, but may lose changes to stock, for which there is no oracle.
+- Seams with items of their own are still never forced rashly in the simulator. They share the audit, but may lose changes to stock, for which there is no oracle. (They [now are](recovery-4-forced-keeper-leaks.md).)
 - A new leader of a seam that was ever forced reads all its items once.

@@ -15,4 +15,4 @@ New counted units still start at a number that comes from the clock. If units th
 
 **Cost.** The format changes. A grant is encoded as before until a restore, and then takes about ten more bytes.
 
-**Test.** `restored_books::a_grant_of_a_seam_that_was_forced_after_the_backup_is_from_before_the_restore`, on real processes.
+**Tests.** `restored_books::a_grant_of_a_seam_that_was_forced_after_the_backup_is_from_before_the_restore` and `a_restored_seam_takes_over_what_a_forced_one_wrote`, on real processes, and the simulator's theme Afterlife.

@@ -11,3 +11,4 @@ So the word is merged exactly when the sale is. Devices no longer send it, and m
 A spend of a lost right is refused unless the cluster has its scopes and some edition of the device's role may sell the item, as the device's own word was before. Its outbox waits until an operator mends that.
 
 **Tests.** `restored_books::the_sales_of_a_till_that_was_restored_too_are_counted` and `sales_that_are_accepted_from_quarantine_after_a_restore_are_counted`, on real processes. Each has a right that the backup has, and one that it lacks.
+Every simulated restore now also requires that no sale which the cluster has is left frozen. The fail point is `late-sale-stays-frozen`.

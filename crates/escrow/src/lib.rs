@@ -16,6 +16,8 @@ mod cancellations;
 mod claims;
 mod dealing;
 mod decrees;
+#[cfg(test)]
+mod forced_tests;
 mod frozen;
 mod items;
 mod keepers;
@@ -24,6 +26,7 @@ mod loan_counts;
 mod recalls;
 mod refunds;
 mod returns;
+mod rival_stock;
 mod rows;
 mod scan_debts;
 mod scatter;

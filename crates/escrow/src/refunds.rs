@@ -12,7 +12,6 @@ use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::Draft;
-use super::scatter::is_too_scattered;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
@@ -24,8 +23,8 @@ impl Draft<'_> {
             let units = &refund.units | &kept;
             let (sold, early) = (&units & &row.usage.unwrap_or_default().spent, &units & &left);
             self.vouch_for(&Return { units: sold, ..refund.clone() });
-            let can_keep = self.scattered_item.is_none() && !is_too_scattered(&early);
-            if early != kept && can_keep && !fail_point!("early-refund-dropped") {
+            let is_due = early != kept && self.obstacle.is_none() && !fail_point!("early-refund-dropped");
+            if is_due && self.make_room(&refund.grant, &kept, &early) {
                 self.keep_early_refund(key, &Return::new(refund.grant, early, false));
             }
         } else if let Some((loan, is_open)) = self.loan(&refund.grant)
@@ -78,6 +77,13 @@ impl Draft<'_> {
             Op::Write { replaces, value: codec::encode(early).into() }
         };
         self.edit(self.scope(), key, op);
+    }
+
+    /// Answers a forced lender. Its question came after the grant, so a right that is not here has been retired.
+    pub(super) fn vouch_if_retired(&mut self, doubted: &Return) {
+        if self.is_retired(&doubted.grant) {
+            self.vouch_for(doubted);
+        }
     }
 
     fn pass_on(&mut self, refund: &Return, to: Scope) {

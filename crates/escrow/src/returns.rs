@@ -10,14 +10,13 @@
 //! the alarm unless it shows them handed back. The forger gains no more than by using the right twice.
 
 use seamline_core::rights::{
-    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice, REFUND_PREFIX,
-    RELAYED_REFUND_PREFIX, Return,
+    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice,
+    REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return,
 };
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::claims::{count_in, count_out};
 use super::dealing::{Outlook, withhold};
-use super::scatter::is_too_scattered;
 use super::stock::is_item_name;
 use super::{Booked, Draft};
 
@@ -63,6 +62,8 @@ impl Draft<'_> {
                     self.relay_refund(returned);
                 } else if key.starts_with(REFUND_PREFIX) {
                     self.take_refund(returned);
+                } else if key.starts_with(DOUBTED_RETURN_PREFIX) {
+                    self.vouch_if_retired(&returned);
                 } else if key.starts_with(CHECKED_REFUND_PREFIX) {
                     self.take_return(&returned);
                 } else if let Some((home, freed)) = self.take_return(&returned)
@@ -115,8 +116,7 @@ impl Draft<'_> {
         if !freed.is_empty() && self.must_postpone(name) {
             return None;
         }
-        if is_too_scattered(&freed) || is_too_scattered(&(&loan.out - &freed)) {
-            tracing::warn!(grant = ?returned.grant, "a return splits its loan too finely, so its units stay sold");
+        if !self.make_room(&loan.grant, &loan.out, &(&loan.out - &freed)) {
             return None;
         }
 
@@ -144,7 +144,8 @@ impl Draft<'_> {
         }
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
-        if !loan.out.is_empty() {
+        // A right from before a restore is never retired, so only its loan can tell another epoch that all is back.
+        if !loan.out.is_empty() || is_from_before_a_restore {
             self.write(if is_open { open_key } else { closed_key }, &loan);
         }
         let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);

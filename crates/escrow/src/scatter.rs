@@ -6,6 +6,7 @@
 //!
 //! So while an item's free units are in very many runs, its returns are *postponed*. Their rows stay, and are taken up
 //! once grants have used up half of those runs. Nobody goes short meanwhile, since each run is a free unit.
+//! A return that would split its own loan too finely is postponed too, and tried again whenever that loan has changed.
 //!
 //! What a slice was dealt and has given back only grows, so no wait would help there. Once such a set is in very many
 //! runs it takes only long ones, and the short ones stay with the seam that has them.
@@ -13,23 +14,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::Units;
+use seamline_core::rights::Grant;
 
 use super::Draft;
 
 /// More than a recall from a whole fleet leaves.
 pub(super) const FREE_RUNS_MAX: usize = 1 << 15;
-/// No return may free more runs than this, or leave more on its loan. It takes a grant of twice as many units.
-const LOAN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
+/// No return may split its loan into more runs than this. It takes a grant of twice as many units.
+pub(super) const LOAN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
 /// A slice's sets take runs of any length until they have this many.
 const SLICE_RUNS_MAX: usize = 1 << 14;
 
-/// The keys of the returns that are postponed, by item. A new leader finds them again, as it does all returns.
-pub(super) type Postponed = BTreeMap<String, BTreeSet<String>>;
-
-/// Whether some of one grant's units are in too many runs to be written down. They then stay sold.
-pub(super) fn is_too_scattered(units: &Units) -> bool {
-    units.ranges().len() > LOAN_RUNS_MAX
+/// What is in too many runs for a return to be acted on.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Obstacle {
+    /// The free units of the item with this name.
+    Item(String),
+    /// The loan of a grant, or the refunds that wait for its sales.
+    Grant(Grant),
 }
+
+/// The keys of the returns that are postponed. A new leader finds them again, as it does all returns.
+pub(super) type Postponed = BTreeMap<Obstacle, BTreeSet<String>>;
 
 /// Those of some units that may join one of a slice's sets, which will have at most `units_max` in all.
 ///
@@ -45,22 +51,40 @@ impl Draft<'_> {
     /// Whether an item can take no units back for now. If so, the return in hand is to be postponed.
     pub(super) fn must_postpone(&mut self, name: &str) -> bool {
         let is_scattered = self.free_runs(name) >= FREE_RUNS_MAX;
-        self.scattered_item = is_scattered.then(|| name.to_owned());
+        self.obstacle = is_scattered.then(|| Obstacle::Item(name.to_owned()));
         is_scattered
+    }
+
+    /// Whether a set of one grant's units may change so. If not, the return in hand is to be postponed.
+    pub(super) fn make_room(&mut self, grant: &Grant, before: &Units, after: &Units) -> bool {
+        let fits = after.ranges().len() <= LOAN_RUNS_MAX.max(before.ranges().len());
+        if !fits {
+            self.obstacle = Some(Obstacle::Grant(grant.clone()));
+        } else if !self.book.postponed.is_empty() {
+            self.eased.push(Obstacle::Grant(grant.clone()));
+        }
+        fits
     }
 
     /// Whether the return in hand, which has this key, was postponed. Its row must then stay as it is.
     pub(super) fn note_if_postponed(&mut self, key: &str) -> bool {
-        let Some(name) = self.scattered_item.take() else { return false };
-        self.book.postponed.entry(name).or_default().insert(key.to_owned());
+        let Some(obstacle) = self.obstacle.take() else { return false };
+        self.book.postponed.entry(obstacle).or_default().insert(key.to_owned());
         true
     }
 
     /// The keys of the postponed returns that this decision has made room for.
     pub fn resume_returns(&mut self) -> Vec<String> {
-        let mut names: Vec<String> = self.book.postponed.keys().cloned().collect();
-        names.retain(|name| self.changes_item(name) && self.free_runs(name) <= FREE_RUNS_MAX / 2);
-        names.iter().filter_map(|name| self.book.postponed.remove(name)).flatten().collect()
+        let mut eased = std::mem::take(&mut self.eased);
+        for obstacle in Vec::from_iter(self.book.postponed.keys().cloned()) {
+            if let Obstacle::Item(name) = &obstacle
+                && self.changes_item(name)
+                && self.free_runs(name) <= FREE_RUNS_MAX / 2
+            {
+                eased.push(obstacle);
+            }
+        }
+        eased.iter().filter_map(|obstacle| self.book.postponed.remove(obstacle)).flatten().collect()
     }
 
     fn free_runs(&mut self, name: &str) -> usize {

@@ -277,6 +277,25 @@ fn a_loan_that_a_forced_site_is_removing_is_not_brought_back_by_its_old_voters()
 }
 
 #[test]
+fn a_loan_that_a_forced_site_is_recalling_ends_when_its_old_voters_retire_the_right() {
+    let ([_, north, _], mut seams) = (scopes(), Seams::with(1000));
+    let all = seams.free(north);
+    seams.top_up(north, 20);
+    let (Right { grant, units, .. }, _) =
+        Right::from_row(&seams.rows[&north].scan(RIGHT_PREFIX)[0].1).unwrap();
+    let (_, overruled) = seams.draft(north, |draft| draft.take_return(&Return::new(grant, units, true)));
+
+    let sequence = 1 << 36;
+    seams.books.insert(north, Book::new(north, sequence).kept_by(WriterId::of_forced_seam(north, sequence)));
+    let recall = recalls::Recall { units: u64::MAX, ..Default::default() };
+    let (_, recall) = seams.draft(north, |draft| draft.recall(&name_at(north), recall));
+    seams.merge(overruled);
+    let (_, audit) = seams.draft(north, |draft| draft.item(&name_at(north)).is_some());
+    [recall, audit].into_iter().for_each(|decision| seams.merge(decision));
+    assert_eq!(seams.free(north), all);
+}
+
+#[test]
 fn a_slow_slice_grants_nothing_for_a_shift_that_has_ended_on_the_roots_grant() {
     let ([root, north, _], mut seams) = (scopes(), Seams::with(1000));
     let free = seams.free(north);

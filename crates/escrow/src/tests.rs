@@ -432,6 +432,17 @@ fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
         resumed.iter().for_each(|key| _ = seam.decide(|draft| draft.take_returns(key)));
         assert_eq!(seam.item().free.len(), free);
     }
+    // It is kept, and fits once another refund has closed some of the loan's gaps.
+    let [waiting] = &seam.values::<Return>(RETURN_PREFIX)[..] else { panic!("the refund was dropped") };
+    let Edit { key, op, .. } = Return::new(grant.clone(), (0..2 * RUNS).into(), false).refund_edit();
+    seam.cut.entry(key.clone()).or_default().merge(Dot { writer: WriterId([1; 10]), sequence: 1 }, &op);
+    let resumed = seam.decide(|draft| {
+        draft.take_returns(&key);
+        draft.claim(claimant(4), &claim(1, Want::Count(RUNS)));
+        draft.resume_returns()
+    });
+    resumed.iter().for_each(|key| _ = seam.decide(|draft| draft.take_returns(key)));
+    assert_eq!(seam.item().free, waiting.units);
     assert_eq!(seam.values::<Return>(RETURN_PREFIX), []);
     seam.audit();
 }

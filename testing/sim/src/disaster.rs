@@ -5,6 +5,7 @@
 //! - The backup is one cut: exactly the merge of some groups with all their causes.
 //! - No unit is sold again. The oracle remembers the lost sales, and goes on checking each new one against them.
 //! - Selling a right that the restore lost raises no alarm.
+//! - No unit of a sale that the cluster has is left frozen, where an operator would release it.
 //! - Whatever a device saved that no old server can have seen arrives.
 //! - All hosts and all devices end up with the same rows.
 
@@ -13,10 +14,10 @@ use std::time::Duration;
 use crate::oracle::Past;
 use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, copies, heal, unfit_server, wait};
 use crate::theme::Theme;
-use crate::twins;
 use crate::violation::{Rule, Verdict};
 use crate::workload::Action;
 use crate::world::World;
+use crate::{afterlife, twins};
 
 /// Longer than any message is under way. In production, TLS keeps the old servers' messages from the new ones.
 const DOWN_TIME: Duration = Duration::from_secs(7);
@@ -34,6 +35,9 @@ pub(crate) fn disaster(world: &mut World) -> Verdict {
     world.clear_weather();
     wait(world, RECOVERY_TIME_MAX, |world| world.backup.is_none().then(|| "no backup is ever whole".into()))?;
 
+    if world.plan.theme == Theme::Afterlife && world.dice.percent(50) {
+        afterlife::force_some_seam(world)?;
+    }
     let has_twins = world.plan.theme == Theme::Twins;
     if has_twins {
         twins::copy_devices(world, act_time)?;
@@ -99,6 +103,7 @@ fn audit(world: &mut World, seen: &[Past]) -> Verdict {
         let is_calm = row.usage.as_ref().is_none_or(|usage| usage.twice.is_empty());
         Rule::Alarm.require(is_calm, || format!("{key} raises an alarm, and was used only once"))?;
     }
+    crate::oracle::require_booked(&scopes, &world.oracle.sales)?;
     for device in world.running_devices() {
         let history = &world.oracle.history;
         let mut due =

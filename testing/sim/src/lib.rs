@@ -19,6 +19,7 @@
 //! | `metadata` | a calm run that measures what causality costs |
 //! | `scenes` | troubles that are set up by hand, since no seed is sure to reach them |
 
+mod afterlife;
 mod box_office;
 mod churn;
 mod coverage;
@@ -42,6 +43,7 @@ mod stranding;
 mod swindle;
 mod theme;
 mod twins;
+mod usurping;
 mod violation;
 mod workload;
 mod world;

@@ -35,7 +35,7 @@ use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
 use crate::world::{HOSTS_DIFFERED, World};
-use crate::{box_office, churn, forgery, ousting, revival, rot, stranding, swindle};
+use crate::{afterlife, box_office, churn, forgery, ousting, revival, rot, stranding, swindle, usurping};
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
 const OFFER_TIME: Duration = Duration::from_secs(4);
@@ -87,6 +87,7 @@ fn tell(world: &mut World) -> Verdict {
         Theme::Revival => return revival::revive(world),
         Theme::Tickets => return box_office::trade(world),
         Theme::Ousting => ousting::oust(world)?,
+        Theme::Usurping => usurping::usurp(world)?,
         Theme::Forgery if world.plan.has_desertion => forgery::desertion(world)?,
         _ => {}
     }
@@ -123,6 +124,9 @@ fn tell(world: &mut World) -> Verdict {
     audit(world, true)?;
     if world.plan.has_disaster {
         disaster(world)?;
+        if world.plan.theme == Theme::Afterlife {
+            afterlife::afterlife(world)?;
+        }
     } else if world.dice.percent(25) {
         relapse(world)?;
     } else if world.dice.percent(25) {

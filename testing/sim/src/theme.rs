@@ -39,10 +39,14 @@ pub enum Theme {
     StockScopes,
     /// Tills and gates of one site sell passes, refund places and admit people, with the ticket layer's own code.
     Tickets,
+    /// Seams that keep items are forced during a partition. Its script is `usurping`.
+    Usurping,
+    /// A restored cluster is changed, forced and restored again. Its script is `afterlife`.
+    Afterlife,
 }
 
 impl Theme {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 13] = [
         Self::General,
         Self::Access,
         Self::Chase,
@@ -54,6 +58,8 @@ impl Theme {
         Self::Outage,
         Self::StockScopes,
         Self::Tickets,
+        Self::Usurping,
+        Self::Afterlife,
     ];
 
     /// The first of its seeds.
@@ -80,6 +86,8 @@ impl Theme {
             Self::Outage => plan = with_outages(plan),
             Self::StockScopes => add_stock_scopes(&mut plan, dice),
             Self::Tickets => plan = for_tickets(plan, dice),
+            Self::Usurping => plan = Plan { has_disaster: false, ..with_keepers(plan, dice) },
+            Self::Afterlife => plan = Plan { has_disaster: true, ..with_keepers(plan, dice) },
         }
         plan
     }
@@ -119,6 +127,20 @@ fn add_stock_scopes(plan: &mut Plan, dice: &mut Dice) {
         plan.changes.push(Change::AddStockScope);
     }
     plan.has_disaster = dice.percent(35);
+}
+
+/// The root or a stock scope has a dealt item, and sites may have items of their own. Only a script changes the cluster.
+fn with_keepers(plan: Plan, dice: &mut Dice) -> Plan {
+    let mut plan = Plan { changes: Vec::new(), ..plan.in_two_regions() };
+    let (root, scopes) = (plan.topology.root, Vec::from_iter(plan.topology.scopes.keys().copied()));
+    plan.stock.iter_mut().for_each(|stock| stock.scope = dice.pick(&scopes).unwrap_or(root));
+    plan.stock.push(Stock::draw_dealt(plan.stock.len(), &plan.topology, dice));
+    plan.actions.extend(Action::LIMITED.into_iter().chain([Action::Sell; 4]));
+    if dice.percent(50) {
+        plan.topology.scopes.insert(scope(STOCK_SCOPES[0]), plan.topology.scopes[&root].clone());
+        plan.topology.stock_scopes.insert(scope(STOCK_SCOPES[0]));
+    }
+    plan
 }
 
 /// The apps' own traffic sells nothing, so that every unit that is sold has a ticket.

@@ -133,3 +133,13 @@ fn seeds_with_tills_and_gates_are_clean() {
     let paths = ["tickets: refunded in part", "tickets: a place refunded twice", "tickets: admitted twice"];
     assert_theme(Theme::Tickets, 40, &paths);
 }
+
+#[test]
+fn books_come_right_after_the_seams_that_keep_items_are_forced_in_a_partition() {
+    assert_theme(Theme::Usurping, 40, &["sale: twice, by a forced seam", "sale: from a stock scope"]);
+}
+
+#[test]
+fn a_restored_cluster_is_changed_forced_and_restored_again() {
+    assert_theme(Theme::Afterlife, 20, &["backup: restored again", "change: seam forced"]);
+}

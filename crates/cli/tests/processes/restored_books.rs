@@ -136,3 +136,31 @@ async fn a_site_that_is_added_again_after_a_restore_passes_on_its_late_sales_and
     cluster.order(&format!("release lost {FORCE}")).await;
     till.until_stock("east", "arena", json!({ "free": 8 })).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_seam_takes_over_what_a_forced_one_wrote() {
+    let mut cluster = Cluster::start(5).await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 5, "first").await;
+    let mut till = Staff::open_shop(&cluster, "till", south()).await;
+    till.sync().await;
+    cluster.kill(4).await;
+    cluster.kill(5).await;
+    until_leaderless(&cluster, south()).await;
+    change(&cluster, &format!("force-seam south {FORCE}")).await;
+    let add =
+        |seat| json!({ "op": "add_stock", "key": seat, "items": [{ "item": "arena", "seats": [[seat]] }] });
+    till.until(add("3A"), json!({})).await;
+    till.hold("3A").await;
+    till.sync().await;
+    cluster.restart(4);
+    cluster.restart(5);
+    cluster.until_all_serve().await;
+    back_up(&cluster).await;
+
+    restore_all(&mut cluster, 5, "second").await;
+    till.until(json!({ "op": "holdings" }), json!({ "rights": [] })).await;
+    till.until(add("4A"), json!({})).await;
+    sell_at(&mut till, "south", line("4A", 10)).await;
+    till.until_stock("south", "arena", json!({ "sold": 1, "frozen": 9, "alarms": [] })).await;
+}

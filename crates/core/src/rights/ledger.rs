@@ -31,6 +31,10 @@ pub struct Item {
     pub frozen: Units,
     /// The units that would be free, but that a forced site has [lent too](Slice::lent_too). They count as the site's.
     pub withheld: Units,
+    /// The numbers below the next that are not in stock: those withdrawn, and those skipped after a restore.
+    pub withdrawn: Units,
+    /// The last overruled decision that a forced seam has taken in. Both epochs may act on the loans made up to it.
+    pub audited_through: u64,
     /// Whether the item has a [`SeatMap`].
     pub seated: bool,
     /// How many of its loans are open.

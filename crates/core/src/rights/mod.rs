@@ -15,6 +15,7 @@
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
+//! | `$return/doubted/<number>/<hash>` | the holder | a forced lender | the same, to be vouched for if the right is retired |
 //! | `$return/early/<grant>` | the holder | its seam | the same, until the sale has arrived |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
@@ -43,8 +44,8 @@ pub use ledger::{
 };
 pub use pages::{Head, PAGE_PREFIX, Page, Set};
 pub use right::{
-    CHECKED_REFUND_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX, RELAYED_REFUND_PREFIX,
-    RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend,
+    CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, EARLY_REFUND_PREFIX, Grant, GrantedRuns, REFUND_PREFIX,
+    RELAYED_REFUND_PREFIX, RETURN_PREFIX, RIGHT_PREFIX, Return, Right, Spend,
 };
 pub use scatter::Scatter;
 pub use slice::{Call, Deal, FirstDeal, Mode, NOTICE_PREFIX, Notice, Reply, Report, Slice, Totals};

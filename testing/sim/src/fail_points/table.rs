@@ -275,6 +275,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("kept-item-hides-overruled-version", Ousting, &[NoOversell]),
     // A forced seam writes all of an item's pages when it first writes the item.
     Guard::scene("forced-seam-lacks-pages", books::a_finely_split_item_stays_whole_when_its_seam_is_forced, &[NoLeak]),
+    // A forced keeper asks the holder's home about a loan that one of its epochs may have emptied.
+    Guard::seeds("overruled-refund-lost", Usurping, &[NoLeak]),
     // Overruled decisions raise an alarm when they turn up.
     Guard::seeds("no-alarm-for-overruled", Ousting, &[NoOversell]),
     // The root keeps off sale what a forced site has lent, although its old voters gave it back.
@@ -337,6 +339,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("backup-ignores-silent-pair", backups::no_backup_is_taken_of_one_side_of_a_partition, &[Durability]),
     // Only a server that serves gives a snapshot.
     Guard::scene("unfit-server-gives-backup", disks::a_server_that_was_wiped_gives_no_backup_until_it_has_caught_up, &[Durability]),
+    // The server that takes a sale from before a restore tells its lender.
+    Guard::seeds("late-sale-stays-frozen", Afterlife, &[NoOversell]),
     // A right that a restore lost is not taken for a retired one.
     Guard::seeds("lost-right-taken-for-retired", General, &[Alarm]),
     // A device is given a late group's mark only once all before it in its outbox are merged.

@@ -33,11 +33,14 @@ pub(crate) struct Stock {
     possible: RangeInclusive<i64>,
     /// What it was created with, less all that anyone has asked to withdraw. No server can have seen less.
     pub least: i64,
+    /// The same, with all that anyone has asked to add instead.
+    most: i64,
 }
 
 /// One item's books, over all the seams that have some of it.
 pub(crate) struct Account {
     stock: u64,
+    frozen: Units,
     /// What each of them can grant.
     pub free: BTreeMap<Scope, Units>,
     /// All that each site ever gave back.
@@ -81,6 +84,7 @@ impl Stock {
             created,
             possible: created as i64..=created as i64,
             least: created as i64,
+            most: created as i64,
         }
     }
 
@@ -117,12 +121,21 @@ impl Stock {
             free.insert(site, part.map_or_else(|| slice.units(), |part| part.free));
             given_back.insert(site, slice.given_back.clone());
         }
-        Ok(Account { stock: item.stock, free, given_back, is_held, topped_up_slices, gathered_slices })
+        Ok(Account {
+            stock: item.stock,
+            frozen: item.frozen,
+            free,
+            given_back,
+            is_held,
+            topped_up_slices,
+            gathered_slices,
+        })
     }
 
     pub fn on_change_asked(&mut self, units: i64) {
         self.possible = self.possible.start() + units.min(0)..=self.possible.end() + units.max(0);
         self.least += units.min(0);
+        self.most += units.max(0);
     }
 
     pub fn on_change_answered(&mut self, units: i64, was_made: bool) {
@@ -196,6 +209,27 @@ pub(super) fn audit(
     Rule::NoLeak.require(out.is_empty(), || format!("units are out on loans that have no right: {out:?}"))
 }
 
+/// After a restore, the units of each sale that a right shows, and that nobody has refunded, must count as sold.
+pub(crate) fn require_booked(scopes: &BTreeMap<Scope, Rows>, sales: &Sales) -> Verdict {
+    for stock in &sales.stock {
+        let Account { frozen, free, .. } = stock.account(scopes)?;
+        let unsold = free.values().fold(frozen, |all, free| &all | free);
+        let spends = sales.made.iter().flat_map(|sale| &sale.spends);
+        for grant in spends.map(|spend| &spend.grant).filter(|grant| grant.item == stock.item) {
+            let key = grant.right_key();
+            let Some(usage) = scopes.values().find_map(|rows| rows.get(&key)?.usage.as_ref()) else {
+                continue;
+            };
+            let refunded = sold_on(grant, sales.made.iter().filter(|sale| !sale.refunds.is_empty()));
+            let unbooked = &(&usage.spent - &refunded) & &unsold;
+            Rule::NoOversell.require(unbooked.is_empty(), || {
+                format!("{unbooked:?} of {key} are sold, and frozen or free")
+            })?;
+        }
+    }
+    Ok(())
+}
+
 /// A device is put away once a seam has said that its claims are cancelled, so no grant for one may come after that.
 fn require_not_cancelled(grant: &Grant, scopes: &BTreeMap<Scope, Rows>, forcings: &Forcings) -> Verdict {
     let key = Grant::of_cancellation(grant.lender, grant.holder, grant.claim).right_key();
@@ -220,6 +254,8 @@ fn audit_item(
     let name = &stock.item;
     let (mut places, mut excused) = (Vec::from_iter(item.free.values().cloned()), Units::default());
     let loans = out.iter().filter(|(grant, _)| grant.item == *name);
+    // Both epochs of its keeper may have lent or dealt any unit. But at rest none of those may be free, and none missing.
+    let (is_usurped, mut lent) = (forcings.is_usurped(stock.scope), Units::default());
     for (grant, units) in loans.clone() {
         let free = item.free.get(&grant.lender).map(|free| free & units).unwrap_or_default();
         Rule::NoOversell
@@ -233,9 +269,14 @@ fn audit_item(
             doubtful = &doubtful | &refunded_on(grant);
         }
         let doubtful = units & &doubtful;
-        places.push(units - &doubtful);
+        if is_usurped {
+            lent = &lent | &(units - &doubtful);
+        } else {
+            places.push(units - &doubtful);
+        }
         excused = &excused | &doubtful;
     }
+    places.push(lent);
     let mut found = Units::default();
     for units in &places {
         let twice = &found & units;
@@ -247,8 +288,10 @@ fn audit_item(
     Rule::NoLeak.require((found.len()..=(&found | &excused).len()).contains(&item.stock), || {
         format!("{name} has a stock of {}, but {} units are free or out", item.stock, found.len())
     })?;
-    Rule::NoLeak.require(stock.possible.contains(&(item.stock as i64)), || {
-        format!("{name} has a stock of {}, but its operators were told {:?}", item.stock, stock.possible)
+    // The two epochs may have added, or withdrawn, the same units.
+    let possible = if is_usurped { stock.least..=stock.most } else { stock.possible.clone() };
+    Rule::NoLeak.require(possible.contains(&(item.stock as i64)), || {
+        format!("{name} has a stock of {}, but its operators were told {possible:?}", item.stock)
     })
 }
 

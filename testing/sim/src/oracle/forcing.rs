@@ -7,6 +7,8 @@
 //!
 //! Either must raise the alarm on every host of the site. A refund that only the old voters acted on may also be lost
 //! on the forced seam, which leaves its units unsold for good. That cannot befall a grant of the forced seam's own.
+//!
+//! Where the seam that keeps an item is forced so, both its epochs may lend or deal any unit. It loses no refund.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +25,8 @@ const DECISIONS_MAX: u64 = 1 << 20;
 pub(crate) struct Forcings {
     /// The latest charter of each seam that was ever forced.
     charters: BTreeMap<Scope, Charter>,
+    /// The root, if the seams that keep items may be forced while their old voters go on.
+    pub usurped_root: Option<Scope>,
     /// The scopes whose hosts all show the alarm. Known only for a cluster at rest.
     pub alarmed: BTreeSet<Scope>,
 }
@@ -36,6 +40,8 @@ pub(super) struct Dispute {
     pub overruled: Option<Scope>,
     /// The forced sites among two different lenders. One excuses it only if it has given the units back.
     pub forced: Vec<Scope>,
+    /// The forced seams that may keep the item.
+    pub keepers: Vec<Scope>,
 }
 
 impl Forcings {
@@ -48,6 +54,18 @@ impl Forcings {
 
     pub(super) fn was_forced(&self, scope: Scope) -> bool {
         self.charters.contains_key(&scope)
+    }
+
+    /// The seams that may keep the items of a scope, and that were forced while their old voters went on.
+    fn forced_keepers(&self, scope: Scope) -> Vec<Scope> {
+        let Some(root) = self.usurped_root else { return Vec::new() };
+        let may_keep = |it: &Scope| *it == scope || (scope == root && STOCK_SCOPES.contains(&it.as_str()));
+        self.charters.keys().copied().filter(may_keep).collect()
+    }
+
+    /// Whether such a seam's overruled decisions have turned up.
+    pub(super) fn is_usurped(&self, scope: Scope) -> bool {
+        self.forced_keepers(scope).iter().any(|keeper| self.alarmed.contains(keeper))
     }
 
     /// Whether a grant is neither of the latest forced epoch, nor one that was known when that began.
@@ -86,12 +104,14 @@ impl Forcings {
         let are_rivals = self.is_overruled_beside(one, other) || self.is_overruled_beside(other, one);
         let overruled = are_rivals.then_some(one.lender);
         let forced: Vec<_> = grants.into_iter().filter(is_of_forced_slice).map(|it| it.lender).collect();
-        let may_be_excused = are_rivals || !forced.is_empty();
+        let keepers = if is_apart { self.forced_keepers(one.scope) } else { Vec::new() };
+        let may_be_excused = are_rivals || !forced.is_empty() || !keepers.is_empty();
         may_be_excused.then(|| Dispute {
             item: grants[0].item.clone(),
             units: units.clone(),
             overruled,
             forced,
+            keepers,
         })
     }
 

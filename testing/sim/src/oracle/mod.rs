@@ -13,7 +13,7 @@ mod sales;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-pub(crate) use books::{Holders, Stock, seat_label};
+pub(crate) use books::{Holders, Stock, require_booked, seat_label};
 pub(crate) use declines::Decliner;
 use declines::Declines;
 pub(crate) use forcing::is_of_slice;

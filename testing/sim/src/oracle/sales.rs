@@ -163,11 +163,11 @@ impl Sales {
     }
 
     fn require_excuse(&self, dispute: &Dispute, scopes: &BTreeMap<Scope, Rows>) -> Verdict {
-        let Dispute { item, units, overruled, forced } = dispute;
+        let Dispute { item, units, overruled, forced, keepers } = dispute;
         let stock = self.stock.iter().find(|stock| stock.item == *item).expect("only stock is sold");
         let given_back = stock.account(scopes)?.given_back;
         let gave_back = |site: &&Scope| given_back.get(site).is_some_and(|all| units.is_subset(all));
-        let mut causes = overruled.iter().chain(forced.iter().filter(gave_back));
+        let mut causes = overruled.iter().chain(forced.iter().filter(gave_back)).chain(keepers);
         Rule::NoOversell.require(causes.any(|site| self.forcings.alarmed.contains(site)), || {
             format!("units {units:?} of {item} were sold twice, with no overruled decision or no alarm")
         })

@@ -271,9 +271,14 @@ impl World {
 
     /// Tells the oracle of a server's charters, before any device can be shown what was decided under them.
     pub(super) fn note_forcings(&mut self, id: ServerId) {
-        if self.plan.changes.contains(&Change::ForceRashly) || self.plan.theme == Theme::Ousting {
-            let charters =
-                self.order_now(id, &Order::Show).into_iter().flat_map(|overview| overview.charters);
+        if self.plan.changes.contains(&Change::ForceRashly)
+            || matches!(self.plan.theme, Theme::Ousting | Theme::Usurping)
+        {
+            // A site's own items are also lent to tills whose servers do not host it, and hear of its charter late.
+            let asked = if self.plan.theme == Theme::Usurping { self.servers() } else { vec![id] };
+            let overviews: Vec<_> =
+                asked.into_iter().filter_map(|id| self.order_now(id, &Order::Show)).collect();
+            let charters = overviews.into_iter().flat_map(|overview| overview.charters);
             charters.for_each(|(scope, charter)| self.oracle.sales.forcings.on_charter(scope, charter));
         }
     }

@@ -1,0 +1,441 @@
+//! A keeper that is forced while its old voters go on deciding, over rows in memory. Each side has one site's seam.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use seamline_core::protocol::RequestId;
+use seamline_core::rights::*;
+use seamline_core::*;
+
+use super::*;
+
+const ITEM: &str = "cap";
+const FORCED_AT: u64 = 1 << 36;
+
+fn scopes() -> [Scope; 3] {
+    ["tour", "north", "south"].map(|name| name.parse().unwrap())
+}
+
+fn root() -> Scope {
+    scopes()[0]
+}
+
+fn book(scope: Scope, sequence: u64) -> Book {
+    Book::new(scope, sequence).sharing_every(Duration::from_millis(100))
+}
+
+struct Cut<'a>(MemoryCut<'a>, Incarnation);
+
+impl Rows for Cut<'_> {
+    fn row(&self, key: &str) -> Row {
+        self.0.row(key)
+    }
+
+    fn scan(&self, prefix: &str) -> Vec<(String, Row)> {
+        self.0.scan(prefix)
+    }
+
+    fn row_in(&self, scope: Scope, key: &str) -> Row {
+        self.0.row_in(scope, key)
+    }
+
+    fn sites(&self) -> Vec<Scope> {
+        self.0.sites()
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.1
+    }
+}
+
+/// A cluster, or one side of its partition.
+struct Side {
+    rows: BTreeMap<Scope, BTreeMap<String, Row>>,
+    books: BTreeMap<Scope, Book>,
+    /// What the other side lacks.
+    log: Vec<Group>,
+    /// Of its till.
+    home: Scope,
+    /// Numbers its claims, requests and groups.
+    counter: u64,
+    now: Moment,
+    incarnation: Incarnation,
+}
+
+impl Side {
+    fn with(supply: Supply) -> Self {
+        let mut side = Self {
+            rows: scopes().map(|scope| (scope, BTreeMap::new())).into(),
+            books: scopes().map(|scope| (scope, book(scope, 0))).into(),
+            log: Vec::new(),
+            home: scopes()[1],
+            counter: 0,
+            now: Moment::default(),
+            incarnation: Incarnation::FIRST,
+        };
+        assert!(side.change(StockChange::Create(supply)));
+        side
+    }
+
+    /// Keeps the old voters and the north. Returns the side with the forced root and the south.
+    fn divide(&mut self) -> Self {
+        let [_, _, south] = scopes();
+        let forced = book(root(), FORCED_AT).kept_by(WriterId::of_forced_seam(root(), FORCED_AT));
+        let books = [(root(), forced), (south, self.books.remove(&south).unwrap())].into();
+        self.log.clear();
+        Self { rows: self.rows.clone(), books, log: Vec::new(), home: south, counter: 1 << 20, ..*self }
+    }
+
+    fn heal(&mut self, mut old: Self) {
+        old.log.drain(..).for_each(|group| self.merge(group));
+        self.books.extend(old.books.remove_entry(&old.home));
+        self.now = self.now.max(old.now);
+        self.settle();
+    }
+
+    /// Freezes the stock, as a restore from a backup of this moment would. No open loan has sold anything.
+    fn restore(&mut self) {
+        self.incarnation = Incarnation(1);
+        for scope in scopes().into_iter().rev() {
+            self.books.insert(scope, book(scope, self.books[&scope].sequence()).taking_over());
+            self.decide(scope, |draft| draft.freeze(&name_at(scope), |_| Ok::<_, ()>(Units::default())))
+                .unwrap();
+            self.books.insert(scope, book(scope, self.books[&scope].sequence()));
+        }
+    }
+
+    fn merge(&mut self, group: Group) {
+        for Edit { scope, key, op } in &group.edits {
+            self.rows.get_mut(scope).unwrap().entry(key.clone()).or_default().merge(group.dot, op);
+        }
+        self.log.push(group);
+    }
+
+    fn decide<T>(&mut self, scope: Scope, requests: impl FnOnce(&mut Draft<'_>) -> T) -> T {
+        let cut = MemoryCut { scopes: &self.rows, scope, root_and_sites: &scopes(), may_be_forged: false };
+        let cut = Cut(cut, self.incarnation);
+        let book = self.books.get_mut(&scope).unwrap();
+        let mut draft = book.draft(&cut);
+        for (key, _) in [NOTICE_PREFIX, RETURN_PREFIX].into_iter().flat_map(|prefix| cut.scan(prefix)) {
+            draft.take_returns(&key);
+        }
+        let answer = requests(&mut draft);
+        draft.share(self.now);
+        let decision = draft.finish();
+        book.settle(book.sequence());
+        decision.into_iter().for_each(|group| self.merge(group));
+        answer
+    }
+
+    fn item(&mut self, scope: Scope) -> Item {
+        self.decide(scope, |draft| draft.item(&name_at(scope)).unwrap().clone())
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..6 {
+            self.now = self.now + Duration::from_millis(100);
+            Vec::from_iter(self.books.keys().copied()).into_iter().for_each(|scope| drop(self.item(scope)));
+        }
+    }
+
+    fn change(&mut self, change: StockChange) -> bool {
+        self.counter += 1;
+        let (id, changes) = (RequestId(self.counter), vec![(ITEM.into(), change)]);
+        let request = StockRequest { id, scope: root(), changes, dry_run: false, key: None };
+        self.decide(root(), |draft| draft.change_stock(DeviceId(0), &request)).is_ok()
+    }
+
+    fn claimant(&mut self) -> (Claimant, ClaimId) {
+        self.counter += 1;
+        let device = DeviceId(u64::from(self.home == scopes()[2]));
+        (
+            Claimant { device, holder: HolderId::of_life(device, LifeId(0)), home: self.home },
+            ClaimId(self.counter),
+        )
+    }
+
+    fn rights(&self) -> Vec<(Right, Units)> {
+        let rows = self.rows.values().flat_map(|rows| rows.scan(RIGHT_PREFIX));
+        rows.filter_map(|(_, row)| Right::from_row(&row)).collect()
+    }
+
+    fn claim(&mut self, lender: Scope, want: Want) -> Result<Right, Outcome> {
+        let (claimant, id) = self.claimant();
+        let outcome = self
+            .decide(lender, |draft| draft.claim(claimant, &Claim::new(id, lender, name_at(lender), want)));
+        self.rights().into_iter().map(|(right, _)| right).find(|right| right.grant.claim == id).ok_or(outcome)
+    }
+
+    fn top_up(&mut self, lender: Scope, want: u64) {
+        let ((claimant, id), now) = (self.claimant(), self.now);
+        let demand = Demand { units_per_hour: want, want };
+        let top_up = TopUp { id, scope: lender, item: name_at(lender), demand, stock: 0 };
+        self.decide(lender, |draft| _ = draft.top_up(now, claimant, &top_up));
+        self.settle();
+    }
+
+    fn upload(&mut self, edits: Vec<Edit>) {
+        self.counter += 1;
+        let dot = Dot { writer: WriterId::of_run(DeviceId(0), RunId(self.counter)), sequence: 1 };
+        self.merge(Group { dot, home: self.home, edits });
+        self.settle();
+    }
+
+    /// Uses all that is left of a right.
+    fn use_up(&mut self, grant: &Grant, left: Units, is_sale: bool) {
+        let home =
+            if grant.holder == HolderId::of_life(DeviceId(0), LifeId(0)) { scopes()[1] } else { scopes()[2] };
+        let (units, op) =
+            if is_sale { (Units::default(), Op::Spend(left)) } else { (left.clone(), Op::HandBack(left)) };
+        self.upload(vec![
+            Return::new(grant.clone(), units, true).edit(),
+            Edit { scope: home, key: grant.right_key(), op },
+        ]);
+    }
+
+    fn sell(&mut self, lender: Scope, want: Want) -> Result<Right, Outcome> {
+        let right = self.claim(lender, want)?;
+        self.use_up(&right.grant, right.units.clone(), true);
+        Ok(right)
+    }
+
+    fn refund(&mut self, grant: &Grant, units: Units) {
+        self.upload(vec![Return::new(grant.clone(), units, false).refund_edit()]);
+    }
+}
+
+fn name_at(scope: Scope) -> String {
+    if scope == root() { ITEM.into() } else { Slice::name(root(), ITEM) }
+}
+
+fn seats(labels: &str) -> Vec<String> {
+    labels.split(' ').map(String::from).collect()
+}
+
+fn row(labels: &str) -> Supply {
+    Supply::Seats(SeatMap(vec![seats(labels)]))
+}
+
+fn sells(side: &mut Side, seat: &str) -> bool {
+    side.sell(root(), Want::Seats(seats(seat))).inspect(|right| assert_eq!(right.seats[0].0, seat)).is_ok()
+}
+
+#[test]
+fn units_that_each_epoch_dealt_to_another_site_can_be_sold_only_once_after_the_healing() {
+    let ([_, north, south], mut old) = (scopes(), Side::with(Supply::Count(400)));
+    let mut forced = old.divide();
+    old.top_up(north, 250);
+    forced.top_up(south, 250);
+    forced.heal(old);
+    // The tills give up what has been recalled, and keep the rest.
+    for (right, left) in forced.rights().into_iter().filter(|(right, _)| right.recalled) {
+        forced.use_up(&right.grant, left, false);
+    }
+    let mut sellable: u64 = forced.rights().iter().map(|(_, left)| left.len()).sum();
+    sellable += scopes().into_iter().map(|scope| forced.item(scope).free.len()).sum::<u64>();
+    assert_eq!(sellable, 400);
+}
+
+#[test]
+fn seats_that_went_back_to_the_old_voters_are_free_although_others_were_withdrawn() {
+    let mut old = Side::with(row("A B C D E"));
+    let held = old.claim(root(), Want::Seats(seats("A B"))).unwrap();
+    let mut forced = old.divide();
+    old.use_up(&held.grant, held.units, false);
+    assert!(old.change(StockChange::Withdraw(Want::Seats(seats("C")))));
+    assert!(forced.change(StockChange::Withdraw(Want::Seats(seats("D")))));
+    forced.heal(old);
+    assert_eq!(
+        ["A", "B", "C", "D", "E"].map(|seat| sells(&mut forced, seat)),
+        [true, true, false, false, true]
+    );
+    assert_eq!(forced.item(root()).stock, 3);
+}
+
+#[test]
+fn a_refund_that_empties_a_loan_in_one_epoch_stands_although_the_other_has_written_the_loan() {
+    for is_emptied_by_old in [true, false] {
+        let mut old = Side::with(row("A B C"));
+        let sale = old.sell(root(), Want::Count(3)).unwrap();
+        let mut forced = old.divide();
+        let (emptier, other) =
+            if is_emptied_by_old { (&mut old, &mut forced) } else { (&mut forced, &mut old) };
+        emptier.refund(&sale.grant, sale.units.clone());
+        other.refund(&sale.grant, sale.units.lowest(1));
+        forced.heal(old);
+        assert_eq!(forced.item(root()).free, sale.units);
+    }
+}
+
+#[test]
+fn so_does_one_of_a_loan_that_the_old_voters_made_after_the_forcing() {
+    let mut old = Side::with(row("A B C"));
+    let mut forced = old.divide();
+    let sale = old.sell(root(), Want::Count(3)).unwrap();
+    old.log.drain(..).for_each(|group| forced.merge(group));
+    forced.refund(&sale.grant, sale.units.lowest(1));
+    old.refund(&sale.grant, sale.units.clone());
+    forced.heal(old);
+    assert_eq!(forced.item(root()).free, sale.units);
+}
+
+#[test]
+fn a_withdrawal_takes_other_units_if_the_old_voters_have_sold_those() {
+    let mut old = Side::with(Supply::Count(8));
+    let mut forced = old.divide();
+    old.sell(root(), Want::Count(3)).unwrap();
+    assert!(forced.change(StockChange::Withdraw(Want::Count(2))));
+    forced.heal(old);
+    let item = forced.item(root());
+    assert_eq!((item.stock, item.free.len()), (6, 3));
+}
+
+#[test]
+fn restoring_a_keeper_that_was_forced_finds_no_unit_out_twice() {
+    let mut old = Side::with(Supply::Count(100));
+    old.sell(old.home, Want::Count(3)).unwrap();
+    let mut forced = old.divide();
+    forced.heal(old);
+    forced.restore();
+    assert_eq!(forced.rows[&root()].scan(TWICE_PREFIX), []);
+    assert_eq!(forced.item(root()).frozen.len(), 97);
+}
+
+#[test]
+fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_them() {
+    let mut old = Side::with(row("A B C D E"));
+    let grants = ["A B C", "D E"].map(|it| old.claim(root(), Want::Seats(seats(it))).unwrap().grant);
+    let late_sale = |grant: &Grant, units: Units| vec![Return::late_sale(grant.clone(), units).edit()];
+    old.restore();
+    old.upload(late_sale(&grants[1], (3..5).into()));
+    let mut forced = old.divide();
+    old.upload(late_sale(&grants[0], (0..1).into()));
+    forced.upload(late_sale(&grants[0], (1..2).into()));
+    old.refund(&grants[1], (3..5).into());
+    forced.refund(&grants[1], (3..4).into());
+    forced.heal(old);
+    let item = forced.item(root());
+    assert_eq!((item.free, item.frozen), (Units::default(), (2..5).into()));
+}
+
+/// Each epoch adds a row. The old voters sell a seat of theirs, and the forced seam perhaps one of its own.
+fn add_seats_on_both_sides(ours: &str, theirs: &str, sold: Option<&str>) -> Side {
+    let mut old = Side::with(row("A"));
+    let mut forced = old.divide();
+    assert!(old.change(StockChange::Add(row(theirs))) && sells(&mut old, "X"));
+    assert!(sells(&mut forced, "A") && (ours.is_empty() || forced.change(StockChange::Add(row(ours)))));
+    assert!(sold.is_none_or(|seat| sells(&mut forced, seat)));
+    forced.heal(old);
+    forced
+}
+
+#[test]
+fn seats_that_either_epoch_added_are_all_in_the_map() {
+    for (ours, unsold) in
+        [("", "Y Z"), ("X Y Z", "Y Z"), ("X", "Y Z"), ("B", "B Y Z"), ("B Y C D", "B C D Y Z")]
+    {
+        let mut side = add_seats_on_both_sides(ours, "X Y Z", None);
+        assert!(!sells(&mut side, "X"));
+        assert!(seats(unsold).iter().all(|seat| sells(&mut side, seat)), "the forced seam added {ours}");
+        assert_eq!(side.item(root()).stock, 2 + seats(unsold).len() as u64);
+    }
+}
+
+#[test]
+fn seats_that_the_old_voters_added_are_frozen_if_their_numbers_are_taken() {
+    let mut side = add_seats_on_both_sides("B C", "X Y Z", Some("C"));
+    assert!(["C", "X", "Y", "Z"].iter().all(|seat| !sells(&mut side, seat)));
+    assert!(side.change(StockChange::Release(Want::Seats(seats("Y Z")))));
+    assert!(sells(&mut side, "Y") && sells(&mut side, "Z"));
+}
+
+/// A known bug. The loan of X has the number that B has in the merged map.
+#[test]
+#[should_panic(expected = "B is off sale")]
+fn a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number() {
+    assert!(sells(&mut add_seats_on_both_sides("B C", "X Y Z", Some("C")), "B"), "B is off sale");
+}
+
+#[derive(Debug, Clone)]
+enum Step {
+    Claim { at_root: bool, count: u64 },
+    TopUp { at_root: bool, want: u64 },
+    UseUp { right: usize, is_sale: bool },
+    Refund { sale: usize, count: u64 },
+    Add(u64),
+    Withdraw(u64),
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let step = prop_oneof![
+        3 => (any::<bool>(), 1..6u64).prop_map(|(at_root, count)| Step::Claim { at_root, count }),
+        1 => (any::<bool>(), 0..40u64).prop_map(|(at_root, want)| Step::TopUp { at_root, want }),
+        4 => (0..8usize, any::<bool>()).prop_map(|(right, is_sale)| Step::UseUp { right, is_sale }),
+        3 => (0..8usize, 1..6u64).prop_map(|(sale, count)| Step::Refund { sale, count }),
+        1 => (1..9u64).prop_map(Step::Add),
+        1 => (1..5u64).prop_map(Step::Withdraw),
+    ];
+    prop::collection::vec(step, 0..16)
+}
+
+impl Side {
+    /// Notes each refund.
+    fn play(&mut self, steps: Vec<Step>, refunds: &mut Vec<(Grant, Units)>) {
+        for step in steps {
+            let (home, holder) = (self.home, self.claimant().0.holder);
+            let lender = |at_root| if at_root { root() } else { home };
+            let rights = self.rights().into_iter();
+            match step {
+                Step::Claim { at_root, count } => drop(self.claim(lender(at_root), Want::Count(count))),
+                Step::TopUp { at_root, want } => self.top_up(lender(at_root), want),
+                Step::UseUp { right, is_sale } => {
+                    let held = rights.filter(|(it, left)| it.grant.holder == holder && !left.is_empty());
+                    if let Some((right, left)) = held.cycle().nth(right) {
+                        self.use_up(&right.grant, left, is_sale);
+                    }
+                }
+                Step::Refund { sale, count } => {
+                    if let Some((right, _)) = rights.filter(|(_, left)| left.is_empty()).cycle().nth(sale) {
+                        refunds.push((right.grant.clone(), right.units.lowest(count)));
+                        self.refund(&right.grant, right.units.lowest(count));
+                    }
+                }
+                Step::Add(count) => drop(self.change(StockChange::Add(Supply::Count(count)))),
+                Step::Withdraw(count) => drop(self.change(StockChange::Withdraw(Want::Count(count)))),
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn after_the_healing_each_unit_in_stock_is_free_once_or_else_with_a_till_or_a_customer(
+        stock in 5..120u64, before in steps(), of_old in steps(), of_forced in steps(), after in steps(),
+    ) {
+        let (mut old, mut refunds) = (Side::with(Supply::Count(stock)), Vec::new());
+        old.play(before, &mut refunds);
+        let mut side = old.divide();
+        old.play(of_old, &mut refunds);
+        side.play(of_forced, &mut refunds);
+        side.heal(old);
+        side.play(after, &mut refunds);
+        side.settle();
+
+        let mut found = Units::default();
+        for (Right { grant, units, .. }, _) in side.rights() {
+            let rows = side.rows.values().map(|rows| rows.row(&grant.right_key()));
+            let handed_back = rows.filter_map(|row| row.usage).map(|usage| usage.handed_back);
+            let refunded = refunds.iter().filter(|(it, _)| *it == grant).map(|(_, units)| units.clone());
+            found = &found | &handed_back.chain(refunded).fold(units, |left, back| &left - &back);
+        }
+        for scope in scopes() {
+            let free = side.item(scope).free;
+            prop_assert_eq!(&found & &free, Units::default(), "free at {}", scope);
+            found = &found | &free;
+        }
+        let item = side.item(root());
+        prop_assert_eq!(&found, &(&Units::from(0..item.next_unit) - &item.withdrawn));
+        prop_assert_eq!(found.len(), item.stock);
+    }
+}
