@@ -12,7 +12,8 @@
 - Only roles that can write nothing but the books are judged, since any other app may keep its sales elsewhere. Rights from before a restore are not, since their orders may be lost.
 - The way back is the ordinary refund, which names its grant. A repeat frees nothing, also after the unit has a new buyer. It needs a flag of its own: if somebody has removed a till's real orders, their units look the same.
 
-**What is left.** The theft is found, and not prevented. A thief who also writes orders is in the takings, and a supervisor refunds those. A stolen supervisor can end its own orders without refunding their units: those are named by an order, so they raise no alarm, and `add_stock` is the only way back.
+**What is left.** The theft is found, and not prevented. A thief who also writes orders raises no alarm, since nothing tells those from real ones. An export lists them, and a supervisor refunds them.
+A stolen supervisor can end an order without returning its units. They are named by an order, so they raise no alarm, and stay off sale until a program refunds their spends.
 
 **The cost.** Each audit also reads the rights, and the orders once more. Operators' calls have two new messages.
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use seamline_console::{Console, Unordered};
+use seamline_console::{Console, Error, Unordered};
 use seamline_core::{DeviceId, codec};
 use seamline_server::{DeviceAnswer, DeviceCall, DeviceRefusal, Ruling, Unsold};
 use tokio::time::sleep;
@@ -72,7 +72,20 @@ async fn find_unordered(
 ) -> Result<Vec<Unordered>> {
     let ruling = operator.overview().placement.rulings.on(device);
     ensure!(ruling == Some(Ruling::Discarded), DeviceRefusal::NotDiscarded(device));
-    console.unordered(device).await.context("nothing was released, since its orders cannot all be read")
+    patiently(|| console.unordered(device)).await.context("nothing was released")
+}
+
+/// Reads again while a scope has no host to answer, as it may for a moment.
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -> Result<T, Error> {
+    let began_at = Instant::now();
+    loop {
+        match read().await {
+            Err(error) if !matches!(error, Error::NoTicketSeller(_)) && began_at.elapsed() < PATIENCE => {
+                sleep(POLL_INTERVAL).await
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Asks for the refunds until the loans show them. A repeat frees nothing more.
@@ -91,7 +104,7 @@ async fn refund(operator: &mut Operator<'_>, console: &Arc<Console>, mut left: V
             operator.ask_home(home, DeviceCall::Refund(device, spent)).await?;
             sleep(POLL_INTERVAL).await;
             let before = count(&part);
-            part = console.still_out(part).await?;
+            part = patiently(|| console.still_out(part.clone())).await?;
             if count(&part) < before {
                 moved_at = Instant::now();
             }

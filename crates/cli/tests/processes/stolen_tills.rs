@@ -18,14 +18,14 @@ async fn spend_on_nothing(till: &mut Staff, need: Value) {
     till.sync().await;
 }
 
-async fn until_alarms(cluster: &Cluster, count: usize) -> String {
-    let mut shown = String::new();
+async fn until_alarms(cluster: &Cluster, count: usize, text: &str) {
     eventually(&format!("{count} alarms"), async || {
-        shown = cluster.alarms().await;
-        shown.starts_with(&format!("Alarms: {count}\n")) && !shown.contains("Not searched")
+        let shown = cluster.alarms().await;
+        shown.contains(text)
+            && shown.starts_with(&format!("Alarms: {count}\n"))
+            && !shown.contains("Not searched")
     })
     .await;
-    shown
 }
 
 #[tokio::test]
@@ -48,8 +48,7 @@ async fn units_spent_with_no_order_raise_an_alarm_and_only_those_are_released() 
     spend_on_nothing(&mut thief, json!({ "item": "arena", "seats": ["1B", "1C"] })).await;
     // An app with a role of its own may keep its sales anywhere.
     spend_on_nothing(&mut office, json!({ "item": "arena", "seats": ["1D"] })).await;
-    let shown = until_alarms(&cluster, 1).await;
-    assert!(shown.contains("Stock Without Order: thief. It spent 8 units"), "{shown}");
+    until_alarms(&cluster, 1, "Stock Without Order: thief. It spent 8 units").await;
 
     let release = |device: &str, flags: &str| {
         cluster.command("cluster", &format!("release {device} --cluster . --unordered {flags}"))
@@ -60,7 +59,8 @@ async fn units_spent_with_no_order_raise_an_alarm_and_only_those_are_released() 
     assert_fails(&mut release("thief", "--no-wait"), "SOLD TWICE").await;
     let said = output_of(&mut release("thief", "--accept-selling-twice")).await;
     assert!(
-        said.contains("6 tour:shirt, spent with no order") && said.contains("Released 9 units"),
+        said.contains("6 tour:shirt, spent with no order")
+            && said.contains("2 north:arena, spent with no order"),
         "{said}"
     );
     office.until_stock("tour", "shirt", json!({ "free": 8, "sold": 2, "alarms": [] })).await;
@@ -72,7 +72,7 @@ async fn units_spent_with_no_order_raise_an_alarm_and_only_those_are_released() 
     })
     .await;
     office.until_stock("north", "arena", json!({ "sold": 3, "alarms": [] })).await;
-    until_alarms(&cluster, 0).await;
+    until_alarms(&cluster, 0, "").await;
 
     cluster.order("revoke office").await;
     cluster.order("discard office").await;
@@ -91,7 +91,7 @@ async fn an_upgrade_of_another_sites_order_is_never_taken_for_a_theft() {
     away.until(json!({ "op": "upgrade", "sale": sale("real"), "to": to }), json!({ "outcome": "confirmed" }))
         .await;
     away.sync().await;
-    until_alarms(&cluster, 0).await;
+    until_alarms(&cluster, 0, "").await;
 
     cluster.order("revoke away").await;
     cluster.order("discard away").await;
