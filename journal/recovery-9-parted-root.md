@@ -5,7 +5,7 @@
 **Cause.** A server that had forgotten whom it backed counted for a majority at once.
 
 **Fix.** After a start, a server's checkpoint counts for no majority until half of the members, rounded up and not counting itself, have reported the same cluster map as its own, and its checkpoint has
-that map's mandate. One of those was in any majority that it was ever part of. A vouch stands in for their answers, and so does a force of the root, for the starts that were present at it.
+that map's root. (We first asked for its members too. Those may be in no cut, and a force was then never ratified: the fail point `lost-members-block-ratification`.) One of those was in any majority that it was ever part of. A vouch stands in for their answers, and so does a force of the root, for the starts that were present at it.
 
 **What is left.** A force is the operator's word that the missing members are stopped. If it is given on a side that has its majority only by an emptied disk, while the others run and prune, the sides part.
 No rule can refuse that and still allow the same force when the others are dead, since the servers see the same in both. The runbook forbids it, as before.

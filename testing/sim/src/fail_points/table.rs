@@ -263,6 +263,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("minority-prunes", schisms::the_sides_merge_however_much_each_has_written, &[Convergence]),
     // After a start, a member counts for no majority until it has heard from enough others.
     Guard::scene("forgetful-member-counts", schisms::the_sides_merge_if_a_server_that_backed_the_force_loses_its_disk_and_joins_the_old_voters, &[Convergence]),
+    // It need not have the members of its cluster map in a checkpoint for that.
+    Guard::scene("lost-members-block-ratification", schisms::a_force_is_ratified_although_the_last_change_of_members_is_in_no_cut, &[Progress]),
     // A forced root takes in what its old voters have ruled about devices.
     Guard::scene("overruled-revocation-is-lost", schisms::what_the_old_voters_ruled_about_devices_outlasts_the_force, &[Durability]),
     // No order replaces their placement before that.

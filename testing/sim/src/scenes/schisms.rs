@@ -5,7 +5,7 @@ use std::time::Duration;
 use seamline_core::{Role, Roles, ServerId};
 use seamline_server::{AccessOrder, Epoch, Order, Overview, Ruling, Tuning};
 
-use super::{ids, put, show, stage};
+use super::{all_but, catch_moment, ids, one_site, put, show, stage};
 use crate::ousting::insist;
 use crate::plan::{Plan, scope};
 use crate::steps::FOR_GOOD;
@@ -290,4 +290,24 @@ pub(crate) fn what_the_old_voters_ruled_about_devices_outlasts_the_force() -> Ve
         rule(&mut world, 3, 1, Ruling::Reinstated(0))?;
     }
     Ok(())
+}
+
+/// Two voters agree to remove a member, and die. The others have heard of that, but have no batch that says so.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_is_ratified_although_the_last_change_of_members_is_in_no_cut() -> Verdict {
+    let (mut world, root, leaver) = (stage(one_site(6, 1), 0)?, scope("root"), ServerId(6));
+    world.run_for(Duration::from_secs(10))?;
+    let leader = show(&mut world, ServerId(1)).leader(root).expect("the root is led");
+    let doomed = [leader, all_but(&world, leader)[0]];
+    let rest: Vec<_> = world.servers().into_iter().filter(|server| !doomed.contains(server)).collect();
+    world.give_order(leader, &Order::RemoveServer(leaver));
+    world.links.divide(&doomed, &rest, false, FOR_GOOD);
+    world.run_for(Duration::from_secs(3))?;
+    // It is told as a silent member is, and cannot pull.
+    world.links.cut(leader, ServerId(4), Duration::ZERO);
+    catch_moment(&mut world, "the rest have heard", |world| {
+        show(world, ServerId(5)).placement.removed.contains_key(&leaver)
+    })?;
+    doomed.into_iter().for_each(|voter| world.cut_server_power(voter, FOR_GOOD));
+    insist(&mut world, rest[0], &Order::ForceSeam(root, Epoch::default()), |it| it.is_in_force(root))
 }

@@ -283,6 +283,8 @@ pub(crate) fn seams_keep_their_leaders_when_all_neighbours_are_equally_slow() ->
         let before = terms(&world);
         world.run_for(ms(120_000))?;
         elections.push((one_way_ms, terms(&world) - before));
+        // The first learns the terms, and the second watches for longer if those have changed.
+        come_to_rest(&mut world)?;
         come_to_rest(&mut world)?;
     }
     elections.retain(|&(_, count)| count > 0);
