@@ -19,4 +19,4 @@ That also keeps what the survivor has when the second voter's disk is empty, or 
 
 **Cost.** Two new messages between servers, and a round trip more for a force. A force now waits for every voter that is present to answer, and lapses 30 s after it was last ordered.
 
-**Test.** The scene `a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted`, with the fail point `force-forgets-the-logs`, and the tests in `crates/seam/src/legacy.rs`.
+**Test.** The scene `a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted`, with the fail point `force-forgets-the-logs`, `a_force_goes_on_through_a_handover_that_it_has_kept`, and the tests in `crates/seam/src/legacy.rs`.

@@ -46,8 +46,26 @@ fn force(world: &mut World, server: ServerId) -> Verdict {
     insist(world, server, &Order::ForceSeam(site, Epoch::default()), is_led)
 }
 
-/// The leader commits a grant and writes it to its own lane, and dies before that batch leaves it. When it boots again,
-/// the batch spreads.
+/// The site's leader commits the entry after so many, writes it to its own lane, and dies before that batch leaves it.
+fn strand_decision(world: &mut World, entries: u64) -> Verdict {
+    let site = scope("north");
+    catch_moment(world, "the leader decides", |world| seam(world, FIRST, site).entries > entries)?;
+    // It cannot commit until both have the entry.
+    world.links.divide(&ids(&[2, 3]), &[FIRST], true, FOR_GOOD);
+    let has_it = |world: &World, voter| seam(world, voter, site).entries > entries;
+    catch_moment(world, "both have it", |world| has_it(world, SECOND) && has_it(world, THIRD))?;
+    world.links.rejoin();
+    world.links.divide(&[FIRST], &all_but(world, FIRST), true, FOR_GOOD);
+    let sealed = |world: &World| world.hosts[&FIRST].status(world.now).map(|it| it.counters.sealed_groups);
+    let before = sealed(world);
+    catch_moment(world, "it is in the leader's lane", |world| sealed(world) > before)?;
+    world.run_for(ms(60))?;
+    world.take_offline(0, FOR_GOOD);
+    world.stop_server(FIRST, FOR_GOOD);
+    Ok(())
+}
+
+/// The decision is a grant. When the leader boots again, its batch spreads.
 #[cfg_attr(test, test)]
 pub(crate) fn a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted() -> Verdict {
     let troubles: [fn(&mut World); 4] = [
@@ -60,20 +78,7 @@ pub(crate) fn a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted() -> 
         let (mut world, site) = (site_with_stock(seed)?, scope("north"));
         let entries = seam(&world, FIRST, site).entries;
         world.with_app(0, |app| app.insist(0, 1))?;
-        // Until then, it cannot commit.
-        catch_moment(&mut world, "the leader decides", |world| seam(world, FIRST, site).entries > entries)?;
-        world.links.divide(&ids(&[2, 3]), &[FIRST], true, FOR_GOOD);
-        let has_it = |world: &World, voter| seam(world, voter, site).entries > entries;
-        catch_moment(&mut world, "both have it", |world| has_it(world, SECOND) && has_it(world, THIRD))?;
-        world.links.rejoin();
-        world.links.divide(&[FIRST], &ids(&[2, 3]), true, FOR_GOOD);
-        let sealed =
-            |world: &World| world.hosts[&FIRST].status(world.now).map(|it| it.counters.sealed_groups);
-        let before = sealed(&world);
-        catch_moment(&mut world, "it is in the leader's lane", |world| sealed(world) > before)?;
-        world.run_for(ms(60))?;
-        world.take_offline(0, FOR_GOOD);
-        world.stop_server(FIRST, FOR_GOOD);
+        strand_decision(&mut world, entries)?;
         trouble(&mut world);
 
         world.run_for(ms(3000))?;
@@ -91,6 +96,24 @@ pub(crate) fn a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted() -> 
         }));
     }
     Ok(())
+}
+
+/// The decision hands the seam to voters that cannot begin either. One order must still end with a leader.
+#[test]
+fn a_force_goes_on_through_a_handover_that_it_has_kept() -> Verdict {
+    let (mut world, site) = (stage(Plan { near_delay: ms(10), ..one_site(4, 1) }, 0)?, scope("north"));
+    gather(&mut world)?;
+    come_to_rest(&mut world)?;
+    let entries = seam(&world, FIRST, site).entries;
+    world.give_order(FIRST, &Order::Move(site, ids(&[1, 2, 4])));
+    strand_decision(&mut world, entries)?;
+    world.stop_server(SECOND, Duration::ZERO);
+    world.run_for(ms(3000))?;
+    assert_eq!(show(&mut world, SECOND).charters[&site].epoch, Epoch::default());
+    force(&mut world, SECOND)?;
+    heal(&mut world)?;
+    assert!(world.hosts[&FIRST].status(world.now).is_some_and(|it| it.counters.overruled_decisions == 0));
+    audit(&mut world, false)
 }
 
 /// The leader goes by reports that are a moment old, so it hands the seam to a voter that has just died.
