@@ -10,6 +10,7 @@ use seamline_tickets::{Answer, Drawer, Error, Money, Offer, Refund, Sale, Till, 
 use serde_json::json;
 
 use crate::harness::*;
+use crate::selling::copy_directory;
 
 fn seat(label: &str) -> Offer {
     Offer::new(Need::seats(north(), "arena", [label]), Money(100))
@@ -112,6 +113,10 @@ async fn a_retry_is_told_if_its_sale_is_pending_or_declined_or_another_tills() {
         till.event(json!({ "event": "settled", "sale": sale(seat), "outcome": state })).await;
         assert_has(&till.whole_error(sell(seat)).await, json!({ "code": "conflict", "state": state }));
     }
+    // It needs no server to say so.
+    till.ask(json!({ "op": "set_offline", "offline": true })).await;
+    assert_has(&till.whole_error(sell("1A")).await, json!({ "code": "conflict", "state": "declined" }));
+    till.ask(json!({ "op": "set_offline", "offline": false })).await;
 
     // It now goes by the orders that it watches, and not by what it remembers.
     till.sync().await;
@@ -121,4 +126,42 @@ async fn a_retry_is_told_if_its_sale_is_pending_or_declined_or_another_tills() {
     for (id, state) in [("1A", "declined"), ("1B", "confirmed"), ("taken", "another_till")] {
         assert_has(&till.whole_error(sell(id)).await, json!({ "code": "conflict", "state": state }));
     }
+}
+
+#[tokio::test]
+async fn a_note_under_a_tills_stamp_is_not_taken_for_its_sale() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let (device, thief) =
+        tokio::join!(cluster.device_as("till", north(), "till"), cluster.device_as("thief", north(), "till"));
+    let invented = format!("{}~0000001{}", sale("17"), device.identity().device.tag()).parse().unwrap();
+    Till::new(thief.clone()).note(&invented, &"n".parse().unwrap(), "paid").await.unwrap();
+    in_time("the note to be received", thief.sync()).await.unwrap();
+    device.watch(north(), "order/").unwrap();
+    let is_seen = async || device.read(|view| view.scan(north(), "order/")).is_ok_and(|rows| rows.len() == 1);
+    eventually("the till to see the note", is_seen).await;
+
+    let answer = Till::new(device).sell(order("17", beer())).await;
+    assert!(is_confirmed(&answer), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_restored_till_calls_no_sale_declined_that_its_lost_future_confirmed() {
+    let cluster = Cluster::start(3).await;
+    let _office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "member").await;
+    till.go_offline(&cluster).await;
+    let sell = json!({ "op": "sell", "sale": sale("s"), "lines": [line("1A", 100)], "pending": true });
+    assert_has(&till.ask(sell.clone()).await, json!({ "outcome": "pending" }));
+    let mut till = till.restart(&cluster, || copy_directory(&cluster, "till", "backup")).await;
+    till.go_online(&cluster, &[1]).await;
+    till.event(json!({ "event": "settled", "outcome": "confirmed" })).await;
+    till.sync().await;
+
+    let mut till = till.restart(&cluster, || copy_directory(&cluster, "backup", "till")).await;
+    let has_settled = async || {
+        let error = till.whole_error(sell.clone()).await;
+        assert_ne!(error["state"], "declined", "{error}");
+        error["state"] == "confirmed"
+    };
+    eventually("the retry to hear that its sale was made", has_settled).await;
 }
