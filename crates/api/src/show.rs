@@ -243,7 +243,7 @@ pub fn parts(parts: Parts) -> Value {
 }
 
 fn payment(payment: &Payment) -> Value {
-    let Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended } = payment;
+    let Payment { group: dot, amount, till, site, day, drawer, clock_ms, added, ended, .. } = payment;
     let ended: Value = ended.iter().map(|(line, (credit, _))| (line.as_str(), credit.0)).collect();
     json!({
         "group": group(*dot), "amount": amount, "till": till, "site": site, "clock_ms": clock_ms,

@@ -12,8 +12,8 @@ use seamline_device::{Device, Entry, Read, Transaction, View};
 use serde::{Deserialize, Serialize};
 
 use crate::books::row::{self, Nested};
-use crate::books::{PaymentRow, payment_of_day};
-use crate::{Error, Money, Name, Sample};
+use crate::books::{PaymentRow, payment_of_day, writer_of};
+use crate::{Error, Money, Name, Roster, Sample};
 
 pub(crate) const DRAWER_BYTES_MAX: usize = 64;
 
@@ -46,10 +46,29 @@ pub struct Sum {
     pub paid_out: Money,
 }
 
+/// What each device wrote, under the names that it gave itself.
+type ByTag = BTreeMap<String, Takings>;
+
 impl Takings {
     /// All of a site's tills' payments that have reached a server. It needs one, even if the device watches that day's ledger.
+    ///
+    /// Each is booked to the device that wrote it, as far as the site's [`Roster`] tells.
     pub async fn of_site(device: &Device, site: Scope, day: Name) -> Result<Self, Error> {
-        let (ledger, mut takings) = (Sample::day(site, day).ledger(), Self::default());
+        let by_tag = Self::of_each_writer(device, site, day).await?;
+        let (roster, mut takings) = (Roster::fetch(device, site).await?, Self::default());
+        for (tag, Self { sums, unreadable }) in by_tag {
+            takings.unreadable += unreadable;
+            for ((claimed, drawer), part) in sums {
+                let sum = takings.sums.entry((roster.name(&tag, claimed), drawer)).or_default();
+                sum.payments += part.payments;
+                (sum.taken, sum.paid_out) = (sum.taken + part.taken, sum.paid_out + part.paid_out);
+            }
+        }
+        Ok(takings)
+    }
+
+    async fn of_each_writer(device: &Device, site: Scope, day: Name) -> Result<ByTag, Error> {
+        let (ledger, mut takings) = (Sample::day(site, day).ledger(), ByTag::new());
         let held = |view: &View<'_>| {
             view.holds(site, &ledger.prefix).then(|| view.scan(site, &ledger.prefix)).transpose()
         };
@@ -58,12 +77,12 @@ impl Takings {
             device.fetch(site, &[], &[]).await?;
         }
         if let Some(entries) = device.read(held)? {
-            takings.add_ledger(&entries);
+            add_ledger(&mut takings, &entries);
             return Ok(takings);
         }
         let read = Read { scope: site, keys: Vec::new(), prefixes: vec![ledger.prefix], after: None };
         let add = |entries: Vec<Entry>| {
-            takings.add_ledger(&entries);
+            add_ledger(&mut takings, &entries);
             Ok(())
         };
         device.fetch_pages(read, add).await?;
@@ -88,15 +107,6 @@ impl Takings {
         self.sums.values().map(Sum::total).sum()
     }
 
-    fn add_ledger(&mut self, entries: &[Entry]) {
-        for payment in entries.iter().filter_map(payment_of_day) {
-            match payment {
-                Ok(PaymentRow { amount, till, drawer, .. }) => self.add(till, drawer, amount),
-                Err(_) => self.unreadable += 1,
-            }
-        }
-    }
-
     fn add(&mut self, till: String, drawer: Drawer, amount: Money) {
         let sum = self.sums.entry((till, drawer)).or_default();
         sum.payments += 1;
@@ -104,6 +114,17 @@ impl Takings {
             sum.paid_out = sum.paid_out - amount;
         } else {
             sum.taken = sum.taken + amount;
+        }
+    }
+}
+
+fn add_ledger(by_tag: &mut ByTag, entries: &[Entry]) {
+    for entry in entries {
+        let Some(payment) = payment_of_day(entry) else { continue };
+        let takings = by_tag.entry(writer_of(&entry.key).to_owned()).or_default();
+        match payment {
+            Ok(PaymentRow { amount, till, drawer, .. }) => takings.add(till, drawer, amount),
+            Err(_) => takings.unreadable += 1,
         }
     }
 }

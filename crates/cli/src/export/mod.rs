@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use seamline_device::{Device, Options, Proxy, Role, Scope, Shape, Token};
-use seamline_tickets::{Books, Name};
+use seamline_tickets::{Books, Name, Roster};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -97,7 +97,13 @@ async fn export(device: &Device, jobs: &mut [Job]) -> Result<()> {
     for Job { shape, .. } in jobs.iter() {
         device.held(shape.scope, &shape.prefix).await?;
     }
-    device.read(|view| jobs.iter_mut().try_for_each(|job| job.table.write(view, &job.shape, &mut job.sheet)))
+    let roster = match jobs.iter().find(|job| job.table == Table::Ledger) {
+        Some(ledger) => Roster::fetch(device, ledger.shape.scope).await?,
+        None => Roster::default(),
+    };
+    device.read(|view| {
+        jobs.iter_mut().try_for_each(|job| job.table.write(view, &job.shape, &roster, &mut job.sheet))
+    })
 }
 
 fn jobs(Arguments { scope, rows, orders, ledger, prefix, day, format, .. }: &Arguments) -> Result<Vec<Job>> {

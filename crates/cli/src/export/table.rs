@@ -1,11 +1,12 @@
 //! What can be exported. As JSON each thing looks as `seamline device` shows it, and CSV is that laid flat.
 
 use std::mem;
+use std::sync::Arc;
 
 use anyhow::Result;
 use seamline_api::show;
 use seamline_device::{Entry, Shape, View};
-use seamline_tickets::{Account, Books, Order};
+use seamline_tickets::{Account, Books, Order, Roster};
 use serde_json::{Value, json};
 
 use super::sheet::Sheet;
@@ -52,7 +53,7 @@ impl Table {
         }
     }
 
-    pub fn write(self, view: &View<'_>, shape: &Shape, sheet: &mut Sheet) -> Result<()> {
+    pub fn write(self, view: &View<'_>, shape: &Shape, roster: &Roster, sheet: &mut Sheet) -> Result<()> {
         // A sale's rows may run over the end of a page.
         let (mut together, mut sale) = (Vec::new(), None);
         let mut page = view.scan_after(shape.scope, &shape.prefix, None, PAGE_ROWS)?;
@@ -62,22 +63,30 @@ impl Table {
                     sheet.write(show::row(&entry), flat_row)?;
                 } else if let Some(owner) = Books::sale_of(&entry).map(|sale| sale.unstamped()) {
                     if sale.replace(owner.clone()) != Some(owner) {
-                        self.write_sale(&mem::take(&mut together), sheet)?;
+                        self.write_sale(&mem::take(&mut together), roster, sheet)?;
                     }
                     together.push(entry);
                 }
             }
             page = view.scan_after(shape.scope, &shape.prefix, Some(&last_key), PAGE_ROWS)?;
         }
-        self.write_sale(&together, sheet)
+        self.write_sale(&together, roster, sheet)
     }
 
-    fn write_sale(self, entries: &[Entry], sheet: &mut Sheet) -> Result<()> {
+    fn write_sale(self, entries: &[Entry], roster: &Roster, sheet: &mut Sheet) -> Result<()> {
         match self {
             Self::Rows => Ok(()),
             Self::Orders => Order::read_all(entries)
                 .try_for_each(|order| sheet.write(show::or_broken(order, show::order), flat_order)),
-            Self::Ledger => Account::read_all(entries).try_for_each(|(sale, account)| {
+            Self::Ledger => Account::read_all(entries).try_for_each(|(sale, mut account)| {
+                let payments = match &mut account {
+                    Ok(Account { sale, later }) => Vec::from_iter(later.iter_mut().chain([sale])),
+                    Err(broken) => Vec::from_iter(Arc::make_mut(&mut broken.payments)),
+                };
+                // Another site's till may share a name with one of these.
+                for payment in payments.into_iter().filter(|it| it.site == sale.site || roster.has(&it.tag)) {
+                    payment.till = roster.name(&payment.tag, mem::take(&mut payment.till));
+                }
                 sheet.write(
                     json!({ "sale": sale, "ledger": show::or_broken(account, show::account) }),
                     flat_account,

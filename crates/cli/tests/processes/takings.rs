@@ -1,5 +1,7 @@
 //! Takings are the cash: what each till was told to take and to pay out, on its own day and at its own site.
 
+use seamline_device::{Identity, Need};
+use seamline_tickets::{Money, Offer, Sale};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -129,4 +131,26 @@ async fn they_are_the_cash_after_every_race_and_across_days_and_sites() {
         assert_eq!(office.ask(audit).await["sales"][0]["ledger"]["overpaid"], overpaid, "{id}");
         assert_eq!(alarms.contains(&format!("{}~", sale(id))), overpaid > 0, "{id} in {alarms}");
     }
+}
+
+#[tokio::test]
+async fn a_till_cannot_book_its_sales_to_another() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut bar = Staff::join_as(&cluster, "bar", north(), "till").await;
+    bar.sell("honest", &[json!({ "item": "beer", "count": 1, "price": 6, "unlimited": true })]).await;
+    let thief = cluster.device_as("thief", north(), "till").await;
+    let alias = Identity { name: "bar".into(), ..thief.identity().clone() };
+    let beer = Offer::new(Need::count(north(), "beer", 1), Money(500)).unlimited();
+    let forged = Sale::new(sale("forged").parse().unwrap(), [beer]);
+    thief.transact(|transaction| forged.write(transaction, &alias, Vec::new())).await.unwrap();
+
+    let sums = json!([sum("bar", "", "", 6, 0), sum("thief", "", "", 500, 0)]);
+    for role in ["supervisor", "inspector", "gateway"] {
+        let mut reader = Staff::join_as(&cluster, role, north(), role).await;
+        let takings = reader.until(of_site("north", "fri"), json!({ "total": 506 })).await;
+        assert_has(&takings["takings"], sums.clone());
+    }
+    let mut export = cluster.command("export", "north --cluster . --ledger - --format csv");
+    let names_the_thief = async || output_of(&mut export).await.contains(",500,thief,");
+    eventually("the export to name the thief", names_the_thief).await;
 }

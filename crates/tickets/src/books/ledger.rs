@@ -32,8 +32,10 @@ pub struct Payment {
     pub group: Dot,
     /// Negative if the till paid out.
     pub amount: Money,
-    /// The till's name.
+    /// The till's name, as it gave it. [`crate::Roster`] can check that.
     pub till: String,
+    /// The tag of the device that wrote it, from its key.
+    pub tag: String,
     /// The till's home.
     pub site: Scope,
     /// The trading day whose takings it is in.
@@ -98,14 +100,19 @@ pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<PaymentRow, Malform
     Some(row::decode(&version.value)).filter(|payment| !payment.as_ref().is_ok_and(PaymentRow::is_outside))
 }
 
+/// The tag of the device that wrote a payment.
+pub(crate) fn writer_of(key: &str) -> &str {
+    // The key of a sale's own row ends in a slash, after the stamp. The others end in the stamp.
+    let stamped = key.trim_end_matches('/');
+    stamped.get(stamped.len().saturating_sub(TAG_BYTES)..).unwrap_or_default()
+}
+
 impl Paid {
     /// Reads a row of the ledger. Of a payment that is in two sites' or days' ledgers, only one row gives anything.
     pub fn of(entry: &Entry) -> Option<Result<Self, Malformed>> {
         let payment = payment_of_day(entry)?;
         let (sale, slot) = key::parse(entry.scope, &entry.key).unzip();
-        // The key of a sale's own row ends in a slash, after the stamp. The others end in the stamp.
-        let stamped = entry.key.trim_end_matches('/');
-        let tag = stamped.get(stamped.len().saturating_sub(TAG_BYTES)..).unwrap_or_default().to_owned();
+        let tag = writer_of(&entry.key).to_owned();
         let day = entry.key.split('/').nth(1)?.to_owned();
         Some(payment.map(|PaymentRow { amount, drawer, clock_ms, .. }| Self {
             sale,
@@ -131,6 +138,7 @@ impl Account {
                 group: page.group(&slot),
                 amount,
                 till,
+                tag: slot.id().unwrap_or(&page.sale.id).device_tag().to_owned(),
                 site: site.unwrap_or(page.sale.site),
                 day: day.unwrap_or_else(|| page.sale.day.clone()),
                 drawer,
