@@ -4,7 +4,7 @@
 
 **Cause.** A restore wrote no stamp, and a directory with no stamp is anybody's.
 
-**Fix.** A restore first writes each directory's owner into `reserved`, which is checked until the first start writes the stamp. That also catches swapped directories. It cannot write the stamp itself, which forbids `--found`.
+**Fix.** A restore first writes each directory's owner into `reserved`, which stays until the first start writes the stamp. That also catches swapped directories, and restored files that were copied over a server's own, beside its old stamp. It cannot write the stamp itself, which forbids `--found`.
 
 **Cost.** None.
 

@@ -10,6 +10,9 @@ no longer wanted waits for two hosts to have the scope. If no copy comes, `clust
 We did not let the old rows go back into service. The logs no longer say what the scope was sent meanwhile, so its seam might grant again what it had granted. A restore freezes the stock, and is made for a lost history.
 Nor did we have the server refuse to skip until it sees the other hosts. That would keep it from its other scopes, and what it sees can be gone before it has copied.
 
+At first a scope with no rows was still dropped. A stock scope has none while it sells from its first deal, and without it no backup of the other scopes could be taken. Now only a server with no rows at all drops them
+(`the_last_host_of_a_scope_with_no_rows_lets_the_others_be_backed_up`). Restoring old rows had [a bug of its own](keeping-2-old-rows-seam.md).
+
 **Cost.** A server that was left behind needs room for its largest scope twice, writes each copy twice, and begins a copy again if it restarts. The format changes.
 Edits to that scope from after the survivor went away are still lost: that takes three faults.
 

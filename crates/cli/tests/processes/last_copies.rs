@@ -44,6 +44,18 @@ async fn overview(cluster: &Cluster) -> Overview {
     serde_json::from_str(&cluster.order("show --json").await).unwrap()
 }
 
+/// Servers 4 and 5 lose their disks, and start again together with server 6, which has been left behind.
+async fn lose_the_other_hosts_of_south(cluster: &mut Cluster) {
+    for server in [4, 5] {
+        cluster.kill(server).await;
+        fs::remove_dir_all(cluster.path(&format!("data-{server}"))).unwrap();
+    }
+    [4, 5, 6].into_iter().for_each(|server| cluster.restart(server));
+    cluster.until_all_serve().await;
+    let is_known = async || overview(cluster).await.keeper_of_set_aside(south()) == Some(ServerId(6));
+    eventually("the last host to set its rows aside", is_known).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restored_directory_is_refused_by_the_old_cluster_and_by_any_other_server() {
     let mut cluster = Cluster::start(3).await;
@@ -54,6 +66,11 @@ async fn a_restored_directory_is_refused_by_the_old_cluster_and_by_any_other_ser
         let mut command = cluster.command("server", &format!("--config {files} --data new/data-3"));
         assert_fails(&mut command, "it belongs to").await;
     }
+
+    // Copied over the server's own directory, it finds a stamp there that fits.
+    fs::copy(cluster.path("data-3/stamp"), cluster.path("new/data-3/stamp")).unwrap();
+    let arguments = "--config cluster.toml --identity server-3.pem --data new/data-3";
+    assert_fails(&mut cluster.command("server", arguments), "it belongs to").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -88,14 +105,7 @@ async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
     write_past_floor(&cluster, &other, &[6]).await;
     cluster.stop(6).await;
     write_past_floor(&cluster, &other, &[1, 2, 3]).await;
-    for server in [4, 5] {
-        cluster.kill(server).await;
-        fs::remove_dir_all(cluster.path(&format!("data-{server}"))).unwrap();
-    }
-    [4, 5, 6].into_iter().for_each(|server| cluster.restart(server));
-    cluster.until_all_serve().await;
-    let is_known = async || overview(&cluster).await.keeper_of_set_aside(south()) == Some(ServerId(6));
-    eventually("the last host to set its rows aside", is_known).await;
+    lose_the_other_hosts_of_south(&mut cluster).await;
 
     eventually("show to say so", async || cluster.order("show").await.contains("6 has OLD ROWS set aside"))
         .await;
@@ -106,6 +116,72 @@ async fn the_old_rows_of_a_scopes_last_host_can_be_backed_up_and_restored() {
     restore(&mut cluster, 6, "old").await;
     found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
     until_count(&cluster.device("reader", south()).await, south(), "sold", 1).await;
+}
+
+/// The site's seam went on writing into the root after its last host went away, so the root has its later numbers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seam_that_is_restored_from_old_rows_is_still_heard_by_the_other_scopes() {
+    let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
+    cluster.order("replace-after --never").await;
+    let (mut till, other) =
+        tokio::join!(Staff::join_as(&cluster, "till", south(), "operator"), cluster.device("other", north()));
+    let sell = async |till: &mut Staff, item: &str, id: &str, count: u64| {
+        let lines = [json!({ "scope": "tour", "item": item, "count": count, "price": 5 })];
+        let request = json!({ "op": "sell", "sale": format!("south/fri/main/{id}"), "lines": lines });
+        till.until(request, json!({ "outcome": "confirmed" })).await;
+        till.sync().await;
+    };
+    let items = ["cap", "scarf"].map(|item| json!({ "item": item, "count": 1000 }));
+    till.until(json!({ "op": "create_items", "scope": "tour", "items": items }), json!({})).await;
+    sell(&mut till, "cap", "before", 10).await;
+    write_past_floor(&cluster, &other, &[6]).await;
+    cluster.stop(6).await;
+    for sale in 0..40 {
+        sell(&mut till, "scarf", &format!("after{sale}"), 25).await;
+    }
+    write_past_floor(&cluster, &other, &[1, 2, 3]).await;
+    lose_the_other_hosts_of_south(&mut cluster).await;
+    back_up_regardless(&cluster).await;
+    restore(&mut cluster, 6, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+
+    let mut office = Staff::join_as(&cluster, "office", north(), "operator").await;
+    let report = office.until(json!({ "op": "stock", "scope": "tour", "item": "cap" }), json!({})).await;
+    assert_has(&report, json!({ "items": [{ "sold": 10, "frozen": 990 }] }));
+}
+
+/// Nothing was ever written to south, as to a stock scope that has only been sold from its first deal.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_host_of_a_scope_with_no_rows_lets_the_others_be_backed_up() {
+    let mut cluster = Cluster::start_tuned(6, SHORT_LOGS).await;
+    cluster.order("replace-after --never").await;
+    let other = cluster.device("other", north()).await;
+    receipt(&bump(&other, north(), "sold").await).await;
+    write_past_floor(&cluster, &other, &[6]).await;
+    cluster.stop(6).await;
+    write_past_floor(&cluster, &other, &[1, 2, 3]).await;
+    lose_the_other_hosts_of_south(&mut cluster).await;
+    back_up_regardless(&cluster).await;
+    restore(&mut cluster, 6, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+    until_count(&cluster.device("reader", north()).await, north(), "sold", 1).await;
+}
+
+#[tokio::test]
+async fn no_new_cluster_is_made_over_one_whose_authority_is_kept_elsewhere() {
+    let cluster = Cluster::configure(3).await;
+    let files =
+        || ["cluster.toml", "server-1.pem", "console.password"].map(|it| fs::read(cluster.path(it)).unwrap());
+    let before = files();
+    fs::rename(cluster.path("authority.pem"), cluster.path("in-the-safe.pem")).unwrap();
+    assert_fails(&mut cluster.command("init", ". --config draft.toml"), "put its authority.pem back").await;
+    assert_fails(&mut cluster.command("up", "--dir ."), "put its authority.pem back").await;
+    assert_eq!(files(), before);
+
+    // This is what an attempt leaves that was cut short.
+    fs::rename(cluster.path("in-the-safe.pem"), cluster.path("authority.pem.partial")).unwrap();
+    output_of(&mut cluster.command("init", ". --config draft.toml")).await;
+    assert!(cluster.path("authority.pem").exists() && !cluster.path("authority.pem.partial").exists());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -122,9 +198,9 @@ async fn a_mistyped_exception_releases_nothing() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_that_is_called_off_is_not_reported_as_done() {
-    // At this rate the newcomer's copy never ends.
-    let mut cluster =
-        Cluster::start_tuned(4, &format!("{SHORT_LOGS}\ncopy_bytes_per_s = 1\npage_bytes = 1")).await;
+    // At this rate the newcomer's copy never ends. Nor would any other, so no server may be left behind for a stall.
+    let logs = SHORT_LOGS.replace("log_bytes_max = 16384\n", "");
+    let mut cluster = Cluster::start_tuned(4, &format!("{logs}\ncopy_bytes_per_s = 1\npage_bytes = 1")).await;
     let till = cluster.device("till", north()).await;
     for row in 0..40 {
         bump(&till, north(), &format!("row/{row}")).await;

@@ -221,7 +221,8 @@ impl State {
             Some(Readiness::Copying { .. }) => return self.drop_scope(scope),
             Some(Readiness::Installing { .. }) | None => return Ok(()),
         };
-        if self.digest(scope) == Some(Digest::default()) {
+        // That is an emptied server. On any other, it is worth knowing that a scope had no rows.
+        if self.scopes.values().all(|kept| kept.digest == Digest::default()) {
             return self.drop_scope(scope);
         }
         self.drop_spare(scope)?;
