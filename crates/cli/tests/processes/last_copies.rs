@@ -167,6 +167,33 @@ async fn the_last_host_of_a_scope_with_no_rows_lets_the_others_be_backed_up() {
     until_count(&cluster.device("reader", north()).await, north(), "sold", 1).await;
 }
 
+/// keeping-4. The sale is in north's books, but only the stock scope's lost rows said that its seat was out.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a seat that the books have sold is frozen")]
+async fn a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows() {
+    let tables =
+        format!("[[scope]]\nname = \"stock\"\nhosts = [4, 5, 6]\nstock = true\n[tuning]\n{SHORT_LOGS}");
+    let mut cluster = Cluster::start_with(6, &tables).await;
+    cluster.order("replace-after --never").await;
+    let (mut till, other) =
+        tokio::join!(Staff::join(&cluster, "till", north()), cluster.device("other", north()));
+    let arena = json!({ "item": "arena", "seats": [["1A", "1B"]] });
+    till.until(json!({ "op": "create_items", "scope": "tour", "items": [arena] }), json!({})).await;
+    write_past_floor(&cluster, &other, &[6]).await;
+    cluster.stop(6).await;
+    till.sell("after", &[json!({ "scope": "tour", "item": "arena", "seats": ["1A"], "price": 5 })]).await;
+    till.sync().await;
+    write_past_floor(&cluster, &other, &[1, 2, 3]).await;
+    lose_the_other_hosts_of_south(&mut cluster).await;
+    back_up_regardless(&cluster).await;
+    restore(&mut cluster, 6, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
+
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let report = office.until(json!({ "op": "stock", "scope": "tour", "item": "arena" }), json!({})).await;
+    assert_eq!(report["items"][0]["sold"], 1, "a seat that the books have sold is frozen: {report}");
+}
+
 #[tokio::test]
 async fn no_new_cluster_is_made_over_one_whose_authority_is_kept_elsewhere() {
     let cluster = Cluster::configure(3).await;
