@@ -10,7 +10,7 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
 - Two memories that have lost synced records count as two empty disks, and the seam waits for a force, which keeps whatever decisions the logs still have. A power cut that garbles two unsynced tails must not need one.
   So each record of the seam log says how much was synced before it. That alone stopped three quiet logs with one bad bit each, which used to mend each other, and an older test showed it.
   So in every lull all the memories are written again, and a quiet log loses nothing to one bad record.
-- A takeover that gains no decision counts as a stall. After ten seconds it logs an alarm, and its server is not repaired. A force then brings the seam back.
+- A takeover that gains no decision counts as a stall. After ten seconds, and once the cut has all that was then in reach, it logs an alarm, and its server is not repaired. (The ten seconds alone raised it on a server that was only overloaded.) A force then brings the seam back.
 - A server that can neither replay nor copy what it lacks counts `dead_ends`, which raises `HistoryLost`.
 
 **What is left.**
