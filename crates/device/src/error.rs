@@ -55,7 +55,7 @@ pub enum Error {
     InUse(PathBuf),
     #[error(
         "the device's files have format {found}, and this release reads only format {supported}: \
-         open them with the release that wrote them, and let it sync"
+         open them with the release that wrote them, and let it sync. If this one wrote them, salvage them"
     )]
     UnknownFormat { found: u32, supported: u32 },
     #[error(
