@@ -8,6 +8,6 @@
 
 The first attempt refused a device's 1,025th run in quarantine, for all its life. An honest device can have that many, and cannot know how many it has there.
 
-**Cost.** One more row for each group in quarantine, and one more call. The rows are never removed. If the 1,024 runs that the console looks at have all been merged, it misses a device's others, which `seamline cluster quarantine` still lists.
+**Cost.** One more row for each group in quarantine, and one more call. The rows are never removed. The console at first [missed the runs](uploads-5-quarantine-unseen.md) behind 1,024 that were merged.
 
 **Test.** `a_revoked_device_delivers_any_number_of_runs_and_no_listing_goes_through_them_all`, in [the scenes](../testing/sim/src/scenes/outboxes.rs).

@@ -7,7 +7,7 @@
 **Fix.** A salvaged device asks its server to [canvass](../crates/sync/src/sessions/canvass.rs) the others, and uploads nothing until that server's cut includes one that every host of its home has named since.
 If the home has ever had other hosts, all servers but one must have answered too, since a receipt means two disks. The device does this on each connection, until the salvaged groups have left its outbox.
 
-All of its groups wait, and not just stand-ins. A salvage also drops the device's last cut, so nothing else made the groups that it kept come after their causes.
+All of its groups wait, and not just stand-ins. A salvage may also have lost the device's last cut, so nothing else made the groups that it kept come after their causes.
 
 The other way was a stand-in that leaves its dot open. All the run's later groups would then have to merge in any order, as after a restore, in every cluster.
 

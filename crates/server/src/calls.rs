@@ -29,7 +29,10 @@ impl OperatorCall {
             self,
             Self::Inquiry(_)
                 | Self::Health
-                | Self::Devices(_, DeviceCall::Quarantine | DeviceCall::Groups(_))
+                | Self::Devices(
+                    _,
+                    DeviceCall::Quarantine | DeviceCall::QuarantinePage(_) | DeviceCall::Groups(_)
+                )
         )
     }
 }

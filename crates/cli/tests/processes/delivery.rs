@@ -1,12 +1,13 @@
 //! Whatever an honest library saves, servers take. `journal/what-servers-refuse.md` lists every refusal, and its test.
 
 use std::fs;
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
-use seamline_core::Edit;
-use seamline_core::limits::{SCATTER_MAX, SEATS_MAX};
-use seamline_core::protocol::{Goodbye, ToDevice, ToServer, Upload};
-use seamline_core::rights::Right;
+use seamline_core::limits::{RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED};
+use seamline_core::protocol::{Goodbye, Hello, ToDevice, ToServer, Upload};
+use seamline_core::rights::{Grant, Right};
+use seamline_core::{Edit, RunId, WriterId};
 use seamline_device::{Basket, Device, Error, Need, Outcome, SeatMap, Supply};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -204,6 +205,138 @@ async fn a_forced_root_loses_no_edition_that_a_device_has_saved_under() {
     change(&cluster, &format!("force-seam tour {FORCE}")).await;
     let is_taken = async || clerk.upload(&cluster, 3, vec![add(north(), "b")]).await.is_ok();
     eventually("the edit to be taken", is_taken).await;
+}
+
+/// A known bug. No server can tell an edition that is lost from one that a tampered device has made up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the outbox had to wait for an operator")]
+async fn an_outbox_is_delivered_although_the_backup_and_the_configuration_both_lack_its_edition() {
+    let mut cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
+    back_up(&cluster).await;
+    let config = fs::read(cluster.path("cluster.toml")).unwrap();
+    let clerk = cluster.device_as("clerk", north(), "clerk").await;
+    set_clerk(&cluster, "write = [\"@home:b\"]").await;
+    write(&clerk, &["b"]).await;
+    cluster.let_reach(&clerk, &[]);
+    eventually("the clerk to be cut off", async || clerk.status().unwrap().server.is_none()).await;
+    write(&clerk, &["b"]).await;
+    fs::write(cluster.path("cluster.toml"), config).unwrap();
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+
+    cluster.let_reach(&clerk, &[1, 2, 3]);
+    let mut was_refused = false;
+    eventually("a verdict on the outbox", async || {
+        let status = clerk.status().unwrap();
+        was_refused = status.last_error.as_ref().is_some_and(|why| why.contains("may not write"));
+        was_refused || status.is_synced()
+    })
+    .await;
+    set_clerk(&cluster, "write = [\"@home:b\"]").await;
+    eventually("the outbox to be delivered", async || clerk.status().unwrap().is_synced()).await;
+    assert!(!was_refused, "the outbox had to wait for an operator");
+}
+
+/// Uploads some groups in one message, after a greeting and whatever is asked first, and waits for a verdict on the last.
+async fn upload_after(
+    (cluster, raw): (&Cluster, &RawDevice),
+    (hello, is_salvaged): (&Hello, bool),
+    first: u64,
+    groups: Vec<Vec<Edit>>,
+) -> Result<(), String> {
+    let last = first + groups.len() as u64 - 1;
+    let upload = ToServer::Upload(Upload { run: RUN, first, groups });
+    let attempt = async || {
+        let (mut session, _) = raw.greeted_with(cluster, 1, hello).await;
+        if is_salvaged {
+            session.sender.send(&ToServer::Canvass).await.ok();
+            session.answer(|message| matches!(message, ToDevice::AllHeard)).await?;
+        }
+        session.sender.send(&upload).await.ok();
+        session.answer(|message| matches!(message, ToDevice::Receipt(dot) if dot.sequence == last)).await
+    };
+    loop {
+        match attempt().await {
+            Ok(_) => return Ok(()),
+            Err(Goodbye::Rejected(reason)) => return Err(reason),
+            Err(_) => {}
+        }
+    }
+}
+
+/// A salvage may lose the name of the device's last cut. If servers have lost that cut, nobody tells it to start over.
+#[tokio::test]
+async fn a_salvaged_outbox_may_have_sold_from_a_right_that_was_lost_with_a_cut() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let right = right_to_all(&cluster, &office, &raw, north(), 1).await;
+    let lost = Grant { number: right.grant.number + 1, ..right.grant };
+    let (hello, sale) = (hello(vec![RUN]), vec![vec![scattered_sale(&lost.right_key(), 0, 1)]]);
+    let reason = upload_after((&cluster, &raw), (&hello, false), 1, sale.clone()).await.unwrap_err();
+    assert!(reason.contains("never granted"), "{reason}");
+    upload_after((&cluster, &raw), (&hello, true), 1, sale).await.unwrap();
+    eventually("the alarm", async || cluster.alarms().await.contains("Double Spend")).await;
+}
+
+/// Each of these groups is a few bytes, and rewrites 256,000 runs of units. A device's budget pays for eight a second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn small_groups_that_rewrite_large_rights_are_paid_for_one_by_one() {
+    const PART_RUNS: usize = 32_000;
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    let Right { grant, .. } = right_to_all(&cluster, &office, &raw, north(), 1).await;
+    let keys = [1, 2, 3, 4, 5].map(|more| Grant { number: grant.number + more, ..grant.clone() }.right_key());
+    let sales =
+        |keys: &[String], first, runs| keys.iter().map(|key| scattered_sale(key, first, runs)).collect();
+    let late = Hello { late_runs: vec![Range { start: 1, end: 2 }], ..hello(vec![RUN]) };
+    let upload = async |first, groups| upload_after((&cluster, &raw), (&late, false), first, groups).await;
+    for sequence in 1..=4 {
+        upload(sequence, vec![sales(&keys[..2], sequence << 16, PART_RUNS)]).await.unwrap();
+    }
+    let began = Instant::now();
+    upload(5, vec![sales(&keys[..2], 0, 1); UPLOAD_GROUPS_UNASKED]).await.unwrap();
+    assert!(began.elapsed() > Duration::from_millis(1500), "all were taken within {:?}", began.elapsed());
+
+    for sequence in 21..=24 {
+        upload(sequence, vec![sales(&keys[2..], (sequence - 20) << 16, PART_RUNS)]).await.unwrap();
+    }
+    let reason = upload(25, vec![sales(&keys, 0, 1)]).await.unwrap_err();
+    assert!(reason.contains("the rights that one group uses"), "{reason}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_run_in_quarantine_raises_the_alarm_behind_any_number_that_have_been_merged() {
+    let cluster = Cluster::start(3).await;
+    let raw = RawDevice::join(&cluster, north()).await;
+    let (runs, sale) = (1..RUNS_MAX as u64 + 2, |_| vec![add(north(), "sold")]);
+    cluster.order("revoke raw").await;
+    eventually("the revocation", async || raw.greeted(&cluster, 1).await.1.is_some()).await;
+    raw.upload_from_runs(&cluster, runs.clone(), sale).await;
+    cluster.order("reinstate raw").await;
+    eventually("the reinstatement", async || raw.greeted(&cluster, 1).await.1.is_none()).await;
+    let last = runs.clone().max_by_key(|&run| WriterId::of_run(raw.id, RunId(run))).unwrap();
+    raw.upload_from_runs(&cluster, runs.start..last, sale).await;
+    raw.upload_from_runs(&cluster, last + 1..runs.end, sale).await;
+    eventually("the alarm", async || cluster.alarms().await.contains("It has 1 group to accept")).await;
+}
+
+/// Its run is late since a cut was lost, so its groups may skip. Those in quarantine were kept as on time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_stand_in_hides_no_earlier_group_that_is_in_quarantine() {
+    let cluster = Cluster::start(3).await;
+    let (office, raw) = (cluster.operator("office", north()).await, RawDevice::join(&cluster, north()).await);
+    cluster.order("revoke raw").await;
+    eventually("the revocation", async || raw.greeted(&cluster, 1).await.1.is_some()).await;
+    let (hello, sales) =
+        (hello(vec![RUN]), [1, 2, 3].map(|sale| vec![add(north(), &format!("sale/{sale}"))]));
+    upload_after((&cluster, &raw), (&hello, false), 1, sales.to_vec()).await.unwrap();
+    cluster.order("reinstate raw").await;
+    eventually("the reinstatement", async || raw.greeted(&cluster, 1).await.1.is_none()).await;
+    let late = Hello { late_runs: vec![Range { start: 3, end: 4 }], ..hello.clone() };
+    upload_after((&cluster, &raw), (&late, true), 3, vec![Vec::new()]).await.unwrap();
+    upload_after((&cluster, &raw), (&hello, false), 1, sales[..2].to_vec()).await.unwrap();
+    let sold = async || office.fetch(north(), &[], &["sale/"]).await.unwrap().entries.len();
+    eventually("all three sales", async || sold().await == 3).await;
 }
 
 /// No heartbeat can pass a large group, and a thin link takes longer over one than either end waits in silence.

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use seamline_core::limits::{GROUP_BYTES_MAX, RUNS_MAX, SCATTER_MAX, UPLOAD_GROUPS_UNASKED, VALUE_BYTES_MAX};
+use seamline_core::limits::{
+    GROUP_BYTES_MAX, RUNS_MAX, SCATTER_MAX, SEATS_MAX, UPLOAD_GROUPS_UNASKED, VALUE_BYTES_MAX,
+};
 use seamline_core::protocol::{Page, ToDevice, ToServer};
 use seamline_core::{EditionId, Op, Permissions, codec};
 use seamline_device::*;
@@ -130,6 +132,26 @@ fn a_sale_that_servers_would_find_too_scattered_fails_at_commit() {
     let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
     assert!(bench.confirm(basket).unwrap_err().to_string().contains("too many runs"));
     assert_eq!(bench.uploads(), []);
+}
+
+/// Each has one seat left, so handing it back takes few bytes. But all its others are sold and handed back by turns.
+#[test]
+fn a_shift_ends_whatever_its_seat_maps_have_been_used_for() {
+    let mut bench = Bench::online();
+    let (mut right, seats) = (bench.stock_up("cap", 0..1), SEATS_MAX as u64);
+    (right.units, right.firm) = ((0..seats).into(), true);
+    right.seats = (0..seats).map(|seat| (seat.to_string(), 0)).collect();
+    let nights = (0..60).map(|night| {
+        right.grant.item = format!("night-{night}");
+        right.grant.number += 1;
+        let (key, mut row) = (*register(&right.grant.right_key(), codec::encode(&right))).clone();
+        let dot = |sequence| Dot { writer: WriterId([1; 10]), sequence };
+        row.merge(dot(1), &Op::Spend((1..seats).step_by(2).collect()));
+        row.merge(dot(2), &Op::HandBack((2..seats).step_by(2).collect()));
+        Arc::new((key, row))
+    });
+    bench.cut(&[], vec![(RIGHTS, nights.collect())]);
+    bench.replica.end_shift(bench.now).unwrap();
 }
 
 /// Gives the role `van` a new edition, and tells the device.

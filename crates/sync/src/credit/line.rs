@@ -146,6 +146,14 @@ impl Line {
         Ok(())
     }
 
+    pub fn put_back(&mut self, message: ToServer, arrived_at: Moment) {
+        let cost = Cost::of_message(&message);
+        let bytes = memory_bytes(&message, cost);
+        self.bytes += bytes;
+        self.price += cost.price(&message);
+        self.messages.push_front(Waiting { message, bytes, arrived_at });
+    }
+
     /// One turn's part of the first message that is still of use, with its cost and when it came.
     pub fn take(&mut self, now: Moment) -> Option<(ToServer, Cost, Moment)> {
         loop {

@@ -32,6 +32,8 @@ pub(super) struct Uses {
     received: u64,
     /// Whether they go into quarantine, so that no right shows them.
     pub is_in_custody: bool,
+    /// Whether its device may no longer know its last cut. If that was lost, nobody has told it that its runs are late.
+    pub is_salvaged: bool,
 }
 
 impl Uses {
@@ -104,13 +106,14 @@ impl Uses {
             Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
                 (right.units.ranges().len(), right.allowed_runs())
             }
-            None if may_be_gone(key, is_late, identity, current)? => (1, 1),
+            None if may_be_gone(key, is_late || self.is_salvaged, identity, current)? => (1, 1),
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
         let mut usage = *row.usage.unwrap_or_default();
         // The row is not what the device knows if some of its uses are lost or kept apart, or an operator has made one.
         let is_in_doubt = self.is_in_custody
             || is_late
+            || (self.is_salvaged && right.is_none())
             || may_be_lost(key, current.topology.incarnation)
             || ((right.is_none() || !usage.handed_back.is_empty()) && was_released(identity, current.state)?);
         if let Some((coming, _)) = self.coming.get(key) {
