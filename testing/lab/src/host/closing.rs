@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use seamline_core::rights::{NOTICE_PREFIX, RETURN_PREFIX};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Host;
 use crate::device::DeviceHandle;
@@ -50,13 +50,23 @@ impl Host {
         let markers = world.fleet.sites.iter().flat_map(|site| &site.hosts);
         let markers = markers.filter(|&&server| !away.contains(&Node::Server(server))).count();
 
-        // Once every marker shows on a server, so does all that came before any of them: everything.
+        let come_to_rest = async |round: u8, deadline| {
+            let (stage, everyone) =
+                (|name| (format!("{name}-{round}"), deadline), [&handhelds[..], &offices].concat());
+            let prefix = format!("{MARKER_PREFIX}{round}/");
+            // Once every marker shows on a server, so does all that came before any of them: everything.
+            self.settle(stage("drained"), &handhelds, drain).await?;
+            self.settle(stage("marked"), &offices, async |office| mark(world, office, &prefix).await).await?;
+            self.settle(stage("spread"), &offices, async |office| {
+                count_markers(office, &prefix, markers).await
+            })
+            .await?;
+            self.settle(stage("synced"), &everyone, sync).await?;
+            self.settle(stage("booked"), &offices, async |office| count_returns(world, office).await).await
+        };
+
         self.venue.say("traffic has stopped: waiting for the fleet to come to rest");
-        self.settle("drained", &handhelds, drain).await?;
-        self.settle("marked", &offices, async |office| mark(world, office).await).await?;
-        self.settle("spread", &offices, async |office| count_markers(office, markers).await).await?;
-        self.settle("synced", &[&handhelds[..], &offices].concat(), sync).await?;
-        self.settle("booked", &offices, async |office| count_returns(world, office).await).await?;
+        come_to_rest(0, self.venue.clock.instant(self.plan.workload.duration_s + SETTLING_S_MAX)).await?;
         self.venue.recorder.quiet();
         self.board.meet("quiet").await?;
         sleep(CLOCKS_APART_MAX).await;
@@ -84,6 +94,10 @@ impl Host {
             .await;
         }
         for round in 0..2 {
+            if round > 0 {
+                // What a till has just handed back is in no `holdings`, and no `stock` shows that until it has arrived.
+                come_to_rest(round, Instant::now() + Duration::from_secs_f64(SETTLING_S_MAX)).await?;
+            }
             self.board.meet(&format!("stock-{round}")).await?;
             self.take(readers.iter().flat_map(|&office| stock(world, office))).await;
             self.board.meet(&format!("holdings-{round}")).await?;
@@ -127,11 +141,10 @@ impl Host {
     /// Has each device try a step until it succeeds or time is up, and then waits for the other hosts.
     async fn settle(
         &self,
-        name: &str,
+        (name, deadline): (String, Instant),
         devices: &[&DeviceHandle],
         step: impl AsyncFn(&DeviceHandle) -> Result<()>,
     ) -> Result<()> {
-        let deadline = self.venue.clock.instant(self.plan.workload.duration_s + SETTLING_S_MAX);
         let persist = async |device| {
             while step(device).await.is_err() {
                 sleep(RETRY_DELAY).await;
@@ -145,7 +158,7 @@ impl Host {
             self.venue.say(&what);
             self.venue.recorder.restless(what);
         }
-        self.board.meet(name).await
+        self.board.meet(&name).await
     }
 
     async fn take<'a>(&self, reads: impl Iterator<Item = Read<'a>>) {
@@ -192,18 +205,18 @@ async fn sync(device: &DeviceHandle) -> Result<()> {
     device.ask(json!({"op": "sync"})).await
 }
 
-async fn mark(world: &World, office: &DeviceHandle) -> Result<()> {
+async fn mark(world: &World, office: &DeviceHandle, prefix: &str) -> Result<()> {
     sync(office).await?;
-    let key = format!("{MARKER_PREFIX}{}", world.fleet[office.index].name);
+    let key = format!("{prefix}{}", world.fleet[office.index].name);
     office
         .call_unrecorded(json!({"op": "commit", "edits": [{"scope": ROOT, "set": key, "value": ""}]}))
         .await
         .map(drop)
 }
 
-async fn count_markers(office: &DeviceHandle, expected: usize) -> Result<()> {
+async fn count_markers(office: &DeviceHandle, prefix: &str, expected: usize) -> Result<()> {
     let found = office
-        .call_unrecorded(json!({"op": "fetch", "scope": ROOT, "prefixes": [MARKER_PREFIX], "digest": true}))
+        .call_unrecorded(json!({"op": "fetch", "scope": ROOT, "prefixes": [prefix], "digest": true}))
         .await?;
     ensure!(found["count"] == expected, "its server has not heard from all the others");
     Ok(())
