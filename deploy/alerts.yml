@@ -18,7 +18,7 @@ groups:
       - alert: DigestsDiverged
         expr: seamline_digests_differed_total > 0
         labels: { severity: page }
-      - alert: HistoryLost
+      - alert: ServerCannotCatchUp
         expr: increase(seamline_dead_ends_total[15m]) > 0
         labels: { severity: page }
       - alert: ServerNotServing
@@ -47,7 +47,7 @@ groups:
       - alert: DoubleSpend
         expr: increase(seamline_double_spends_total[1h]) > 0
         labels: { severity: ticket }
-      - alert: HistoryLost
+      - alert: LostHistory
         expr: increase(seamline_lost_cuts_total[1h]) > 0
         labels: { severity: ticket }
       - alert: GroupForged

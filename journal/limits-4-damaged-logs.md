@@ -11,7 +11,7 @@ Hosts that lacked such a batch stayed behind for good, with only a warning in th
   So each record of the seam log says how much was synced before it. That alone stopped three quiet logs with one bad bit each, which used to mend each other, and an older test showed it.
   So in every lull all the memories are written again, and a quiet log loses nothing to one bad record.
 - A takeover that gains no decision counts as a stall. After ten seconds, and once the cut has all that was then in reach, it logs an alarm, and its server is not repaired. (The ten seconds alone raised it on a server that was only overloaded.) A force then brings the seam back.
-- A server that can neither replay nor copy what it lacks counts `dead_ends`, which raises `HistoryLost`.
+- A server that can neither replay nor copy what it lacks counts `dead_ends`, which raises `ServerCannotCatchUp`.
 
 **What is left.**
 

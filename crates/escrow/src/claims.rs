@@ -205,7 +205,7 @@ pub(super) fn count_out(item: &mut Item, loan: &Loan) -> Option<()> {
 
 fn totals(item: &mut Item, terms: Terms) -> impl Iterator<Item = &mut Lent> {
     let part = match terms {
-        Terms::ForNow | Terms::Firm => None,
+        Terms::ForNow | Terms::Firm | Terms::Lost => None,
         Terms::ForLater => Some(&mut item.idle),
         Terms::Recalled => Some(&mut item.recalled),
     };

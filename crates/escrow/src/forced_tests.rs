@@ -439,3 +439,61 @@ proptest! {
         prop_assert_eq!(found.len(), item.stock);
     }
 }
+
+/// A grant that no seam here knows of, and word that some of its units were sold.
+fn sell_on_lost_grant(side: &mut Side, lender: Scope, units: Units) -> Grant {
+    let (Claimant { holder, .. }, claim) = side.claimant();
+    let (item, incarnation) = (ITEM.into(), side.incarnation);
+    let grant = Grant { scope: root(), item, lender, number: 1 << 17, holder, claim, incarnation };
+    side.upload(vec![Return::late_sale(grant.clone(), units).edit()]);
+    grant
+}
+
+#[test]
+fn a_unit_of_a_lost_grant_that_was_lent_again_is_recalled_and_stays_off_sale_until_it_is_refunded() {
+    let mut side = Side::with(Supply::Count(4));
+    side.top_up(root(), 1);
+    let (right, left) = side.rights().remove(0);
+    let lost = sell_on_lost_grant(&mut side, root(), left.clone());
+    assert!(side.rights()[0].0.recalled && side.rows[&root()].scan(TWICE_PREFIX).len() == 1);
+    side.use_up(&right.grant, left.clone(), false);
+    assert_eq!(side.item(root()).free, &Units::from(0..4) - &left);
+    side.refund(&lost, left);
+    assert_eq!(side.item(root()).free, (0..4).into());
+}
+
+#[test]
+fn a_sites_lost_grant_is_booked_wherever_its_units_are() {
+    let ([_, north, south], mut side) = (scopes(), Side::with(Supply::Count(400)));
+    side.top_up(north, 20);
+    side.home = south;
+    side.top_up(south, 20);
+    for (right, left) in side.rights() {
+        side.use_up(&right.grant, left, false);
+    }
+    let first_free = |scope| side.item(scope).free.ranges().next().map(|it| it.start..it.start + 1).unwrap();
+    let sold: Units = scopes().map(first_free).into_iter().collect();
+    let lost = sell_on_lost_grant(&mut side, north, sold.clone());
+    let free =
+        |side: &mut Side| scopes().iter().fold(Units::default(), |all, &it| &all | &side.item(it).free);
+    side.settle();
+    assert_eq!(free(&mut side), &Units::from(0..400) - &sold);
+    side.refund(&lost, sold);
+    assert_eq!(free(&mut side), (0..400).into());
+}
+
+#[test]
+fn a_grant_that_was_taken_for_lost_and_comes_after_all_is_one_loan() {
+    let mut old = Side::with(row("A B C"));
+    let mut forced = old.divide();
+    let grant = old.claim(root(), Want::Seats(seats("A B"))).unwrap().grant;
+    let word = || vec![Return::late_sale(grant.clone(), (0..1).into()).edit()];
+    forced.upload(word());
+    assert!(!sells(&mut forced, "A"));
+    forced.heal(old);
+    forced.upload(word());
+    assert_eq!((forced.item(root()).free, forced.rows[&root()].scan(TWICE_PREFIX)), ((2..3).into(), vec![]));
+    forced.use_up(&grant, (1..2).into(), false);
+    forced.refund(&grant, (0..1).into());
+    assert_eq!((forced.item(root()).free, forced.rights().len()), ((0..3).into(), 0));
+}

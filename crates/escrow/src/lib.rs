@@ -23,6 +23,7 @@ mod items;
 mod keepers;
 mod level;
 mod loan_counts;
+mod lost_grants;
 mod recalls;
 mod refunds;
 mod returns;

@@ -8,7 +8,7 @@
 //!
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 
-use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right};
+use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right, Terms};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
 use super::Draft;
@@ -30,13 +30,19 @@ impl Draft<'_> {
         } else if let Some((loan, is_open)) = self.loan(&refund.grant)
             && !(&refund.units & &loan.out).is_empty()
         {
+            if loan.terms == Terms::Lost
+                && !refund.units.is_subset(&loan.granted)
+                && let Some(keeper) = self.dealer_of(&refund.grant)
+            {
+                self.pass_on(&refund, keeper);
+            }
             if !is_open {
                 self.take_return(&Return::new(refund.grant, refund.units, false));
             } else if loan.home != self.scope() {
                 self.pass_on(&refund, loan.home);
             }
-        } else if let Some(keeper) = self.heir_of(&refund.grant) {
-            // The restore lost the right, and a late sale of a slice is booked by the item's keeper.
+        } else if let Some(keeper) = self.heir_of(&refund.grant).or_else(|| self.dealer_of(&refund.grant)) {
+            // The right may be lost, and then a late sale of a slice may be booked by the item's keeper.
             self.pass_on(&refund, keeper);
         }
     }

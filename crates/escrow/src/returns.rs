@@ -100,6 +100,8 @@ impl Draft<'_> {
         }
         if is_from_before_a_restore && !returned.sold.is_empty() {
             self.take_late_sale(returned);
+        } else if !returned.sold.is_empty() {
+            self.take_sale_on_lost_grant(returned);
         }
         let Grant { holder, claim, .. } = &returned.grant;
         let name = &self.name_of(&returned.grant);
@@ -144,17 +146,18 @@ impl Draft<'_> {
         }
 
         self.put(self.scope(), if was_open { open_key.clone() } else { closed_key.clone() }, None);
-        // A right from before a restore is never retired, so only its loan can tell another epoch that all is back.
-        if !loan.out.is_empty() || is_from_before_a_restore {
+        // A right that may be lost is never retired, so only its loan can tell another epoch that all is back.
+        let may_lack_right = self.may_lack_right(&loan);
+        if !loan.out.is_empty() || may_lack_right {
             self.write(if is_open { open_key } else { closed_key }, &loan);
         }
         let is_settled = loan.out.is_empty() || (fail_point!("right-retired-early") && !is_open);
-        if is_settled && !is_from_before_a_restore {
+        if is_settled && !may_lack_right {
             self.retire(&loan);
         }
         if !fail_point!("unit-out-twice-freed") {
             self.audit_if_out_twice(name, &freed);
         }
-        (!freed.is_empty() && !is_from_before_a_restore).then_some((loan.home, freed))
+        (!freed.is_empty() && !may_lack_right).then_some((loan.home, freed))
     }
 }

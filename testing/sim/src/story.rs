@@ -34,7 +34,7 @@ use crate::steps::{
 use crate::theme::Theme;
 use crate::violation::{Rule, Verdict, Violation};
 use crate::workload::Action;
-use crate::world::{HOSTS_DIFFERED, World};
+use crate::world::{DEVICE_NAMED, HOSTS_DIFFERED, World};
 use crate::{afterlife, box_office, churn, forgery, ousting, revival, rot, stranding, swindle, usurping};
 
 /// For a router to notice a lost update, ask afresh, and wake its whole waitlist.
@@ -137,6 +137,8 @@ fn tell(world: &mut World) -> Verdict {
     }
     world.coverage.add("sale: twice, by a forced seam", world.oracle.sales.disputes() as u64);
     world.servers().into_iter().for_each(|server| world.note_counters(server));
+    let is_true = world.plan.theme == Theme::Forgery || world.coverage.times(DEVICE_NAMED) == 0;
+    Rule::Soundness.require(is_true, || "an honest device was named for a forgery or a lost cut".into())?;
     // Hosts mend a difference by themselves, which must not hide one that no forger made.
     let is_excused = world.plan.theme == Theme::Forgery || world.coverage.times(HOSTS_DIFFERED) == 0;
     Rule::Convergence.require(is_excused, || "hosts merged the same groups into different rows".into())

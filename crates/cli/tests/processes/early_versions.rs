@@ -4,7 +4,9 @@
 use std::ops::Range;
 
 use seamline_core::protocol::{Hello, Read, RequestId, ToDevice, ToServer, Upload};
-use seamline_core::{Dot, Edit, Op, Scope, WriterId};
+use seamline_core::rights::{ClaimId, Grant};
+use seamline_core::{Dot, Edit, HolderId, Incarnation, LifeId, Op, Scope, WriterId};
+use serde_json::json;
 
 use crate::harness::*;
 use crate::restoring::{back_up, found, restore};
@@ -106,4 +108,25 @@ async fn no_group_is_late_in_a_cluster_that_was_never_restored_without_an_alarm_
     let raw = RawDevice::join(&cluster, north()).await;
     upload_late(&cluster, &raw, 9, add(north(), "count")).await;
     until_alarm(&cluster, "Lost History: raw.").await;
+}
+
+/// No server can tell such a sale from an honest one, whose units must come off sale.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn units_spent_on_a_made_up_lost_grant_raise_an_alarm_and_can_be_released() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
+    let (scope, item) = (tour(), "shirt".into());
+    let grant = Grant { scope, item, lender: north(), number: 1, holder, claim, incarnation };
+    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..7).into()) };
+    upload_late(&cluster, &raw, 1, spend).await;
+    office.until_stock("tour", "shirt", json!({ "free": 3, "sold": 7 })).await;
+    until_alarm(&cluster, "Stock Without Order: raw. It spent 7 units").await;
+
+    cluster.order("revoke raw").await;
+    cluster.order("discard raw").await;
+    output_of(&mut cluster.command("cluster", "release raw --cluster . --unordered --accept-selling-twice"))
+        .await;
+    office.until_stock("tour", "shirt", json!({ "free": 10, "sold": 0 })).await;
 }

@@ -164,6 +164,12 @@ impl Auditor<'_> {
         }
     }
 
+    /// The same, and where a sale is booked if its grant and its site's deal were lost with a cut.
+    pub(super) fn all_loan_places(&self, grant: &Grant) -> BTreeSet<RowKey> {
+        let keepers = self.stock_scopes_of(grant).chain([grant.scope]);
+        keepers.map(|keeper| (keeper, Loan::closed_key(grant))).chain(self.loan_places(grant)).collect()
+    }
+
     /// A stock scope has a map of its own once seats have been added, which then goes before the listed one.
     fn seat_map_places(&self, grant: &Grant) -> Vec<RowKey> {
         let kept_key = SeatMap::key(&Slice::name(grant.scope, &grant.item));
@@ -178,7 +184,7 @@ impl Auditor<'_> {
     }
 
     pub(super) fn loans(&self, grant: &Grant, rows: &Evidence) -> Vec<Loan> {
-        let places = self.loan_places(grant);
+        let places = self.all_loan_places(grant);
         let loans = places.iter().flat_map(|place| values::<Loan>(rows.get(place)));
         loans.filter(|loan| loan.grant == *grant).collect()
     }

@@ -21,7 +21,7 @@ use seamline_server::{Search, Sieve};
 use seamline_tickets::Sold;
 
 use super::{Auditor, STEP_ROWS};
-use crate::devices::DeviceRow;
+use crate::devices::{DeviceRow, Fleet};
 use crate::lines::lock;
 use crate::walker::{Cuts, Walker};
 use crate::{Console, Error};
@@ -124,15 +124,14 @@ impl Auditor<'_> {
             let mut unnamed = Unnamed::default();
             while !rights.is_done() && unnamed.units.len() < runs_max {
                 let (rows, fleet) = (rights.step(self.console).await?, self.console.fleet().await?);
-                for (_, row) in rows.iter().map(Arc::as_ref) {
-                    if let Some((Right { grant, device, .. }, _)) = Right::from_row(row)
-                        && let Some(usage) = &row.usage
+                for (key, row) in rows.iter().map(Arc::as_ref) {
+                    if let Some((device, grant, units)) = spent_of(key, row, &fleet)
                         && let Some(seller) = fleet.get(device)
                         && reaches.entry(device).or_insert_with(|| self.reach(seller)).is_some()
                         && only.is_none_or(|only| only == device)
                         && !self.is_from_before_a_restore(&grant)
                     {
-                        unnamed.add(Unordered { device, home, grant, units: usage.spent.clone() });
+                        unnamed.add(Unordered { device, home, grant, units });
                     }
                 }
                 self.pause().await;
@@ -188,8 +187,8 @@ impl Auditor<'_> {
 
     async fn still_out(&self, mut spent: Vec<Unordered>) -> Result<Vec<Unordered>, Error> {
         for part in spent.chunks_mut(STEP_ROWS) {
-            let rows =
-                self.read_rows(part.iter().flat_map(|it| self.loan_places(&it.grant)).collect()).await?;
+            let places = part.iter().flat_map(|it| self.all_loan_places(&it.grant));
+            let rows = self.read_rows(places.collect()).await?;
             for Unordered { grant, units, .. } in part {
                 let out: Units = self.loans(grant, &rows).iter().flat_map(|loan| loan.out.ranges()).collect();
                 *units = &*units & &out;
@@ -214,6 +213,17 @@ fn reach_of(editions: &[Permissions]) -> Option<Reach> {
         && writable().all(|area| TICKETING.iter().any(|book| is_under(area, book)));
     let is_at_home = writable().all(|area| area.is_at_home() || !is_under(area, ORDERS));
     is_for_ticketing.then_some(if is_at_home { Reach::Home } else { Reach::Anywhere })
+}
+
+/// What a right's row shows as spent, and by whom. Of a right that is lost or made up, there is only the alarm.
+fn spent_of(key: &str, row: &Row, fleet: &Fleet) -> Option<(DeviceId, Grant, Units)> {
+    let usage = row.usage.as_ref()?;
+    match Right::from_row(row) {
+        Some((Right { grant, device, .. }, _)) => Some((device, grant, usage.spent.clone())),
+        None => {
+            Some((fleet.holder_of(key)?.id.parse().ok()?, Grant::of_right_key(key)?, usage.twice.clone()))
+        }
+    }
 }
 
 fn all_rows(scope: Scope, prefix: String) -> Search {

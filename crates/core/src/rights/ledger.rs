@@ -98,6 +98,8 @@ pub enum Terms {
     Recalled,
     /// It may keep them, and is never asked for them.
     Firm,
+    /// There are none. The grant was lost with a cut, and the loan has only what is known to be sold. It has no right.
+    Lost,
 }
 
 /// A used enrolment token.
@@ -172,14 +174,17 @@ impl Loan {
         format!("{CLOSED_PREFIX}{item} ")
     }
 
-    /// The key of a grant's loan once it is closed.
+    /// The key of a grant's loan once it is closed. It names the claim, since a seam that has lost a grant may use its
+    /// number again.
     pub fn closed_key(grant: &Grant) -> String {
-        let (name, number, incarnation) = (grant.name_at_lender(), grant.number, grant.incarnation.0);
+        let Grant { number, holder, claim, incarnation, .. } = grant;
+        let (name, serial) =
+            (grant.name_at_lender(), format!("{number:x}/{:x}/{holder}/{:x}", incarnation.0, claim.0));
         if grant.lender == grant.scope {
-            format!("{CLOSED_PREFIX}{name} {number:x}/{incarnation:x}")
+            format!("{CLOSED_PREFIX}{name} {serial}")
         } else {
             // A restore brings the loans of all sites together at the root.
-            format!("{CLOSED_PREFIX}{name} {}/{number:x}/{incarnation:x}", grant.lender)
+            format!("{CLOSED_PREFIX}{name} {}/{serial}", grant.lender)
         }
     }
 }

@@ -104,3 +104,14 @@ fn an_outbox_whose_numbers_would_overflow_is_damaged() {
     let opened = Replica::open(bench.now, bench.disk.clone(), setup(7, 1, None, bench.now));
     assert!(opened.is_err_and(|error| error.to_string().contains("impossible number")));
 }
+
+#[test]
+fn a_device_that_enrolled_under_a_lost_topology_gives_it_up_for_good() {
+    let mut bench = Bench::new();
+    let mut earlier = setup(7, 0, None, bench.now).topology;
+    earlier.version -= 1;
+    bench.accept();
+    bench.receive(seamline_core::protocol::ToDevice::StartOver(earlier.clone()));
+    bench.restart();
+    assert_eq!(bench.accept().topology_version, earlier.version);
+}

@@ -14,9 +14,13 @@
 //! A right can also be lost with a cut. Its [late](super::late) use then finds no right, and raises the alarm, as it should:
 //! the seam takes those units to be free. If the cut comes after all, the right finds that alarm in its row. So late uses
 //! are also kept in a row of their own, from which the right takes them over as if it had come first.
+//! The lender is told of such a sale too, but in a group of its own: the copy of the sale that comes on time has no word.
 
 use seamline_core::rights::{Grant, RETURN_PREFIX, RIGHT_PREFIX, Return};
-use seamline_core::{Dot, Edit, Incarnation, Op, Row, Units, Usage, codec, fail_point};
+use seamline_core::{Dot, Edit, Group, Incarnation, Op, Row, Units, Usage, codec, fail_point};
+
+use super::{State, late};
+use crate::disk::Result;
 
 /// With a right's key after it, the row of that right's late uses.
 pub(super) const LATE_USES_PREFIX: &str = "$late/";
@@ -65,7 +69,30 @@ pub fn with_late_sales(edits: Vec<Edit>, incarnation: Incarnation) -> Vec<Edit> 
     told
 }
 
-/// Whether an edit is such a word. No device may write one.
+impl State {
+    /// A group for the lane, after word for the lender of each of its sales whose right was lost with a cut.
+    ///
+    /// A word's dot comes of what it says, so it is merged once, however many servers send it.
+    pub fn after_word_of_lost_grants(&self, group: Group) -> Result<Vec<Group>> {
+        let (mut groups, may_have_any) =
+            (Vec::new(), late::is_late(&group) && !fail_point!("lost-grant-stays-on-sale"));
+        for Edit { key, op, .. } in group.edits.iter().filter(|_| may_have_any) {
+            if let Op::Spend(units) = op
+                && let Some(grant) =
+                    Grant::of_right_key(key).filter(|it| !it.is_from_before(self.incarnation))
+                && self.row(group.home, key)?.versions.is_empty()
+            {
+                let word = Return::late_sale(grant, units.clone());
+                let dot = Dot { writer: group.dot.writer.derive("sale", &codec::encode(&word)), sequence: 1 };
+                groups.push(Group { dot, home: word.grant.lender, edits: vec![word.edit()] });
+            }
+        }
+        groups.push(group);
+        Ok(groups)
+    }
+}
+
+/// Whether an edit is word of a sale. No device may write one.
 pub(super) fn is_word_of_late_sale(edit: &Edit) -> bool {
     let Op::Write { value, .. } = &edit.op else { return false };
     edit.key.starts_with(RETURN_PREFIX) && codec::decode::<Return>(value).is_ok_and(|it| !it.sold.is_empty())

@@ -107,10 +107,15 @@ pub(super) fn refund(
     }
     let (mut edits, mut bytes) = (Vec::new(), 0);
     for (grant, units) in spent {
-        let row = current.state.row(home, &grant.right_key())?;
-        let is_its_own =
-            Right::from_row(&row).is_some_and(|(it, _)| it.device == device && it.grant == grant);
-        let units = &units & &row.usage.unwrap_or_default().spent;
+        let key = grant.right_key();
+        let row = current.state.row(home, &key)?;
+        let (right, usage) = (Right::from_row(&row), row.usage.unwrap_or_default());
+        let (is_its_own, spent) = match right {
+            Some((right, _)) => (right.device == device && right.grant == grant, usage.spent),
+            // It has said that the right was lost with a cut.
+            None => (key.starts_with(&Right::prefix_of_device(device)), usage.twice),
+        };
+        let units = &units & &spent;
         if is_its_own && !units.is_empty() && bytes < GROUP_BYTES {
             let edit = Return::new(grant, units, false).refund_edit();
             bytes += codec::encoded_len(&edit);

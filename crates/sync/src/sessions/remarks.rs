@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use seamline_cluster::Current;
-use seamline_core::{DeviceId, Dot, Edit, WriterId, key};
+use seamline_core::{DeviceId, Dot, Edit, WriterId, fail_point, key};
 use seamline_store::disk::Result;
 use seamline_store::{Remarks, named_versions};
 
@@ -33,7 +33,9 @@ impl Uploaded {
             }
             for version in named_versions(dot, edit) {
                 names_any = true;
-                if self.0.get(&version.writer).is_some_and(|run| run.contains(&version.sequence)) {
+                if self.0.get(&version.writer).is_some_and(|run| run.contains(&version.sequence))
+                    && !fail_point!("own-upload-taken-for-early")
+                {
                     continue;
                 }
                 if !current.state.hosts(edit.scope) {

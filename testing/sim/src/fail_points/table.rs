@@ -2,8 +2,8 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, orders, outboxes,
-    plenty, pruning, rebuilding, schisms, slowness, standstills, voters,
+    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, lost_cuts, orders,
+    outboxes, plenty, pruning, rebuilding, schisms, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -92,6 +92,18 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("outvoted-host-drops-rows-first", Forgery, &[Progress]),
     // After that, devices are sent their shapes afresh, whichever host they use.
     Guard::seeds("devices-keep-mended-rows", Forgery, &[Convergence]),
+    // A version that came earlier on the same connection is not early, although no cut has it yet.
+    Guard::seeds("own-upload-taken-for-early", General, &[Exactness, Convergence]),
+
+    // == Lost cuts ==
+    // A device gives up a cut that no server has.
+    Guard::scene("lost-cut-is-awaited", lost_cuts::a_till_gives_up_just_the_cut_that_is_lost, &[Durability]),
+    // But not while a member is away.
+    Guard::scene("cut-of-absent-server-is-lost", lost_cuts::a_till_gives_up_just_the_cut_that_is_lost, &[Durability]),
+    // A group that has come late is skipped if it then comes on time.
+    Guard::scene("late-group-merged-again", lost_cuts::a_cut_that_comes_after_all_counts_once, &[Exactness]),
+    // The server that takes a sale on a lost grant tells its lender.
+    Guard::scene("lost-grant-stays-on-sale", lost_cuts::a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again, &[NoOversell]),
 
     // == Sessions and cuts ==
     // A server takes uploads only once it has applied all that the device has seen. (The device gets no cut, so that

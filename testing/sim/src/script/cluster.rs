@@ -29,6 +29,8 @@ pub(super) struct Cluster {
     pub sales: Sales,
     /// What the script has said must not come true.
     pub forbidden: Vec<Condition>,
+    /// The words of all that the script has awaited or expected.
+    pub expected: Vec<String>,
     pub hosts: BTreeMap<ServerId, Host>,
     handhelds: BTreeMap<String, Handheld>,
 }
@@ -43,6 +45,7 @@ impl Cluster {
             transcript: Transcript::default(),
             sales: Sales::new(),
             forbidden: Vec::new(),
+            expected: Vec::new(),
             hosts: topology.servers.keys().map(|&id| (id, Host::new(id, tuning.clone()))).collect(),
             handhelds: BTreeMap::new(),
         };
@@ -174,10 +177,16 @@ impl Cluster {
         condition.require(self)
     }
 
-    /// No script has a dishonest device, so no server may have raised an alarm.
+    /// No script has a dishonest device, so no server may have raised an alarm, unless the script has expected it.
     pub fn check_alarms(&self) -> Result {
         for status in self.hosts.values().filter_map(|host| host.status(self.network.now)) {
-            if status.counters.double_spends + status.counters.digests_differed > 0 {
+            let counters = &status.counters;
+            let alarms = [("double_spend", counters.double_spends), ("lost_history", counters.lost_cuts)];
+            if counters.digests_differed + counters.forged_groups > 0
+                || alarms
+                    .iter()
+                    .any(|&(alarm, count)| count > 0 && !self.expected.iter().any(|word| word == alarm))
+            {
                 return Err(format!("s{} raised an alarm: {:?}", status.id, status.counters).into());
             }
         }

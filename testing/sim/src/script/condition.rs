@@ -83,6 +83,7 @@ fn of_server(server: ServerId, words: &[&str], cluster: &mut Cluster) -> Result<
             Ok(status.is_some_and(|status| status.repaired && status.condition == ServerCondition::Serving))
         }
         ["lost_history"] => Ok(status.is_some_and(|status| status.counters.lost_cuts > 0)),
+        ["double_spend"] => Ok(status.is_some_and(|status| status.counters.double_spends > 0)),
         ["leads", name] => {
             let scope: Scope = name.parse()?;
             let mut seams = status.into_iter().flat_map(|status| status.seams);

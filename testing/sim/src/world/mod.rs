@@ -33,7 +33,7 @@ use seamline_store::disk::Volume;
 use self::agenda::Agenda;
 pub(crate) use self::devices::Handheld;
 use self::links::Links;
-pub(crate) use self::servers::{HOSTS_DIFFERED, Host, Volumes};
+pub(crate) use self::servers::{DEVICE_NAMED, HOSTS_DIFFERED, Host, Volumes};
 use self::wires::{End, Packet, Wire, WireId};
 use crate::coverage::Coverage;
 use crate::dice::Dice;

@@ -26,6 +26,8 @@ const IDLE_TURNS_MAX: u32 = 20_000;
 
 /// The entry of the coverage that counts the alarms about hosts with different rows.
 pub(crate) const HOSTS_DIFFERED: &str = "server: differed from another host";
+/// The same for those that accuse a device of a forgery, or say that it has seen a lost cut.
+pub(crate) const DEVICE_NAMED: &str = "server: named a device for a forgery or a lost cut";
 
 /// A server's machine, whether or not the server is running.
 pub(crate) struct Host {
@@ -201,6 +203,7 @@ impl World {
         self.coverage.add("server: had seen the floor rise", u64::from(status.floor > 0));
         self.coverage.add("change: overruled decisions turned up", status.counters.overruled_decisions);
         self.coverage.add(HOSTS_DIFFERED, status.counters.digests_differed);
+        self.coverage.add(DEVICE_NAMED, status.counters.forged_groups + status.counters.lost_cuts);
         let removed = std::mem::take(&mut self.hosts[&id].volumes.lanes.borrow_mut().removed);
         self.coverage.add("server: lane log files deleted", removed);
     }
@@ -301,7 +304,12 @@ impl World {
                     Rule::Soundness.broken(format!("server {id} rejected an honest device: {reason}"))
                 );
             }
-            ToDevice::StartOver(_) => "server: told a device that its cut is lost",
+            // No run loses both of a cut's disks.
+            ToDevice::StartOver(_) => {
+                return Err(
+                    Rule::Durability.broken(format!("server {id} told a device that its cut is lost"))
+                );
+            }
             ToDevice::Lead(_) => "server: told a device of the lead host",
             ToDevice::Goodbye(Goodbye::Isolated) => "server: sent a device away, being isolated",
             ToDevice::Goodbye(Goodbye::CatchingUp) => "server: sent a device away, being behind",

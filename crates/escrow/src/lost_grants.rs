@@ -1,0 +1,69 @@
+//! Sales on a grant that was lost with a cut, in a cluster that was not restored.
+//!
+//! The seam takes those units to be free. A server that takes such a sale from an outbox finds no right for it, and sends
+//! the lender word. The units then go on a closed loan, as after a [restore](super::frozen). One that has been lent again
+//! is on both loans, which raises the alarm and recalls it.
+//!
+//! A site may have lost the deal too. So it passes on to the item's keeper what it does not have, and refunds likewise.
+
+use seamline_core::rights::{Grant, Loan, Return, Terms};
+use seamline_core::{DeviceId, Scope, Units, codec};
+
+use super::Draft;
+
+impl Draft<'_> {
+    /// Whether a loan's right may never have reached this cluster, so that the lack of one says nothing.
+    pub(super) fn may_lack_right(&self, loan: &Loan) -> bool {
+        loan.terms == Terms::Lost || self.is_from_before_a_restore(&loan.grant)
+    }
+
+    /// The seam that dealt this one the units of one of its grants.
+    pub(super) fn dealer_of(&self, grant: &Grant) -> Option<Scope> {
+        let is_of_slice = grant.lender == self.scope() && grant.lender != grant.scope;
+        is_of_slice.then(|| self.keeper_of(grant.scope, &grant.item)).filter(|&keeper| keeper != self.scope())
+    }
+
+    pub(super) fn take_sale_on_lost_grant(&mut self, Return { grant, sold, .. }: &Return) {
+        let name = &self.name_of(grant);
+        let unlent = self.item(name).map(|item| &item.free | &item.frozen);
+        let mut loan = match self.loan(grant) {
+            Some((loan, _)) if loan.terms == Terms::Lost => loan,
+            // The grant has come after all.
+            Some(_) => return,
+            None => Loan {
+                grant: grant.clone(),
+                device: DeviceId(0),
+                home: self.scope(),
+                granted: Units::default(),
+                out: Units::default(),
+                terms: Terms::Lost,
+            },
+        };
+        let sold = &(sold - &loan.granted);
+        let (taken, twice) = match unlent {
+            Some(unlent) if sold.is_subset(&unlent) => (sold.clone(), Units::default()),
+            Some(unlent) => (sold & &unlent, &(sold - &unlent) & &self.units_out(name)),
+            None => Default::default(),
+        };
+        let booked = &taken | &twice;
+        if !booked.is_empty() {
+            self.balances.waive();
+            let item = self.item_mut(name);
+            (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
+            (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
+            self.write(Loan::closed_key(grant), &loan);
+        }
+        if !twice.is_empty() {
+            self.audit_now(name);
+        }
+        let rest = Return::late_sale(grant.clone(), sold - &booked);
+        match self.dealer_of(grant) {
+            _ if rest.sold.is_empty() => {}
+            Some(keeper) => self.put(keeper, rest.key(), Some(codec::encode(&rest).into())),
+            None => {
+                let (scope, item, units) = (grant.scope, &grant.item, rest.sold);
+                tracing::error!(%scope, item, ?units, "alarm: a sale on a lost grant is of units that are gone");
+            }
+        }
+    }
+}

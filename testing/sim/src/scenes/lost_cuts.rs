@@ -1,0 +1,35 @@
+//! Cuts that are lost from both their disks. No seed loses two at once, so these are played from [scripts](crate::script).
+
+use crate::Script;
+use crate::violation::{Rule, Verdict};
+
+/// Takes any failure of the script for a breach of the rule that it is about.
+fn play(script: &str, rule: Rule) -> Verdict {
+    let trace = goldenscript::generate(&mut Script::default(), script);
+    trace.map(drop).map_err(|error| rule.broken(error.to_string()))
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_till_gives_up_just_the_cut_that_is_lost() -> Verdict {
+    play(include_str!("../../traces/replication/lost-cut-is-given-up.txt"), Rule::Durability)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_cut_that_comes_after_all_counts_once() -> Verdict {
+    play(include_str!("../../traces/replication/lost-cut-comes-after-all.txt"), Rule::Exactness)
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again() -> Verdict {
+    play(include_str!("../../traces/claims/lost-grant.txt"), Rule::NoOversell)
+}
+
+/// The same, but the sale has left the outbox.
+#[test]
+#[should_panic(expected = "cy was sold a unit that ada has")]
+fn a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again() {
+    let script = include_str!("../../traces/claims/lost-grant.txt").replace("route till\n", "");
+    let script =
+        script.replace("till saved", "till synced\nroute till").replace(" and s3 shows order/ada", "");
+    play(&script.replace(" and s1 double_spend", ""), Rule::NoOversell).unwrap();
+}
