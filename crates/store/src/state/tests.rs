@@ -282,3 +282,80 @@ fn a_late_sale_on_a_right_that_is_lost_is_kept_and_raises_the_alarm() {
     let sale = group(dot(1, 4), [(right.as_str(), Op::Spend((0..1).into())), ("count", Op::Add(1))]);
     assert_eq!((host.merge(&[late(sale)]).double_spends, host.row("count").count), (1, 1));
 }
+
+/// Numbers that are the same in every run.
+struct Dice(u64);
+
+impl Dice {
+    fn below(&mut self, bound: usize) -> usize {
+        self.0 += 1;
+        xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes()) as usize % bound
+    }
+}
+
+/// Copies of three writers' groups, each with the earlier copies that its server had. Any group may be lost, or come
+/// several times: late or on time, and with its versions early or not.
+fn copies(case: u32, dice: &mut Dice) -> Vec<(Group, Vec<usize>)> {
+    let (key, mut copies) = (case.to_string(), Vec::<(Group, Vec<usize>)>::new());
+    let (mut dots, mut last_on_time) = (Vec::<Dot>::new(), [Some(None); 3]);
+    for _ in 0..7 {
+        let run = dice.below(3);
+        let writer = WriterId([run as u8; 10]).derive("case", &case.to_le_bytes());
+        let dot = Dot { writer, sequence: dots.iter().filter(|it| it.writer == writer).count() as u64 + 1 };
+        let replaces =
+            Vec::from_iter(dots.iter().copied().filter(|it| it.writer != writer && dice.below(2) == 0));
+        let op = match dice.below(4) {
+            0 => Op::Remove { replaces: replaces.clone() },
+            _ => Op::Write { replaces: replaces.clone(), value: dot.to_string().into() },
+        };
+        let original = group(dot, [(key.as_str(), op), ("count", Op::Add(1))]);
+        // Once one of a run's groups has not come on time, no later one can.
+        let earlier = last_on_time[run].take();
+        for _ in 0..dice.below(4) {
+            let (mut causes, mut missing) = (Vec::new(), Vec::new());
+            for &version in &replaces {
+                let others = Vec::from_iter((0..copies.len()).filter(|&it| copies[it].0.dot == version));
+                match others.get(dice.below(others.len() + 1)) {
+                    Some(&cause) => causes.push(cause),
+                    None => missing.push((north(), version)),
+                }
+            }
+            let on_time_after = earlier.filter(|_| dice.below(3) > 0);
+            let defies_notes = on_time_after.is_none() && dice.below(4) == 0;
+            let copy = remarked(original.clone(), |it| {
+                (it.early, it.defies_notes) = (missing.into_iter().collect(), defies_notes)
+            });
+            if let Some(previous) = on_time_after {
+                causes.extend(previous);
+                last_on_time[run] = Some(Some(copies.len()));
+            }
+            copies.push((if on_time_after.is_some() { copy } else { late(copy) }, causes));
+        }
+        dots.push(dot);
+    }
+    copies
+}
+
+#[test]
+fn copies_with_different_remarks_merge_alike_in_any_order_that_lanes_allow() {
+    for incarnation in [Incarnation::FIRST, RESTORED] {
+        let (mut hosts, mut dice) = ([(); 2].map(|()| Host::new(incarnation)), Dice(0));
+        for case in 0..3000 {
+            let copies = copies(case, &mut dice);
+            let orders = hosts.each_mut().map(|host| {
+                let mut order = Vec::new();
+                while order.len() < copies.len() {
+                    let next = dice.below(copies.len());
+                    if !order.contains(&next) && copies[next].1.iter().all(|cause| order.contains(cause)) {
+                        order.push(next);
+                    }
+                }
+                let groups = Vec::from_iter(order.iter().map(|&index| copies[index].0.clone()));
+                groups.chunks(1 + dice.below(6)).for_each(|step| assert_eq!(host.merge(step).forged, []));
+                order
+            });
+            let [one, other] = hosts.each_ref().map(|host| (host.row(&case.to_string()), host.digest()));
+            assert_eq!(one, other, "case {case} in {incarnation}, in the orders {orders:?} of {copies:?}");
+        }
+    }
+}
