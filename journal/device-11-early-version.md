@@ -10,4 +10,4 @@ It refuses nothing, since honest devices name such versions after history is los
 **Cost.** The format changes. A group that replaces another run's version costs a lookup for each at its server, about 25 bytes in the lane, and a mark for good. Scopes that the server does not host are [still open](lostcut-1-unchecked-versions.md).
 
 **Tests.** `a_removal_that_races_with_its_version_makes_no_host_differ`, on real processes, and `a_removal_that_is_early_at_one_server_and_not_at_another_counts_everywhere` in the store.
-The fail point `own-upload-taken-for-early` shows that seeds notice a false remark.
+`copies_with_different_remarks_merge_alike_in_any_order_that_lanes_allow` tries thousands of histories. The fail point `own-upload-taken-for-early` shows that seeds notice a false remark.

@@ -4,6 +4,8 @@ This is what is left of [recovery-8](recovery-8-lost-cut.md).
 
 **How it shows.** A till sells a seat, and sees the sale in a cut. Both disks that have the grant and the sale are lost. The seat is free again, and is sold. `LostHistory` names the till, but no alarm names the seat.
 
+The same follows if the sale's batch is damaged in every log. The seam then waits for a force, which cannot keep a grant whose causes are lost.
+
 **Cause.** A group leaves the outbox once it is in a cut. So no server hears of the sale again.
 
 **Why it stays.** It cannot be prevented outright. To the servers, two old disks are just a restart, and they sell before any till comes back to say otherwise.

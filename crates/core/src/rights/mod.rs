@@ -8,7 +8,7 @@
 //! | `$page/<item> <part>` | the item | the seam | [`Page`]: a site's slice, or some runs of a large set |
 //! | `$seats/<item>` | the item | the seam | [`SeatMap`] |
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
-//! | `$closed/<item> <number>/<incarnation>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
+//! | `$closed/<item> <number>/<incarnation>/<holder>/<claim>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |

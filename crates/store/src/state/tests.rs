@@ -173,6 +173,15 @@ fn an_early_removal_in_a_scope_that_its_server_does_not_host_merges_alike() {
 }
 
 #[test]
+#[should_panic(expected = "the removal is ignored")]
+fn a_removal_counts_although_its_version_was_in_a_lost_cut_and_comes_after_it() {
+    let removal =
+        late(early(group(dot(2, 1), [(KEY, Op::Remove { replaces: vec![dot(1, 1)] })]), &[dot(1, 1)]));
+    let row = row_in_orders(Incarnation::FIRST, &[removal, late(write(dot(1, 1), &[]))], &[[0, 1]]);
+    assert!(row.is_empty(), "the removal is ignored");
+}
+
+#[test]
 fn hosts_that_differ_for_such_a_removal_can_mend_and_know_whom_to_blame() {
     let removal = remarked(write(dot(2, 1), &[dot(1, 1)]), |it| it.unchecked = [(north(), dot(1, 1))].into());
     let (mut one, mut other) = (Host::new(RESTORED), Host::new(RESTORED));
