@@ -11,3 +11,4 @@ The ledger still lists the payments, gates still go by the rows, and the audit r
 Raw rows, and the `ended` and `added` events that are told from one row alone, still name such a sale with no mark. So does the list of another day that only the upgrade was for. An app's own rows get no such help.
 
 **Test.** `lost_sales::what_is_left_is_never_an_ordinary_row_and_is_counted_and_raises_an_alarm`.
+`no_raw_row_ends_a_line_of_a_sale_that_is_not_there` shows what is left, and is expected to fail. No fix was tried for that: the store does not know which rows belong together, and hiding them would hide money that has changed hands.

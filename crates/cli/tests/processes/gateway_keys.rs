@@ -77,6 +77,13 @@ async fn a_change_to_stock_keeps_the_rules_of_keys() {
     assert_eq!(shop.post(path, "mugs", &add("north", "mug")).await.error(), (422, "rejected"));
     office.until(create("mug"), json!({})).await;
     assert_eq!(shop.post(path, "mugs", &add("north", "mug")).await.status, 200);
+
+    // After a 503 nobody knows whether the change was made, so its key can be for no other.
+    cluster.let_name_reach("web", &[]);
+    assert_eq!(shop.post_once(path, "cut", &add("north", "nothing")).await.error(), (503, "unavailable"));
+    cluster.let_name_reach("web", &[1, 2, 3]);
+    assert_eq!(shop.post(path, "cut", &add("tour", "shirt")).await.error(), (422, "key_reused"));
+
     let lose_disk = async { fs::remove_dir_all(cluster.path("web")).unwrap() };
     let _gateway = gateway.restart(&cluster, Signal::SIGKILL, lose_disk).await;
     assert!(shop.post(path, "mugs", &add("north", "mug")).await.is_replay);

@@ -105,6 +105,19 @@ async fn what_is_left_is_never_an_ordinary_row_and_is_counted_and_raises_an_alar
     eventually("the alarm", async || cluster.alarms().await.contains("Lost Sale: desk. In 3 sales")).await;
 }
 
+/// What is left of limits-1.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "is shown without its sale")]
+async fn no_raw_row_ends_a_line_of_a_sale_that_is_not_there() {
+    let Aftermath { cluster: _cluster, mut gate, .. } = Aftermath::start().await;
+    let rows = gate.ask(json!({ "op": "read", "prefixes": [{ "prefix": "order/fri/main/" }] })).await;
+    let keys =
+        Vec::from_iter(rows["rows"].as_array().unwrap().iter().map(|row| row["key"].as_str().unwrap()));
+    for (sale, _) in keys.iter().filter_map(|key| key.split_once("end/")) {
+        assert!(keys.contains(&sale), "a refund of {sale} is shown without its sale");
+    }
+}
+
 #[tokio::test]
 async fn an_upgrade_to_another_day_is_no_lost_sale() {
     let cluster = Cluster::start(3).await;
