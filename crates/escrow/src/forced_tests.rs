@@ -497,3 +497,13 @@ fn a_grant_that_was_taken_for_lost_and_comes_after_all_is_one_loan() {
     forced.refund(&grant, (0..1).into());
     assert_eq!((forced.item(root()).free, forced.rights().len()), ((0..3).into(), 0));
 }
+
+#[test]
+fn made_up_lost_grants_cannot_scatter_an_item_without_end() {
+    let (mut side, runs) = (Side::with(Supply::Count(1 << 20)), crate::scatter::FREE_RUNS_MAX as u64);
+    for first in [0, runs] {
+        sell_on_lost_grant(&mut side, root(), (first..first + runs).map(|it| 2 * it..2 * it + 1).collect());
+    }
+    assert_eq!(side.item(root()).free.ranges().len() as u64, runs);
+    assert_eq!(side.rows[&root()].scan(RETURN_PREFIX).len(), 1, "the second is kept for later");
+}

@@ -47,6 +47,10 @@ impl Draft<'_> {
         };
         let booked = &taken | &twice;
         if !booked.is_empty() {
+            // A sale may be made up, and can split a set as finely as a return can.
+            if self.must_postpone(name) || !self.make_room(grant, &loan.out, &(&loan.out | &booked)) {
+                return;
+            }
             self.balances.waive();
             let item = self.item_mut(name);
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
