@@ -4,7 +4,7 @@
 
 **Cause.** The floor needs two hosts of every scope. That keeps the site's sales safe: its hosts can go on from their rows only with all of the log.
 
-**Fix.** The log is **not** bounded. A server whose log has stayed beyond the limit for a minute logs an alarm, shows it in its status and the console, and pages through `LogNotPruned`. The runbook says how to size disks.
+**Fix.** The log is **not** bounded. A server whose log has stayed beyond the limit for a minute logs an alarm, shows it in its status and the console, and pages through `LogNotPruned`. The runbook says how to size disks. ([forcing-1](forcing-1-hasty-pruning-alarm.md) made it wait while there is headway.)
 
 To bound it, the floor would have to pass the site while keeping every batch that touches the root or that site, with its causes. Those hosts would then skip the rest without giving up their rows.
 That is a second kind of log, and we did not attempt it.

@@ -8,7 +8,8 @@
 //!
 //! - Every entry up to the last that a voter has from *another* voter. With three voters, those two were a majority.
 //! - The rest too, which only their author has, if the silent voters may have acknowledged them and are too few to have
-//!   committed anything else unknown to the others.
+//!   committed anything else unknown to the others. A disk that was put back to an old copy defeats that count, so an author
+//!   that has run ever since does not offer what it never saw committed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

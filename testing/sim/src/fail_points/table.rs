@@ -2,8 +2,8 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, lost_cuts, orders,
-    outboxes, plenty, pruning, rebuilding, schisms, slowness, standstills, voters,
+    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, legacies, lost_cuts,
+    orders, outboxes, plenty, pruning, rebuilding, schisms, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -267,6 +267,12 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // A force first emits the decisions that the present voters have in their logs.
     Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
+    // But not what a leader that is still running proposed in vain.
+    Guard::scene("force-keeps-a-failed-proposal", legacies::a_force_leaves_out_what_a_running_leader_could_not_commit, &[Convergence]),
+    // A takeover raises no alarm while a member is away, which may have what it waits for.
+    Guard::scene("takeover-alarm-ignores-the-absent", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
+    // Nor while that is on its way.
+    Guard::scene("takeover-alarm-ignores-the-backlog", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // A host is repaired only once it votes in its scopes' seams.
     Guard::scene("repaired-without-a-vote", voters::a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again, &[Progress]),
     // Forcing the root, or changing the members, takes a majority of them.
@@ -315,6 +321,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("laggard-pins-the-floor", pruning::one_server_that_lags_does_not_keep_the_others_from_pruning, &[Progress]),
     // A log deletes one file in a tick, and rests if that held it up.
     Guard::scene("prunes-pile-up", pruning::sales_go_on_while_slow_disks_prune_a_long_log, &[Progress]),
+    // A long log raises no alarm while it is getting shorter.
+    Guard::scene("pruning-alarm-ignores-headway", pruning::a_log_that_is_being_pruned_raises_no_alarm, &[Alarm]),
     // A copy counts its source's silence in its own store's ticks.
     Guard::scene("own-stall-blamed-on-source", rebuilding::a_copy_outlasts_a_stall_of_the_server_that_takes_it, &[Progress]),
     // A copy asks less often once pages come twice.

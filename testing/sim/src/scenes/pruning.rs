@@ -61,6 +61,22 @@ fn a_log_that_cannot_be_pruned_for_a_site_with_no_uplink_raises_an_alarm() -> Ve
     Rule::Alarm.require(!status(&world, 1).log_overlong, || "the alarm outlasts its cause".into())
 }
 
+/// The site returns in time, but the disks take longer than the alarm's wait to delete all that has piled up.
+#[cfg_attr(test, test)]
+pub(crate) fn a_log_that_is_being_pruned_raises_no_alarm() -> Verdict {
+    let mut world = stage(two_sites(LOG_BYTES_MAX), 0)?;
+    world.links.divide(&super::ids(&[1, 2, 3]), &super::ids(&[4, 5, 6]), false, FOR_GOOD);
+    write_for(&mut world, 20)?;
+    world.links.rejoin();
+    machine(&mut world, ServerId(1)).deletion_time = ms(150);
+    let began_at = world.now;
+    while status(&world, 1).log_bytes > LOG_BYTES_MAX && world.now < began_at + ms(300_000) {
+        Rule::Alarm.require(!status(&world, 1).log_overlong, || "a shrinking log raises the alarm".into())?;
+        world.run_for(ms(100))?;
+    }
+    Rule::Progress.require(status(&world, 1).log_bytes <= LOG_BYTES_MAX, || "the log stays long".into())
+}
+
 /// A server returns, so the floor rises for all at once, past hundreds of files.
 #[cfg_attr(test, test)]
 pub(crate) fn sales_go_on_while_slow_disks_prune_a_long_log() -> Verdict {

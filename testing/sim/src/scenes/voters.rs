@@ -25,12 +25,12 @@ fn seams(world: &World, server: ServerId) -> Vec<SeamStatus> {
     world.hosts[&server].status(world.now).expect("the server is running").seams
 }
 
-fn seam(world: &World, server: ServerId, scope: Scope) -> SeamStatus {
+pub(super) fn seam(world: &World, server: ServerId, scope: Scope) -> SeamStatus {
     seams(world, server).into_iter().find(|seam| seam.scope == scope).expect("the server votes there")
 }
 
 /// The site has one item and two tills, and the first server leads it.
-fn site_with_stock(seed: u64) -> Verdict<World> {
+pub(super) fn site_with_stock(seed: u64) -> Verdict<World> {
     let stock = vec![Stock::new(0, scope("north"), false, STOCK)];
     let mut world = stage(Plan { stock, near_delay: ms(10), ..one_site(3, 2) }, seed)?;
     gather(&mut world)?;
@@ -38,7 +38,7 @@ fn site_with_stock(seed: u64) -> Verdict<World> {
 }
 
 /// Forces the site's seam from its first epoch, and waits for the next to be led.
-fn force(world: &mut World, server: ServerId) -> Verdict {
+pub(super) fn force(world: &mut World, server: ServerId) -> Verdict {
     let site = scope("north");
     let is_led = |overview: &Overview| {
         !overview.charters[&site].overruled.is_empty() && overview.leader(site).is_some()
@@ -182,6 +182,31 @@ pub(crate) fn a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for
         audit(&mut world, false)?;
     }
     Ok(())
+}
+
+/// It was dead when the seam was handed to it, so it has no memory of the epoch. With one lost disk, that looks like two.
+#[test]
+fn a_vouch_for_a_voter_that_missed_a_handover_makes_up_for_a_lost_disk() -> Verdict {
+    let (site, newcomer) = (scope("north"), ServerId(4));
+    let mut world = stage(Plan { stock: vec![Stock::new(0, site, false, STOCK)], ..one_site(4, 1) }, 0)?;
+    gather(&mut world)?;
+    world.give_order(FIRST, &Order::Move(site, ids(&[1, 2, 4])));
+    catch_moment(&mut world, "the hosts change", |world| {
+        show(world, FIRST).placement.topology.voters(site).contains(&newcomer)
+    })?;
+    world.cut_server_power(newcomer, FOR_GOOD);
+    world.run_for(ms(10_000))?;
+    world.with_app(0, |app| app.insist(0, 1))?;
+    world.run_for(ms(2000))?;
+    world.replace_disk(SECOND, Default::default(), Duration::ZERO);
+    world.run_for(ms(3000))?;
+    world.mend_servers();
+    world.run_for(ms(20_000))?;
+    assert_eq!(seam(&world, newcomer, site).condition, SeamCondition::Unfounded);
+    let vouch = Order::Vouch(newcomer, show(&mut world, FIRST).present[&newcomer].start);
+    insist(&mut world, FIRST, &vouch, |overview| overview.leader(site).is_some())?;
+    heal(&mut world)?;
+    audit(&mut world, false)
 }
 
 /// Each of the two may have lost the same decision, which the third never had. Only an operator may take that risk.

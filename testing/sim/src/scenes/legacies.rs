@@ -1,0 +1,136 @@
+//! A leader leaves entries behind that were never committed, or never emitted. Whoever follows must not mistake them.
+
+use std::time::Duration;
+
+use seamline_core::ServerId;
+use seamline_device::Error;
+use seamline_server::SeamCondition;
+
+use super::last_copies::status;
+use super::voters::{force, seam, site_with_stock};
+use super::{all_but, catch_moment, ids, ms, put, server_of, show, stage};
+use crate::oracle::Stock;
+use crate::plan::{Plan, scope};
+use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
+use crate::violation::{Rule, Verdict};
+use crate::world::World;
+
+const FIRST: ServerId = ServerId(1);
+const SECOND: ServerId = ServerId(2);
+const THIRD: ServerId = ServerId(3);
+
+/// The leader is cut off as it proposes a grant, and the others commit another in its place. One of those then dies, and
+/// the other's disk is put back to before it all. `trouble` comes just before the seam is forced.
+fn force_after_a_replaced_proposal(seed: u64, trouble: fn(&mut World)) -> Verdict<World> {
+    let (mut world, site) = (site_with_stock(seed)?, scope("north"));
+    let (old_disk, entries) = (world.snapshot(SECOND), seam(&world, FIRST, site).entries);
+    world.links.divide(&[FIRST], &all_but(&world, FIRST), false, FOR_GOOD);
+    world.with_app(0, |app| app.insist(0, 1))?;
+    catch_moment(&mut world, "the leader proposes", |world| seam(world, FIRST, site).entries > entries)?;
+    world.take_offline(0, FOR_GOOD);
+    catch_moment(&mut world, "another leads", |world| {
+        show(world, SECOND).leader(site).is_some_and(|it| it != FIRST)
+            && server_of(world, 1).is_some_and(|it| it != FIRST)
+    })?;
+    let entries = seam(&world, THIRD, site).entries;
+    world.with_app(1, |app| app.insist(0, 2))?;
+    catch_moment(&mut world, "it decides", |world| seam(world, THIRD, site).entries > entries)?;
+    world.run_for(ms(1000))?;
+    world.take_offline(1, FOR_GOOD);
+    world.stop_server(THIRD, FOR_GOOD);
+    world.replace_disk(SECOND, old_disk, Duration::ZERO);
+    trouble(&mut world);
+    world.links.rejoin();
+    world.run_for(ms(3000))?;
+    force(&mut world, ServerId(1 + (seed % 2) as u16))?;
+    world.mend_servers();
+    world.run_for(ms(30_000)).map(|()| world)
+}
+
+/// The old voters' decisions must merge like any that were overruled.
+fn require_one_group_for_each_dot(world: &World) -> Verdict {
+    let counters = [1, 2, 3].map(|server| status(world, server).counters);
+    Rule::Convergence
+        .require(counters.iter().all(|it| it.digests_differed == 0), || "one dot names two groups".into())?;
+    Rule::Alarm
+        .require(counters.iter().all(|it| it.overruled_decisions > 0), || "nothing is overruled".into())
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_leaves_out_what_a_running_leader_could_not_commit() -> Verdict {
+    (0..4)
+        .try_for_each(|seed| require_one_group_for_each_dot(&force_after_a_replaced_proposal(seed, |_| ())?))
+}
+
+/// A known bug: forcing-2.
+#[test]
+#[should_panic(expected = "one dot names two groups")]
+fn a_force_leaves_out_what_a_restarted_leader_could_not_commit() {
+    let world = force_after_a_replaced_proposal(0, |world| world.stop_server(FIRST, Duration::ZERO));
+    require_one_group_for_each_dot(&world.expect("the scene can be set")).expect("the sides merge");
+}
+
+#[test]
+fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
+    for seed in 0..4 {
+        let mut world =
+            force_after_a_replaced_proposal(seed, |world| world.stop_server(FIRST, Duration::ZERO))?;
+        let counters = [1, 2, 3].map(|server| status(&world, server).counters);
+        let is_alarmed = counters.iter().all(|it| it.digests_differed + it.overruled_decisions > 0);
+        Rule::Alarm.require(is_alarmed, || "the hosts have differed in silence".into())?;
+        let rows = world.inspect(FIRST, scope("north"))?;
+        for host in [SECOND, THIRD] {
+            let is_same = world.inspect(host, scope("north"))? == rows;
+            Rule::Convergence.require(is_same, || format!("server {host} has other rows"))?;
+        }
+    }
+    Ok(())
+}
+
+/// North's leader decides after a batch that only south can supply, and dies. South is away for long, and then its link is thin.
+#[cfg_attr(test, test)]
+pub(crate) fn a_takeover_that_waits_for_an_absent_site_raises_no_alarm() -> Verdict {
+    let (site, heirs, far) = (scope("north"), ids(&[2, 3]), ids(&[4, 5, 6]));
+    let mut world = stage(Plan { stock: vec![Stock::new(0, site, false, 4)], ..Plan::calm(2) }, 0)?;
+    catch_moment(&mut world, "the site is at its first host", |world| {
+        show(world, FIRST).leader(site) == Some(FIRST) && server_of(world, 0) == Some(FIRST)
+    })?;
+    come_to_rest(&mut world)?;
+    let (entries, log_bytes) = (seam(&world, FIRST, site).entries, status(&world, 1).log_bytes);
+    world.links.divide(&far, &heirs, false, FOR_GOOD);
+    heirs.iter().for_each(|&heir| world.links.throttle(heir, 100));
+    world.with_app(1, |app| {
+        let value = (0..100_000_u64).map(|place| (place.pow(3) % 1_000_003) as u8).collect::<Vec<_>>();
+        let outcome =
+            app.run.replica.commit::<_, Error>(app.now, |tx| tx.put_greatest(scope("south"), "row", value));
+        outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
+    })?;
+    catch_moment(&mut world, "the leader has it", |world| status(world, 1).log_bytes > log_bytes + 2000)?;
+    let cut = status(&world, 1).cut;
+    put(&mut world, 0, "row", 1)?;
+    catch_moment(&mut world, "its cut has it", |world| status(world, 1).cut != cut)?;
+    world.with_app(0, |app| app.insist(0, 1))?;
+    catch_moment(&mut world, "both have the decision", |world| {
+        heirs.iter().all(|&heir| seam(world, heir, site).entries > entries)
+    })?;
+    world.links.divide(&[FIRST], &heirs, false, FOR_GOOD);
+
+    let watch = |world: &mut World, seconds| {
+        (0..10 * seconds).try_for_each(|_| {
+            world.run_for(ms(100))?;
+            let is_calm = heirs.iter().all(|heir| world.hosts[heir].is_whole(world.now));
+            Rule::Alarm.require(is_calm, || "a takeover that will end counts as stuck".into())
+        })
+    };
+    watch(&mut world, 20)?;
+    let is_waiting = |&heir| {
+        let seam = seam(&world, heir, site);
+        seam.condition == SeamCondition::TakingOver && seam.stalled_ms > 10_000
+    };
+    assert!(heirs.iter().any(is_waiting));
+    world.links.rejoin();
+    heirs.iter().for_each(|&heir| world.links.throttle(heir, 50_000));
+    watch(&mut world, 20)?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
