@@ -273,6 +273,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("takeover-alarm-ignores-the-absent", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // Nor while that is on its way.
     Guard::scene("takeover-alarm-ignores-the-backlog", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
+    // An emptied disk counts as sound again only once every member has told it of the seams' epochs.
+    Guard::scene("seasoned-by-a-majority", voters::nobody_can_vouch_for_an_emptied_disk_that_has_not_heard_of_its_epoch, &[NoOversell]),
     // A host is repaired only once it votes in its scopes' seams.
     Guard::scene("repaired-without-a-vote", voters::a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again, &[Progress]),
     // Forcing the root, or changing the members, takes a majority of them.

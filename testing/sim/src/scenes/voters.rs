@@ -184,6 +184,38 @@ pub(crate) fn a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for
     Ok(())
 }
 
+/// A newcomer votes in an epoch that only its side of a partition knows. It loses its disk, and comes up on the other side.
+#[cfg_attr(test, test)]
+pub(crate) fn nobody_can_vouch_for_an_emptied_disk_that_has_not_heard_of_its_epoch() -> Verdict {
+    let (site, newcomer) = (scope("north"), ServerId(4));
+    let mut plan = Plan { stock: vec![Stock::new(0, site, false, STOCK)], ..one_site(6, 1) };
+    plan.topology.scopes.insert(scope("root"), ids(&[1, 2, 5]));
+    let mut world = stage(plan, 0)?;
+    gather(&mut world)?;
+    insist(&mut world, FIRST, &Order::Move(site, ids(&[1, 2, 4])), |it| {
+        it.placement.moves.contains_key(&site)
+    })?;
+    world.links.divide(&ids(&[1, 2, 4]), &ids(&[3, 5, 6]), false, FOR_GOOD);
+    world.run_for(ms(15_000))?;
+    world.with_app(0, |app| app.insist(0, 1))?;
+    world.run_for(ms(2000))?;
+    assert!(seam(&world, newcomer, site).term > 0);
+
+    world.replace_disk(newcomer, Default::default(), Duration::ZERO);
+    world.links.rejoin();
+    world.links.divide(&ids(&[1, 2]), &ids(&[3, 4, 5, 6]), false, FOR_GOOD);
+    world.run_for(ms(10_000))?;
+    world.stop_server(FIRST, FOR_GOOD);
+    world.links.rejoin();
+    world.run_for(ms(10_000))?;
+    assert_eq!(seam(&world, newcomer, site).condition, SeamCondition::Starting);
+    let vouch = Order::Vouch(newcomer, show(&mut world, newcomer).present[&newcomer].start);
+    world.give_order(newcomer, &vouch);
+    world.run_for(ms(5000))?;
+    let is_waiting = seam(&world, newcomer, site).condition == SeamCondition::Starting;
+    Rule::NoOversell.require(is_waiting, || "a voter that has forgotten its promises votes again".into())
+}
+
 /// It was dead when the seam was handed to it, so it has no memory of the epoch. With one lost disk, that looks like two.
 #[test]
 fn a_vouch_for_a_voter_that_missed_a_handover_makes_up_for_a_lost_disk() -> Verdict {
