@@ -2,7 +2,8 @@
 //!
 //! The floor does not rise while the root waits to be forced, nor while the steward has a step to take, and a long log
 //! is deleted one file at a time. Each of those ends by itself, but they can follow one another. So the wait for the alarm
-//! begins again at each sign of headway. That cannot put it off for good, since a log can also grow faster than it is pruned.
+//! begins again at each sign of headway. But a log can also grow faster than it is pruned, so within a longer wait it must
+//! turn over: as much must be deleted as it held. A busy log with a small limit does that, without ever coming within it.
 
 use std::time::Duration;
 
@@ -11,16 +12,18 @@ use seamline_core::fail_point;
 
 /// How long it may take to agree a floor, and to delete the first files below it.
 const PRUNING_TIME_MAX: Duration = Duration::from_secs(30);
-/// Headway makes the wait at most this many times as long.
+/// The log must turn over within this many waits.
 const WAITS_MAX: u32 = 10;
 
 /// Watches the size of the log.
 #[derive(Default)]
 pub(super) struct Growth {
     last: Sample,
-    /// For how many ticks the log has been longer than its limit, and how many of those have passed since the last headway.
-    over_ticks: u32,
+    /// While the log is longer than its limit: the ticks since the last headway, and since it last turned over.
     stalled_ticks: u32,
+    turning_ticks: u32,
+    /// How much must still be deleted before it has turned over again.
+    unturned_bytes: u64,
     /// The alarm, which stands until the log is within its limit.
     pub is_overlong: bool,
 }
@@ -45,9 +48,13 @@ impl Growth {
             || sample.floor_edition > last.floor_edition
             || sample.topology_version > last.topology_version)
             && !fail_point!("pruning-alarm-ignores-headway");
-        self.over_ticks = self.over_ticks.saturating_add(1);
+        self.unturned_bytes = self.unturned_bytes.saturating_sub(last.log_bytes.saturating_sub(log_bytes));
+        if self.unturned_bytes == 0 {
+            (self.unturned_bytes, self.turning_ticks) = (log_bytes, 0);
+        }
+        self.turning_ticks = self.turning_ticks.saturating_add(1);
         self.stalled_ticks = if has_headway { 0 } else { self.stalled_ticks.saturating_add(1) };
-        let waited = TICK_INTERVAL * self.stalled_ticks.max(self.over_ticks / WAITS_MAX);
+        let waited = TICK_INTERVAL * self.stalled_ticks.max(self.turning_ticks / WAITS_MAX);
         if !self.is_overlong && waited > 2 * tuning.checkpoint_interval + PRUNING_TIME_MAX {
             self.is_overlong = true;
             tracing::error!(
@@ -87,7 +94,13 @@ mod tests {
     }
 
     #[test]
-    fn no_headway_puts_it_off_for_good() {
+    fn a_log_that_stays_as_long_while_it_is_pruned_raises_none() {
+        let busy = |second: u64| Sample { log_bytes: (20 + second % 10) << 35, ..Sample::default() };
+        assert_eq!(minutes_until_alarm(busy), None);
+    }
+
+    #[test]
+    fn headway_does_not_put_it_off_for_a_log_that_never_turns_over() {
         assert_eq!(
             minutes_until_alarm(|second| Sample { floor_edition: second, ..growing(second) }),
             Some(10)
