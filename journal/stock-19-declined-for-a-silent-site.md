@@ -10,3 +10,6 @@
 
 **Test.** The scene `a_pending_sale_waits_for_a_site_that_is_cut_off`, with the fail point `silent-site-declines-pending-sale`. It is caught by the rule that every run now has, in `oracle/declines.rs`.
 That rule is one-sided: it calls a shortage false only if units that were never lent to anybody could have met the need.
+
+**The first fix was incomplete.** It added only what was free to what the silent site may have. Other tills and sites stock up again while the sale waits, so it was declined after all, a few seconds later.
+What can be recalled from them now counts too. The test is the scene `a_pending_sale_waits_for_a_site_that_is_cut_off_while_other_tills_stock_up`.

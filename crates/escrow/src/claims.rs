@@ -95,9 +95,16 @@ impl Draft<'_> {
     }
 
     /// Whether a pending sale may be met by a site that has yet to reply. Unlike a silent till, a site's seam comes back
-    /// or is forced, so the sale waits for it as it would for the item's own.
+    /// or is forced, so the sale waits for it as it would for the item's own. What has been lent or dealt again since
+    /// the gathering counts too, since it can be recalled then.
     fn awaits_site(&mut self, claim: &Claim) -> bool {
-        claim.is_pending && self.sites_may_meet(claim) && !fail_point!("silent-site-declines-pending-sale")
+        let may_meet = |item: &Item| {
+            let Outlook { gathering, dealt, lent, .. } = Outlook::of(item);
+            gathering > 0 && item.free.len() + gathering + dealt + lent.idle >= claim.want.count()
+        };
+        claim.is_pending
+            && self.item(&claim.item).is_some_and(may_meet)
+            && !fail_point!("silent-site-declines-pending-sale")
     }
 
     /// Whether a pending sale lacks only what was lent for its own till's earlier baskets. One of those may be the

@@ -93,6 +93,9 @@ fn grant_of(key: &str) -> &str {
 
 #[cfg(test)]
 mod tests {
+    use seamline_core::rights::{ClaimId, Grant, Return};
+    use seamline_core::{HolderId, Incarnation};
+
     use super::*;
 
     #[test]
@@ -116,5 +119,20 @@ mod tests {
         }
         taken.retain(|key| key.starts_with("$return/1/"));
         assert!(taken.len() == 101 && taken.is_sorted(), "{taken:?}");
+    }
+
+    #[test]
+    fn a_heavy_grant_holds_up_no_relayed_refund_of_another() {
+        let key = |number, unit| {
+            let (scope, holder, claim) = ("north".parse().unwrap(), HolderId([0; 10]), ClaimId(1));
+            let incarnation = Incarnation::FIRST;
+            let grant =
+                Grant { scope, item: "cap".into(), lender: scope, number, holder, claim, incarnation };
+            Return::new(grant, (unit..unit + 1).into(), false).relayed_refund_key()
+        };
+        let (mut queue, now) = (ReturnQueue::default(), Moment::default());
+        queue.charge(now, &key(1, 0), 256 << 10);
+        queue.extend([key(1, 1), key(2, 2)]);
+        assert_eq!([queue.pop(now), queue.pop(now)], [Some(key(2, 2)), None]);
     }
 }

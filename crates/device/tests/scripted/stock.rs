@@ -245,3 +245,59 @@ fn a_pending_sale_is_too_many_only_once_its_server_has_seen_what_the_till_has_so
     cover(&mut bench);
     assert!(is_declined(&mut bench));
 }
+
+/// The slow claim takes the last four units, so the seam has none for the smaller one that replaces it.
+#[test]
+fn a_sale_is_not_refused_for_the_units_that_its_own_replaced_claim_is_being_granted() {
+    for (is_pending, is_granted) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut bench = Bench::online();
+        let needs = vec![Need::count(home(), "cap", 4)];
+        let basket = (!is_pending).then(|| bench.reserve(&needs));
+        if is_pending {
+            let pending = Pending { key: "p".into(), needs, intent: Bytes::new() };
+            bench.replica.defer(bench.now, pending, |_| Ok::<_, Error>(())).unwrap();
+            bench.poll();
+            bench.receipt();
+        }
+        let is_decided = |bench: &Bench| match basket {
+            Some(basket) => bench.replica.decision(basket).is_some(),
+            None => bench.replica.can_settle(),
+        };
+        let slow = bench.claim();
+        bench.stock_up("cap", 0..1);
+        bench.idle_ms(1000);
+        let smaller = bench.claim();
+        assert_eq!(smaller.want, Want::Count(3));
+        refuse(&mut bench, &smaller, Refusal::NoneNow);
+        assert!(!is_decided(&bench), "the first claim has had no answer");
+
+        if is_granted {
+            bench.grant(&slow, 1..5);
+        } else {
+            refuse(&mut bench, &slow, Refusal::NoneNow);
+            bench.idle_ms(1000);
+            let again = bench.claim();
+            refuse(&mut bench, &again, Refusal::NoneNow);
+        }
+        assert!(is_decided(&bench));
+        assert!(basket.is_none_or(|basket| bench.replica.decision(basket).unwrap().is_ok() == is_granted));
+    }
+}
+
+#[test]
+fn a_line_that_is_put_off_twice_in_a_row_is_claimed_again_before_tills_stock_up_on_what_was_recalled() {
+    let mut bench = Bench::online();
+    defer(&mut bench, "p", &["cap", "mug"]);
+    let cap = bench.claims().remove(0);
+    refuse(&mut bench, &cap, Refusal::Unavailable);
+    bench.idle_ms(500);
+    let cap = bench.claim();
+    bench.grant(&cap, 0..1);
+    for pause_ms in [1000, 500] {
+        let mug = bench.claim();
+        refuse(&mut bench, &mug, Refusal::Unavailable);
+        bench.receipt();
+        bench.idle_ms(pause_ms);
+    }
+    assert_eq!(bench.claim().item, "mug");
+}

@@ -160,6 +160,24 @@ fn a_slow_till_or_a_pending_sale_gets_a_refunded_unit_only_when_customers_have_h
 }
 
 #[test]
+fn no_till_stocks_up_on_units_that_a_pending_sale_was_put_off_from() {
+    let mut fleet = sold_out(Supply::Count(4), 100);
+    (0..4).for_each(|customer| fleet.close(customer, true));
+    fleet.run(500);
+    let first = fleet.customers.len();
+    fleet.settle_pending(Want::Count(4));
+    fleet.run(200);
+    fleet.top_up();
+    fleet.run(800);
+    fleet.settle_pending(Want::Count(4));
+    fleet.run(500);
+    assert_eq!(
+        [fleet.told(first), fleet.told(first + 2)],
+        [refused(Refusal::Unavailable), Some(Answer::Granted)]
+    );
+}
+
+#[test]
 fn a_slow_till_is_served_at_once_from_an_item_that_has_not_run_out() {
     let mut fleet = Fleet::with_seats(2);
     fleet.ask(seat(0));

@@ -80,3 +80,41 @@ pub(crate) fn a_pending_sale_waits_for_a_site_that_is_cut_off() -> Verdict {
     audit(&mut world, false)?;
     Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale was not made".into())
 }
+
+/// The gathering takes another till's stock, and that till stocks up again while the sale waits for the south.
+#[test]
+fn a_pending_sale_waits_for_a_site_that_is_cut_off_while_other_tills_stock_up() -> Verdict {
+    let mut plan = Plan::calm(3);
+    plan.stock = vec![Stock::new(0, scope("root"), false, 1000)];
+    let mut world = stage(plan, 0)?;
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6]), false, FOR_GOOD);
+    world.run_for(ms(3000))?;
+    world.with_app(2, |app| app.forecast(0, 150))?;
+    world.run_for(ms(3000))?;
+    world.with_app(NORTH, |app| app.defer_needs(vec![Need::count(scope("root"), "item-0", 900)]))?;
+    world.run_for(ms(15_000))?;
+    heal(&mut world)?;
+    audit(&mut world, false)?;
+    Rule::Progress.require(world.oracle.sales.made.len() == 1, || "the sale was not made".into())
+}
+
+/// Each line needs a recall from slow tills, which stock up again while the sale pauses.
+#[test]
+fn a_pending_sale_ends_although_tills_stock_up_again_between_its_turns() -> Verdict {
+    for (lines, delay_ms) in [(2, 400), (3, 150), (5, 400)] {
+        let mut plan = Plan { device_delay: ms(delay_ms), ..Plan::calm(3) };
+        plan.stock = (0..lines).map(|item| Stock::new(item, scope("north"), false, 8)).collect();
+        let needs = plan.stock.iter().map(|stock| Need::count(stock.scope, &stock.item, 8)).collect();
+        let mut world = stage(plan, 0)?;
+        for till in 0..3 {
+            (0..lines).try_for_each(|item| world.with_app(till, |app| app.forecast(item, 3)))?;
+        }
+        world.run_for(ms(3000))?;
+        world.with_app(NORTH, |app| app.defer_needs(needs))?;
+        world.run_for(ms(120_000))?;
+        Rule::Progress.require(world.oracle.sales.made.len() == 1, || {
+            format!("a sale of {lines} lines is not made after two minutes, with links of {delay_ms} ms")
+        })?;
+    }
+    Ok(())
+}
