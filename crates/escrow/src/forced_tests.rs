@@ -303,6 +303,36 @@ fn restoring_a_keeper_that_was_forced_finds_no_unit_out_twice() {
 }
 
 #[test]
+fn a_unit_that_a_forced_site_sold_twice_stays_sold_after_a_restore_until_both_sales_are_refunded() {
+    let ([_, north, _], mut side) = (scopes(), Side::with(Supply::Count(100)));
+    side.sell(north, Want::Count(1)).unwrap();
+    let books = [(north, book(north, FORCED_AT).kept_by(WriterId::of_forced_seam(north, FORCED_AT)))].into();
+    let mut forced = Side { rows: side.rows.clone(), books, log: Vec::new(), counter: 1 << 20, ..side };
+    let sales = [&mut side, &mut forced].map(|side| side.sell(north, Want::Count(1)).unwrap());
+    assert_eq!(sales[0].units, sales[1].units);
+    forced.log.into_iter().for_each(|group| side.merge(group));
+    side.books.extend(forced.books);
+    side.settle();
+
+    side.restore();
+    for (sale, is_last) in sales.iter().zip([false, true]) {
+        side.refund(&sale.grant, sale.units.clone());
+        assert_eq!(sale.units.is_subset(&side.item(root()).frozen), is_last);
+    }
+}
+
+#[test]
+fn a_restore_freezes_no_seat_that_one_epoch_sold_and_the_other_only_lent() {
+    let mut old = Side::with(row("A B"));
+    let mut forced = old.divide();
+    assert!(sells(&mut old, "A"));
+    forced.claim(root(), Want::Seats(seats("A"))).unwrap();
+    forced.heal(old);
+    forced.restore();
+    assert_eq!(forced.item(root()).frozen, (1..2).into());
+}
+
+#[test]
 fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_them() {
     let mut old = Side::with(row("A B C D E"));
     let grants = ["A B C", "D E"].map(|it| old.claim(root(), Want::Seats(seats(it))).unwrap().grant);
