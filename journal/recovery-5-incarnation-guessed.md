@@ -11,7 +11,8 @@
   The restore also takes over a forced seam's seat maps and its lists of units that are out twice, which the restored seam could otherwise never replace.
 - A late sale was booked only for counted units below a number that also came from the clock. An item now records where its numbering stood at the restore.
 
-New counted units still start at a number that comes from the clock. If units that the restore lost had reached it, a late sale of one takes a new unit off sale, which is the safe side.
+New counted units still start at a number that comes from the clock. If units that the restore lost had reached it, which takes a million for each second between two restores, a late sale of one is not booked.
+That is so for any unit that was added after the backup, but here its ticket may have the number of a new unit.
 
 **Cost.** The format changes. A grant is encoded as before until a restore, and then takes about ten more bytes.
 

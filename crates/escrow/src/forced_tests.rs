@@ -81,10 +81,11 @@ impl Side {
     /// Keeps the old voters and the north. Returns the side with the forced root and the south.
     fn divide(&mut self) -> Self {
         let [_, _, south] = scopes();
-        let forced = book(root(), FORCED_AT).kept_by(WriterId::of_forced_seam(root(), FORCED_AT));
+        let (leap, counter) = (self.books[&root()].sequence() + FORCED_AT, self.counter + (1 << 20));
+        let forced = book(root(), leap).kept_by(WriterId::of_forced_seam(root(), leap));
         let books = [(root(), forced), (south, self.books.remove(&south).unwrap())].into();
         self.log.clear();
-        Self { rows: self.rows.clone(), books, log: Vec::new(), home: south, counter: 1 << 20, ..*self }
+        Self { rows: self.rows.clone(), books, log: Vec::new(), home: south, counter, ..*self }
     }
 
     fn heal(&mut self, mut old: Self) {
@@ -336,7 +337,6 @@ fn a_restore_freezes_no_seat_that_one_epoch_sold_and_the_other_only_lent() {
 fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_them() {
     let mut old = Side::with(row("A B C D E"));
     let grants = ["A B C", "D E"].map(|it| old.claim(root(), Want::Seats(seats(it))).unwrap().grant);
-    let late_sale = |grant: &Grant, units: Units| vec![Return::late_sale(grant.clone(), units).edit()];
     old.restore();
     old.upload(late_sale(&grants[1], (3..5).into()));
     let mut forced = old.divide();
@@ -347,6 +347,71 @@ fn late_sales_and_their_refunds_stand_whichever_epoch_of_a_restored_keeper_took_
     forced.heal(old);
     let item = forced.item(root());
     assert_eq!((item.free, item.frozen), (Units::default(), (2..5).into()));
+}
+
+fn late_sale(grant: &Grant, units: Units) -> Vec<Edit> {
+    vec![Return::late_sale(grant.clone(), units).edit()]
+}
+
+/// The spend too, as a server would take it.
+fn sell_late(side: &mut Side, grant: &Grant, units: Units) {
+    let spend = Edit { scope: side.home, key: grant.right_key(), op: Op::Spend(units.clone()) };
+    side.upload([vec![spend], late_sale(grant, units)].concat());
+}
+
+#[test]
+fn so_do_those_of_a_sites_grant() {
+    let mut old = Side::with(Supply::Count(100));
+    let Right { grant, units, .. } = old.claim(old.home, Want::Count(4)).unwrap();
+    let unit = |place| &units.lowest(place + 1) - &units.lowest(place);
+    let (first, last) = (units.lowest(2), &unit(2) | &unit(3));
+    old.restore();
+    sell_late(&mut old, &grant, first);
+    let mut forced = old.divide();
+    sell_late(&mut old, &grant, unit(2));
+    old.refund(&grant, unit(0));
+    // The site is on the other side, and had passed this on.
+    let word = Return::late_sale(grant, unit(3)).edit();
+    forced.upload(vec![Edit { scope: root(), ..word }]);
+    forced.heal(old);
+    let (item, sold) = (forced.item(root()), &unit(1) | &last);
+    assert_eq!((item.free, item.frozen), (Units::default(), &Units::from(0..100) - &sold));
+}
+
+#[test]
+fn a_refund_that_comes_before_its_late_sale_waits_for_it() {
+    for (lender, is_lost) in [root(), scopes()[1]].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut side = Side::with(Supply::Count(100));
+        let Right { mut grant, units, .. } = side.claim(lender, Want::Count(3)).unwrap();
+        grant.number += u64::from(is_lost);
+        side.restore();
+        sell_late(&mut side, &grant, units.lowest(1));
+        side.refund(&grant, units.lowest(2));
+        sell_late(&mut side, &grant, &units - &units.lowest(1));
+        assert_eq!(side.item(root()).frozen, &Units::from(0..100) - &(&units - &units.lowest(2)));
+        assert!(side.rows.values().all(|rows| rows.scan(RETURN_PREFIX).is_empty()));
+    }
+}
+
+#[test]
+fn counted_units_that_are_added_after_a_restore_are_not_taken_by_a_late_sale_of_lost_ones() {
+    let mut side = Side::with(Supply::Count(4));
+    let grant = side.claim(root(), Want::Count(1)).unwrap().grant;
+    side.restore();
+    assert!(side.change(StockChange::Add(Supply::Count(4))));
+    let new = side.item(root()).free;
+    side.upload(late_sale(&grant, new.clone()));
+    assert_eq!(side.item(root()).free, new);
+}
+
+#[test]
+fn a_made_up_grant_does_not_keep_out_the_late_sale_of_another_with_its_number() {
+    let mut side = Side::with(row("A B C"));
+    let grant = side.claim(root(), Want::Seats(seats("A"))).unwrap().grant;
+    side.restore();
+    side.upload(late_sale(&Grant { holder: HolderId([6; 10]), ..grant.clone() }, (2..3).into()));
+    side.upload(late_sale(&grant, (0..1).into()));
+    assert_eq!(side.item(root()).frozen, (1..2).into());
 }
 
 /// Each epoch adds a row. The old voters sell a seat of theirs, and the forced seam perhaps one of its own.
@@ -385,6 +450,29 @@ fn seats_that_the_old_voters_added_are_frozen_if_their_numbers_are_taken() {
 #[should_panic(expected = "B is off sale")]
 fn a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number() {
     assert!(sells(&mut add_seats_on_both_sides("B C", "X Y Z", Some("C")), "B"), "B is off sale");
+}
+
+/// A known bug. B is out twice, and each epoch of the second force takes it back from another loan.
+#[test]
+#[should_panic(expected = "B is off sale")]
+fn a_unit_that_was_out_twice_is_on_sale_once_each_epoch_has_emptied_one_of_its_loans() {
+    let mut old = Side::with(row("A B"));
+    let mut middle = old.divide();
+    let held = old.claim(root(), Want::Count(2)).unwrap();
+    let sold = middle.sell(root(), Want::Count(2)).unwrap();
+    middle.heal(old);
+    middle.home = scopes()[1];
+    let mut side = middle.divide();
+    middle.use_up(&held.grant, held.units, false);
+    middle.refund(&sold.grant, sold.units.lowest(1));
+    side.refund(&sold.grant, sold.units.clone());
+    side.heal(middle);
+    assert!(sells(&mut side, "A"));
+    let is_on_sale = sells(&mut side, "B");
+    // Asking again does bring it back.
+    side.refund(&sold.grant, sold.units);
+    assert!(is_on_sale || sells(&mut side, "B"));
+    assert!(is_on_sale, "B is off sale");
 }
 
 #[derive(Debug, Clone)]
@@ -436,6 +524,25 @@ impl Side {
             }
         }
     }
+
+    /// The units that are free, or with a till or a customer. None that is free may be anywhere else.
+    fn find_units(&mut self, refunds: &[(Grant, Units)]) -> Units {
+        self.settle();
+
+        let mut found = Units::default();
+        for (Right { grant, units, .. }, _) in self.rights() {
+            let rows = self.rows.values().map(|rows| rows.row(&grant.right_key()));
+            let handed_back = rows.filter_map(|row| row.usage).map(|usage| usage.handed_back);
+            let refunded = refunds.iter().filter(|(it, _)| *it == grant).map(|(_, units)| units.clone());
+            found = &found | &handed_back.chain(refunded).fold(units, |left, back| &left - &back);
+        }
+        for scope in scopes() {
+            let free = self.item(scope).free;
+            assert_eq!(&found & &free, Units::default(), "free at {scope}");
+            found = &found | &free;
+        }
+        found
+    }
 }
 
 proptest! {
@@ -450,23 +557,39 @@ proptest! {
         side.play(of_forced, &mut refunds);
         side.heal(old);
         side.play(after, &mut refunds);
-        side.settle();
-
-        let mut found = Units::default();
-        for (Right { grant, units, .. }, _) in side.rights() {
-            let rows = side.rows.values().map(|rows| rows.row(&grant.right_key()));
-            let handed_back = rows.filter_map(|row| row.usage).map(|usage| usage.handed_back);
-            let refunded = refunds.iter().filter(|(it, _)| *it == grant).map(|(_, units)| units.clone());
-            found = &found | &handed_back.chain(refunded).fold(units, |left, back| &left - &back);
-        }
-        for scope in scopes() {
-            let free = side.item(scope).free;
-            prop_assert_eq!(&found & &free, Units::default(), "free at {}", scope);
-            found = &found | &free;
-        }
-        let item = side.item(root());
+        let (found, item) = (side.find_units(&refunds), side.item(root()));
         prop_assert_eq!(&found, &(&Units::from(0..item.next_unit) - &item.withdrawn));
         prop_assert_eq!(found.len(), item.stock);
+    }
+
+    #[test]
+    fn after_two_forces_no_free_unit_is_anywhere_else_whichever_old_voters_turn_up_first(
+        stock in 5..120u64, mut play in prop::array::uniform6(steps()), order in 0..3,
+    ) {
+        let (mut old, mut refunds) = (Side::with(Supply::Count(stock)), Vec::new());
+        let mut play = play.iter_mut().map(std::mem::take);
+        old.play(play.next().unwrap(), &mut refunds);
+        let mut middle = old.divide();
+        old.play(play.next().unwrap(), &mut refunds);
+        middle.play(play.next().unwrap(), &mut refunds);
+        let (mut of_middle, mut old) = (play.next().unwrap(), Some(old));
+        if order == 0 {
+            middle.heal(old.take().unwrap());
+            middle.home = scopes()[1];
+        } else {
+            // It is left with no site, and no till that holds a right.
+            of_middle.retain(|step| {
+                !matches!(step, Step::UseUp { .. } | Step::Claim { at_root: false, .. } | Step::TopUp { at_root: false, .. })
+            });
+        }
+        let mut side = middle.divide();
+        middle.play(of_middle, &mut refunds);
+        side.play(play.next().unwrap(), &mut refunds);
+        let overruled = if order == 1 { [old, Some(middle)] } else { [Some(middle), old] };
+        overruled.into_iter().flatten().for_each(|it| side.heal(it));
+        side.play(play.next().unwrap(), &mut refunds);
+        let (found, item) = (side.find_units(&refunds), side.item(root()));
+        prop_assert!(found.is_subset(&(&Units::from(0..item.next_unit) - &item.withdrawn)));
     }
 }
 
@@ -536,4 +659,36 @@ fn made_up_lost_grants_cannot_scatter_an_item_without_end() {
     }
     assert_eq!(side.item(root()).free.ranges().len() as u64, runs);
     assert_eq!(side.rows[&root()].scan(RETURN_PREFIX).len(), 1, "the second is kept for later");
+}
+
+proptest! {
+    /// The overruled decisions turn up a few at a time, those of two epochs in any order.
+    #[test]
+    fn no_seat_that_any_of_three_epochs_sold_is_on_sale_once_all_have_turned_up(
+        play in prop::array::uniform3(prop::collection::vec((0..5usize, any::<bool>()), 0..6)),
+        turns in prop::collection::vec(0..2usize, 0..24),
+    ) {
+        let (labels, mut sold) = (seats("A B C D E"), Vec::new());
+        let mut old = Side::with(row("A"));
+        let mut middle = old.divide();
+        let mut side = middle.divide();
+        for (epoch, steps) in [&mut old, &mut middle, &mut side].into_iter().zip(play) {
+            for (seat, is_sold) in steps {
+                epoch.change(StockChange::Add(row(&labels[seat])));
+                if is_sold && sells(epoch, &labels[seat]) {
+                    sold.push(&labels[seat]);
+                }
+            }
+        }
+        for turn in turns {
+            let log = if turn == 0 { &mut old.log } else { &mut middle.log };
+            log.drain(..log.len().min(1)).for_each(|group| side.merge(group));
+            side.settle();
+        }
+        side.heal(old);
+        side.heal(middle);
+        for seat in sold {
+            prop_assert!(!sells(&mut side, seat), "{} is sold again", seat);
+        }
+    }
 }

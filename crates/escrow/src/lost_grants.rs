@@ -55,7 +55,7 @@ impl Draft<'_> {
             let item = self.item_mut(name);
             (item.frozen, item.free) = (&item.frozen - &taken, &item.free - &taken);
             (loan.granted, loan.out) = (&loan.granted | &booked, &loan.out | &booked);
-            self.write(Loan::closed_key(grant), &loan);
+            self.write(Loan::closed_key_in(self.scope(), grant), &loan);
         }
         if !twice.is_empty() {
             self.audit_now(name);

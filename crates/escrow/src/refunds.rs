@@ -7,6 +7,9 @@
 //! seam then keeps it, in one row for each right, until the holder has sold those units or handed them back.
 //!
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
+//!
+//! After a restore the right may be lost, and the loan has only the sales that have arrived. So it is the item's keeper
+//! that keeps an early refund, until it books that sale.
 
 use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right, Terms};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
@@ -15,6 +18,9 @@ use super::Draft;
 
 impl Draft<'_> {
     pub(super) fn take_refund(&mut self, refund: Return) {
+        if self.books_late_sales_of(&refund.grant) {
+            return self.take_refund_of_late_sale(refund);
+        }
         let row = self.cut.row(&refund.grant.right_key());
         self.note_grant_read(codec::encoded_len(&row));
         if let Some((_, left)) = Right::from_row(&row).filter(|(right, _)| right.grant == refund.grant) {
@@ -47,6 +53,20 @@ impl Draft<'_> {
         }
     }
 
+    fn take_refund_of_late_sale(&mut self, Return { grant, units, .. }: Return) {
+        let key = Return::early_refund_key(&grant.right_key());
+        let kept = self.read::<Return>(&key).map(|early| early.units).unwrap_or_default();
+        // Reading the item first lets an audit put its loans straight.
+        let exists = self.item(&self.name_of(&grant)).is_some();
+        let booked = self.loan(&grant).map(|(loan, _)| loan.granted).unwrap_or_default();
+        let units = &units | &kept;
+        self.take_return(&Return::new(grant.clone(), &units & &booked, false));
+        let early = &units - &booked;
+        if exists && early != kept && self.obstacle.is_none() && self.make_room(&grant, &kept, &early) {
+            self.keep_early_refund(key, &Return::new(grant, early, false));
+        }
+    }
+
     /// Passes on a refund from a device that had not heard of its lender. The root has agreed to every scope that there
     /// is, so a refund that names another is made up.
     pub(super) fn relay_refund(&mut self, refund: Return) {
@@ -67,7 +87,8 @@ impl Draft<'_> {
     /// Looks again at the refunds that wait for sales of one right.
     pub(super) fn review_early_refund(&mut self, key: &str) {
         let Some(early) = self.read::<Return>(key) else { return };
-        if self.cut.row(&early.grant.right_key()).versions.is_empty() {
+        let is_gone = self.cut.row(&early.grant.right_key()).versions.is_empty();
+        if is_gone && !self.books_late_sales_of(&early.grant) {
             self.keep_early_refund(key.to_owned(), &Return { units: Units::default(), ..early });
         } else {
             self.take_refund(early);

@@ -85,7 +85,9 @@ impl Draft<'_> {
     pub(super) fn loan(&mut self, grant: &Grant) -> Option<(Loan, bool)> {
         let find = |key: String| self.read::<Loan>(&key).filter(|loan| loan.grant == *grant);
         let open = find(Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim));
-        let found = open.map(|loan| (loan, true)).or_else(|| Some((find(Loan::closed_key(grant))?, false)));
+        let found = open
+            .map(|loan| (loan, true))
+            .or_else(|| Some((find(Loan::closed_key_in(self.scope(), grant))?, false)));
         self.note_grant_read(found.as_ref().map_or(0, codec::encoded_len));
         found
     }
@@ -100,13 +102,14 @@ impl Draft<'_> {
         }
         if is_from_before_a_restore && !returned.sold.is_empty() {
             self.take_late_sale(returned);
+            self.review_early_refund(&Return::early_refund_key(&returned.grant.right_key()));
         } else if !returned.sold.is_empty() {
             self.take_sale_on_lost_grant(returned);
         }
         let Grant { holder, claim, .. } = &returned.grant;
         let name = &self.name_of(&returned.grant);
         let (open_key, closed_key) =
-            (Loan::open_key(name, *holder, *claim), Loan::closed_key(&returned.grant));
+            (Loan::open_key(name, *holder, *claim), Loan::closed_key_in(self.scope(), &returned.grant));
         // Reading the item first lets an audit put its loans straight.
         self.item(name);
         let (mut loan, was_open) = self.loan(&returned.grant)?;

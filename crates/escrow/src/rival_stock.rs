@@ -6,6 +6,9 @@
 //! A seat's number is its place in the map, so the epochs may have given one number to different seats. The seats of
 //! one must then move to the map's end, and its loans cannot follow. So the forced epoch's move if it has lent none of
 //! them. Otherwise the old voters' do, and are frozen, since they may have been sold under their old numbers.
+//!
+//! After two forces, the map may already have seats of one overruled epoch when another's turn up. Those cannot move
+//! either, since their loans may be yet to come.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,17 +39,20 @@ impl Draft<'_> {
     fn merge_seat_maps(&mut self, name: &str, item: &mut Item) -> Units {
         let Some(mut map) = self.seat_map(name) else { return Units::default() };
         let mut rivals = self.overruled_values::<SeatMap>(&SeatMap::key(name));
-        rivals.retain(|rival| *rival != map);
+        // A map that came from another epoch must be taken first, so that its seats are pinned.
+        rivals.sort_by_key(|rival| *rival != map);
         let mut mistaken = Units::default();
         for rival in &rivals {
             let common = labels(&map).zip(labels(rival)).take_while(|(ours, theirs)| ours == theirs).count();
             let own_seats = Units::from(common as u64..labels(&map).count() as u64);
             let theirs_first = followed_by(rival, &map);
+            let can_move = common as u64 >= item.pinned_seats && own_seats.is_subset(&item.free);
             // Readers tell a map's versions by their lengths.
-            if own_seats.is_subset(&item.free) && labels(&theirs_first).count() > labels(&map).count() {
-                map = theirs_first;
+            if can_move && labels(&theirs_first).count() > labels(&map).count() {
+                (map, item.pinned_seats) = (theirs_first, labels(rival).count() as u64);
                 continue;
             }
+            item.pinned_seats = item.pinned_seats.max(common as u64);
             map = followed_by(&map, rival);
             let places: BTreeMap<_, _> = labels(&map).zip(0..).collect();
             let moves = labels(rival).zip(0..).map(|(label, old)| (old, places[label]));

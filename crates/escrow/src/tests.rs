@@ -447,6 +447,26 @@ fn refunds_of_every_other_unit_wait_until_grants_have_made_room_for_them() {
     seam.audit();
 }
 
+/// A known bug. The last refund would leave the loan in more runs than its row may have.
+#[test]
+#[should_panic(expected = "refunded units are off sale")]
+fn every_other_unit_of_a_huge_grant_can_be_refunded_and_sold_again() {
+    const RUNS: u64 = crate::scatter::FREE_RUNS_MAX as u64;
+    let mut seam = Seam::with(Supply::Count(8 * RUNS));
+    seam.claim(1, &claim(1, Want::Count(8 * RUNS)));
+    let Right { grant, units, .. } = seam.right(1);
+    seam.upload(Edit { scope: scope(), key: grant.right_key(), op: Op::Spend(units) });
+    let mut on_sale = Vec::new();
+    for part in 0..3 {
+        let units = (2 * part * RUNS..).step_by(2).take(RUNS as usize).collect();
+        seam.upload(Return::new(grant.clone(), units, false).refund_edit());
+        on_sale.push(seam.item().free.len());
+        seam.claim(2 + part, &claim(1, Want::Count(RUNS)));
+    }
+    assert_eq!(on_sale[..2], [RUNS; 2]);
+    assert_eq!(on_sale[2], RUNS, "refunded units are off sale");
+}
+
 #[test]
 fn a_refund_of_another_homes_sale_is_checked_there_unless_its_loan_is_closed() {
     let mut seam = Seam::with(Supply::Count(2));

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use seamline_core::rights::{ClaimId, Grant};
+use seamline_core::{Edit, HolderId, Incarnation, LifeId, Op};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -163,4 +165,33 @@ async fn a_restored_seam_takes_over_what_a_forced_one_wrote() {
     till.until(add("4A"), json!({})).await;
     sell_at(&mut till, "south", line("4A", 10)).await;
     till.until_stock("south", "arena", json!({ "sold": 1, "frozen": 9, "alarms": [] })).await;
+}
+
+/// The root lends nothing of an item that a stock scope keeps. But it may have, if the item was created again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_sale_that_names_the_root_as_lender_of_a_kept_item_is_in_the_keepers_books() {
+    let mut cluster =
+        Cluster::start_with(3, "[[scope]]\nname = \"depot\"\nhosts = [1, 2, 3]\nstock = true").await;
+    let mut office = Staff::join(&cluster, "office", north()).await;
+    let items = json!([{ "item": "final", "seats": [["1A", "1B", "1C"]] }]);
+    office.until(json!({ "op": "create_items", "scope": "tour", "items": items }), json!({})).await;
+    sell_at(&mut office, "north", json!({ "scope": "tour", "item": "final", "seats": ["1A"], "price": 5 }))
+        .await;
+    office.sync().await;
+    office.until_stock("tour", "final", json!({ "sold": 1 })).await;
+    let raw = RawDevice::join_as(&cluster, north(), "member").await;
+    back_up(&cluster).await;
+    restore_all(&mut cluster, 3, "old").await;
+
+    let (holder, claim, incarnation) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1), Incarnation::FIRST);
+    let grant =
+        Grant { scope: tour(), item: "final".into(), lender: tour(), number: 1, holder, claim, incarnation };
+    let spend = Edit { scope: north(), key: grant.right_key(), op: Op::Spend((0..2).into()) };
+    raw.upload(&cluster, 1, vec![spend]).await.unwrap();
+    office.until_stock("tour", "final", json!({ "frozen": 1 })).await;
+    let report =
+        office.until(json!({ "op": "stock", "scope": "tour", "item": "final" }), json!({})).await["items"][0]
+            .take();
+    assert_eq!((&report["free"], &report["sold"]), (&json!(0), &json!(2)));
+    assert_ne!(report["alarms"], json!([]));
 }

@@ -158,7 +158,7 @@ impl Auditor<'_> {
         if self.is_from_before_a_restore(grant) {
             // The restore closed every loan, and moved those of a slice to the item's keeper.
             let keepers = self.stock_scopes_of(grant).chain([grant.scope]);
-            keepers.map(|keeper| (keeper, Loan::closed_key(grant))).chain([closed]).collect()
+            keepers.map(|keeper| (keeper, Loan::closed_key_in(keeper, grant))).chain([closed]).collect()
         } else {
             vec![closed, (grant.lender, Loan::open_key(&grant.name_at_lender(), grant.holder, grant.claim))]
         }
@@ -167,7 +167,10 @@ impl Auditor<'_> {
     /// The same, and where a sale is booked if its grant and its site's deal were lost with a cut.
     pub(super) fn all_loan_places(&self, grant: &Grant) -> BTreeSet<RowKey> {
         let keepers = self.stock_scopes_of(grant).chain([grant.scope]);
-        keepers.map(|keeper| (keeper, Loan::closed_key(grant))).chain(self.loan_places(grant)).collect()
+        keepers
+            .map(|keeper| (keeper, Loan::closed_key_in(keeper, grant)))
+            .chain(self.loan_places(grant))
+            .collect()
     }
 
     /// A stock scope has a map of its own once seats have been added, which then goes before the listed one.

@@ -35,6 +35,8 @@ pub struct Item {
     pub withdrawn: Units,
     /// The last overruled decision that a forced seam has taken in. Both epochs may act on the loans made up to it.
     pub audited_through: u64,
+    /// How many of the map's first seats an overruled epoch knows by their numbers, so that they cannot be moved.
+    pub pinned_seats: u64,
     /// Whether the item has a [`SeatMap`].
     pub seated: bool,
     /// How many of its loans are open.
@@ -177,14 +179,18 @@ impl Loan {
     /// The key of a grant's loan once it is closed. It names the claim, since a seam that has lost a grant may use its
     /// number again.
     pub fn closed_key(grant: &Grant) -> String {
-        let Grant { number, holder, claim, incarnation, .. } = grant;
-        let (name, serial) =
-            (grant.name_at_lender(), format!("{number:x}/{:x}/{holder}/{:x}", incarnation.0, claim.0));
-        if grant.lender == grant.scope {
-            format!("{CLOSED_PREFIX}{name} {serial}")
+        Self::closed_key_in(grant.lender, grant)
+    }
+
+    /// The same in the books of the seam that has the loan, which after a restore is the item's keeper, whoever lent it.
+    pub fn closed_key_in(seam: Scope, grant: &Grant) -> String {
+        let Grant { scope, item, lender, number, holder, claim, incarnation } = grant;
+        let serial = format!("{number:x}/{:x}/{holder}/{:x}", incarnation.0, claim.0);
+        if lender == scope && seam == *scope {
+            format!("{CLOSED_PREFIX}{item} {serial}")
         } else {
             // A restore brings the loans of all sites together at the root.
-            format!("{CLOSED_PREFIX}{name} {}/{serial}", grant.lender)
+            format!("{CLOSED_PREFIX}{} {lender}/{serial}", Slice::name(*scope, item))
         }
     }
 }

@@ -16,7 +16,7 @@
 //! | `$return/refund/<number>/<hash>` | the item, then the holder | any device | the same, until a seam has checked it |
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
 //! | `$return/doubted/<number>/<hash>` | the holder | a forced lender | the same, to be vouched for if the right is retired |
-//! | `$return/early/<grant>` | the holder | its seam | the same, until the sale has arrived |
+//! | `$return/early/<grant>` | the holder, or after a restore the item | its seam | the same, until the sale has arrived |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
