@@ -5,7 +5,7 @@
 **The cause.** Removed servers are heard on purpose: two that were removed while cut off may hold the only copies of sales with receipts. And every server has the key of the one device issuer.
 
 **Fixed: as a peer.** A removed server can be *shut out*. No server then takes its batches, votes, reads, copies or cluster map, or keeps its links up. It is only told who the members are, at its old address, so that it can still send devices on.
-`remove-server` and `replace` shut it out by themselves if it answers, knows of its removal, and two members have its last cut. Otherwise they say that it is still heard, and name `cluster shut-out`.
+`remove-server` and `replace` shut it out by themselves if it answers, knows of its removal, and two members have [all that is in its log](hostile-2-shut-out-too-soon.md). Otherwise they say that it is still heard, and name `cluster shut-out`.
 Refusing every removed server at once would lose those sales. All three commands say what the key can still do. The placement has a new field.
 
 Tests: `removed_servers::a_running_server_is_shut_out_once_the_members_have_all_that_it_holds` and `a_silent_server_is_heard_until_an_operator_shuts_it_out`.

@@ -32,6 +32,8 @@ pub enum Inquiry {
     Timings(Span),
     /// What is its latest cut, and which of these other servers' cuts does that include? It is to include them soon.
     Cut(Vec<Position>),
+    /// What is the last batch of each lane that it has, in its cut or only in its log?
+    Held,
 }
 
 /// The answer to the [`Inquiry`] of the same name.
@@ -51,6 +53,8 @@ pub enum Finding {
         at: Option<Position>,
         includes: Vec<Position>,
     },
+    /// Empty if it does not know yet.
+    Held(Vec<Position>),
 }
 
 /// One step of a walk over a prefix. The page says where to go on, even if it has no rows.

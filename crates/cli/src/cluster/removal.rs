@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::ServerId;
+use seamline_core::{Position, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
 use seamline_server::{Finding, Inquiry, Order};
 use tokio::time::sleep;
@@ -42,36 +42,51 @@ pub async fn finish(operator: &mut Operator<'_>, server: ServerId, may_wait: boo
 }
 
 async fn has_left_nothing(operator: &Operator<'_>, server: ServerId) -> bool {
-    let (placement, began_at) = (&operator.overview().placement, Instant::now());
-    let Some(address) = placement.removed.get(&server) else { return false };
-    let cut = async |server, address: &str, others| match operator
-        .ask_once(server, address, &OperatorCall::Inquiry(Inquiry::Cut(others)))
-        .await
-    {
-        Ok(OperatorAnswer::Inquiry(Finding::Cut { at, includes })) => Some((at, includes)),
-        _ => None,
+    let Some(held) = all_that_it_holds(operator, server).await else { return false };
+    let (overview, began_at) = (operator.overview(), Instant::now());
+    let has_it_all = async |(&member, info): (&ServerId, &ServerInfo)| {
+        let finding = inquire(operator, member, &info.address, Inquiry::Cut(held.clone())).await;
+        matches!(finding, Some(Finding::Cut { includes, .. }) if includes == held)
     };
     while began_at.elapsed() < PATIENCE {
-        let Ok(OperatorAnswer::Order(_, its_own)) =
-            operator.ask_once(server, address, &OperatorCall::Order(Order::Show)).await
-        else {
-            return false;
-        };
-        if its_own.placement.removed.contains_key(&server)
-            && its_own.duties(server).is_empty()
-            && let Some((Some(last), _)) = cut(server, address, Vec::new()).await
-        {
-            let members = placement
-                .topology
-                .servers
-                .iter()
-                .filter(|(id, _)| operator.overview().present.contains_key(id));
-            let cuts = join_all(members.map(|(&id, info)| cut(id, &info.address, vec![last]))).await;
-            if cuts.into_iter().flatten().filter(|(_, includes)| includes.contains(&last)).count() >= 2 {
-                return true;
-            }
+        let members = overview.placement.topology.servers.iter();
+        let members = members.filter(|(id, _)| overview.present.contains_key(id));
+        if join_all(members.map(has_it_all)).await.into_iter().filter(|&it| it).count() >= 2 {
+            return true;
         }
         sleep(POLL_INTERVAL).await;
     }
     false
+}
+
+/// The end of each lane on its disk, once it knows that it takes no more devices. Its cut would not do: it may have been
+/// the second disk for a server that has died since, and have those batches only in its log.
+async fn all_that_it_holds(operator: &Operator<'_>, server: ServerId) -> Option<Vec<Position>> {
+    let (address, began_at) = (operator.overview().placement.removed.get(&server)?, Instant::now());
+    while began_at.elapsed() < PATIENCE {
+        let show = operator.ask_once(server, address, &OperatorCall::Order(Order::Show)).await;
+        let Ok(OperatorAnswer::Order(_, its_own)) = show else { return None };
+        // A log tells of what it has at its next tick.
+        sleep(POLL_INTERVAL).await;
+        if its_own.placement.removed.contains_key(&server)
+            && its_own.duties(server).is_empty()
+            && let Some(Finding::Held(held)) = inquire(operator, server, address, Inquiry::Held).await
+            && !held.is_empty()
+        {
+            return Some(held);
+        }
+    }
+    None
+}
+
+async fn inquire(
+    operator: &Operator<'_>,
+    server: ServerId,
+    address: &str,
+    inquiry: Inquiry,
+) -> Option<Finding> {
+    match operator.ask_once(server, address, &OperatorCall::Inquiry(inquiry)).await {
+        Ok(OperatorAnswer::Inquiry(finding)) => Some(finding),
+        _ => None,
+    }
 }

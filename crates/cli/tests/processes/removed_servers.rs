@@ -52,6 +52,65 @@ async fn a_silent_server_is_heard_until_an_operator_shuts_it_out() {
     eventually("its links to be refused", async || !is_taken_for_a_peer(&cluster, 4).await).await;
 }
 
+async fn version(cluster: &Cluster, server: u16) -> Option<u64> {
+    cluster.report(server).await.map(|it| it.status.placement)
+}
+
+/// It hosts nothing, so they are only in its log, and the members have its latest cut.
+#[tokio::test]
+async fn a_server_that_has_the_last_copy_of_anothers_edits_is_not_shut_out() {
+    let mut cluster = Cluster::start(8).await;
+    let till = cluster.device_at("till", south(), 8).await;
+    let members = [1, 2, 3, 6, 7];
+    // Server 4 becomes the second disk for server 8, and then makes a cut that the members get.
+    cluster.set_linked(&[8], &[1, 2, 3, 5, 6, 7], false);
+    receipt(&till.transact(|tx| tx.put_greatest(south(), "earlier", "paid")).await.unwrap()).await;
+    cluster.order("replace-after 7777").await;
+    eventually("its cut", async || version(&cluster, 4).await == version(&cluster, 1).await).await;
+    cluster.set_linked(&[4], &[1, 2, 3, 5, 6, 7], false);
+    receipt(&till.transact(|tx| tx.put_greatest(south(), "sale", "paid")).await.unwrap()).await;
+    cluster.kill(8).await;
+    cluster.let_reach(&till, &[]);
+
+    // It hears of its removal from another removed server, so no member fetches from it yet, as on a thin link.
+    cluster.order("replace 4").await;
+    cluster.order("drain 5").await;
+    cluster.order("remove-server 5 --no-wait").await;
+    let mut removal = None;
+    eventually("server 5 to know", async || {
+        removal = version(&cluster, 5).await;
+        removal == version(&cluster, 1).await
+    })
+    .await;
+    cluster.set_linked(&[5], &members, false);
+    cluster.set_linked(&[5], &[4], true);
+    eventually("server 4 to know", async || version(&cluster, 4).await >= removal).await;
+
+    let said = cluster.order("remove-server 4").await;
+    assert!(said.contains("STILL TAKEN FOR A PEER"), "{said}");
+    cluster.set_linked(&[4], &members, true);
+    eventually("it to be shut out", async || cluster.order("remove-server 4").await.contains("is shut out"))
+        .await;
+    let reader = cluster.device("reader", south()).await;
+    let has_it = async || reader.fetch(south(), &["sale"], &[]).await.is_ok_and(|it| it.entries.len() == 1);
+    eventually("the edit", has_it).await;
+}
+
+/// That is what the command advises, and such a server never has a cut again.
+#[tokio::test]
+async fn a_removed_server_that_is_started_again_can_be_shut_out() {
+    let mut cluster = Cluster::start(4).await;
+    let its_own = cluster.secret("cluster.toml");
+    cluster.kill(4).await;
+    assert!(cluster.order("replace 4").await.contains("STILL TAKEN FOR A PEER"));
+    std::fs::write(cluster.path("old.toml"), its_own).unwrap();
+    let files = "--config old.toml --identity server-4.pem --data data-4";
+    let mut server = cluster.command("server", &format!("{files} --admin {}", cluster.admin_address(4)));
+    cluster.spawn(4, &mut server);
+    eventually("it to be shut out", async || cluster.order("remove-server 4").await.contains("is shut out"))
+        .await;
+}
+
 /// security-11, which is open: every server has the key of the one device issuer.
 #[tokio::test]
 #[should_panic(expected = "a removed server's key has minted an operator")]
