@@ -13,6 +13,11 @@ use seamline_store::{Remarks, named_versions};
 pub(super) struct Uploaded(BTreeMap<WriterId, RangeInclusive<u64>>);
 
 impl Uploaded {
+    /// Forgets all other runs, since a device can greet again without end. To forget one is as if it had called again.
+    pub fn keep(&mut self, is_named: impl Fn(&WriterId) -> bool) {
+        self.0.retain(|writer, _| is_named(writer));
+    }
+
     /// Notes a group, and returns the remarks on it, if there are any. `creations` are among `edits`.
     pub fn remark_on(
         &mut self,
@@ -48,5 +53,16 @@ impl Uploaded {
         let earlier = self.0.get(&dot.writer).filter(|run| run.end() + 1 == dot.sequence);
         self.0.insert(dot.writer, earlier.map_or(dot.sequence, |run| *run.start())..=dot.sequence);
         Ok((names_any || remarks.defies_notes || !remarks.creations.is_empty()).then_some(remarks))
+    }
+}
+
+#[cfg(test)]
+impl Uploaded {
+    pub fn of_runs(writers: &[WriterId]) -> Self {
+        Self(writers.iter().map(|&writer| (writer, 1..=1)).collect())
+    }
+
+    pub fn runs(&self) -> Vec<WriterId> {
+        self.0.keys().copied().collect()
     }
 }
