@@ -9,11 +9,11 @@
 
 - An honest sale spends and orders in one group. The rights are read first, and the orders only from cuts that include those, which each host checks itself. So a partition, a lagging host or a quarantine can delay the
   verdict, and cannot change it. A supervisor's orders may be at any site, so it is judged only while every scope can be read.
-- Only roles that can write nothing but the books are judged, since any other app may keep its sales elsewhere. Rights from before a restore are not, since their orders may be lost.
+- Only roles that can write nothing but the books are judged, since any other app may keep its sales elsewhere.
 - The way back is the ordinary refund, which names its grant. A repeat frees nothing, also after the unit has a new buyer. It needs a flag of its own: if somebody has removed a till's real orders, their units look the same.
 
 **What is left.** The theft is found, and not prevented. A thief who also writes orders raises no alarm, since nothing tells those from real ones. An export lists them, and a supervisor refunds them.
-A stolen supervisor can end an order without returning its units. They are named by an order, so they raise no alarm, and stay off sale until a program refunds their spends.
+That is [hostile-5](hostile-5-sold-to-nobody.md). Three other ways round the alarm are closed by [hostile-3](hostile-3-off-sale-unnoticed.md).
 
 **The cost.** Each audit also reads the rights, and the orders once more. Operators' calls have two new messages.
 

@@ -3,7 +3,7 @@
 //! A whole fleet is a megabyte or two. So it is fetched whole, shared for a moment, and searched in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -85,6 +85,8 @@ pub(crate) struct Fleet {
     places: BTreeMap<DeviceId, usize>,
     /// By tag, which two may share.
     tagged: BTreeMap<String, Vec<DeviceId>>,
+    /// By what the keys of their rights start with. That takes a hash for each, and is seldom needed.
+    holders: OnceLock<BTreeMap<String, DeviceId>>,
     /// The holders that a recall would reach.
     reachable: BTreeSet<HolderId>,
     unserved: Vec<Scope>,
@@ -137,7 +139,8 @@ impl Console {
         identities.iter().for_each(|it| tagged.entry(it.device.tag()).or_default().push(it.device));
         let rulings = &roll_call.overview.placement.rulings;
         let row = |it: Identity| DeviceRow::new(rulings.on(it.device), contacts.get(&it.device).copied(), it);
-        Ok(Fleet { devices: identities.into_iter().map(row).collect(), places, tagged, reachable, unserved })
+        let (devices, holders) = (identities.into_iter().map(row).collect(), OnceLock::new());
+        Ok(Fleet { devices, places, tagged, holders, reachable, unserved })
     }
 
     async fn roster(&self, scope: Scope) -> Result<Vec<Identity>, Error> {
@@ -174,9 +177,14 @@ impl Fleet {
         self.tagged.get(tag).map_or(&[], Vec::as_slice)
     }
 
-    /// The device whose right has this key. It takes a hash for each device.
+    /// The device whose right has this key.
     pub fn holder_of(&self, key: &str) -> Option<&DeviceRow> {
-        self.get(*self.places.keys().find(|&&device| key.starts_with(&Right::prefix_of_device(device)))?)
+        self.get(self.id_of_holder(key)?)
+    }
+
+    pub fn id_of_holder(&self, key: &str) -> Option<DeviceId> {
+        let holders = || self.places.keys().map(|&it| (Right::prefix_of_device(it), it)).collect();
+        self.holders.get_or_init(holders).get(key.get(..Right::DEVICE_PREFIX_BYTES)?).copied()
     }
 
     pub fn can_reach(&self, holder: HolderId) -> bool {

@@ -30,6 +30,7 @@ mod lost_sales;
 mod moving;
 mod mute_logs;
 mod newer_app;
+mod off_sale;
 mod on_site;
 mod placement;
 mod races;

@@ -12,13 +12,13 @@ use crate::console::until_shown;
 use crate::forged_books::{forge, sell};
 use crate::harness::*;
 
-async fn spend_on_nothing(till: &mut Staff, need: Value) {
+pub async fn spend_on_nothing(till: &mut Staff, need: Value) {
     till.until(json!({ "op": "spend", "needs": [need], "edits": [] }), json!({ "outcome": "confirmed" }))
         .await;
     till.sync().await;
 }
 
-async fn until_alarms(cluster: &Cluster, count: usize, text: &str) {
+pub async fn until_alarms(cluster: &Cluster, count: usize, text: &str) {
     eventually(&format!("{count} alarms"), async || {
         let shown = cluster.alarms().await;
         shown.contains(text)

@@ -44,10 +44,10 @@ pub(super) fn used_twice(right: Option<&Row>) -> Units {
 }
 
 /// A line, and what needs stock behind it.
-struct Case {
+pub(super) struct Case {
     folio: usize,
-    sold: Sold,
-    seller: Seller,
+    pub sold: Sold,
+    pub seller: Seller,
     /// The parts of its spends that have not ended.
     valid: Vec<Spend>,
 }
@@ -77,6 +77,9 @@ impl Auditor<'_> {
         for case in &cases {
             let flaw = self.flaw(sources, case, &rows);
             charges[case.folio].extend(flaw.map(|it| (case.sold.seller().to_owned(), it)));
+        }
+        for case in self.unreturned(sources, &cases).await? {
+            charges[case.folio].extend(case.sold.enders().map(|tag| (tag.to_owned(), Flaw::NotReturned)));
         }
         Ok(charges)
     }
@@ -208,6 +211,6 @@ fn has_its_seats<'a>(spend: &Spend, seats: impl IntoIterator<Item = (u64, &'a St
 }
 
 /// A seam's row has several values only if the seam was forced, and then what either epoch granted stands.
-fn values<T: DeserializeOwned>(row: Option<&Row>) -> impl Iterator<Item = T> {
+pub(super) fn values<T: DeserializeOwned>(row: Option<&Row>) -> impl Iterator<Item = T> {
     row.into_iter().flat_map(|row| &row.versions).filter_map(|version| codec::decode(&version.value).ok())
 }

@@ -4,8 +4,8 @@
 //!
 //! An honest seller spends a unit in the very group that writes its order. So the rights are read first, and the orders
 //! then only from cuts that include those. Whatever lags, is cut off or is in quarantine, a spend that was seen has its
-//! order in sight, and nothing needs reading twice. If no such cut can be had, nobody is judged. Nor is a right from
-//! before a restore, whose orders may be lost.
+//! order in sight, and nothing needs reading twice. If no such cut can be had, nobody is judged. A backup is of
+//! one cut too, so a restore loses a spend and its order together or not at all.
 //!
 //! Every row is read by itself, in every version, and counts whoever wrote it. So nothing that another device adds to
 //! a sale can hide it.
@@ -54,6 +54,13 @@ pub(crate) struct Shortfall {
     pub item: String,
 }
 
+impl Shortfall {
+    pub(super) fn add(&mut self, grant: &Grant, units: &Units) {
+        self.units = self.units.saturating_add(units.len());
+        self.item = format!("{}:{}", grant.scope, grant.item);
+    }
+}
+
 /// Where a ticket seller's orders can be.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Reach {
@@ -97,10 +104,7 @@ impl Console {
 impl Auditor<'_> {
     pub(super) async fn audit_spends(&self) {
         let record = |Unordered { device, grant, units, .. }| {
-            let mut found = lock(self.found);
-            let shortfall = found.shortfalls.entry(device).or_default();
-            shortfall.units = shortfall.units.saturating_add(units.len());
-            shortfall.item = format!("{}:{}", grant.scope, grant.item);
+            lock(self.found).shortfalls.entry(device).or_default().add(&grant, &units);
         };
         let abroad = Mutex::default();
         self.in_each_scope(|home| self.trace_home(home, None, &abroad, &record)).await;
@@ -129,10 +133,14 @@ impl Auditor<'_> {
                         && let Some(seller) = fleet.get(device)
                         && reaches.entry(device).or_insert_with(|| self.reach(seller)).is_some()
                         && only.is_none_or(|only| only == device)
-                        && !self.is_from_before_a_restore(&grant)
                     {
                         unnamed.add(Unordered { device, home, grant, units });
                     }
+                }
+                if only.is_none()
+                    && let Err(error) = self.check_closings(home, &rows).await
+                {
+                    self.note_unserved(home, &error);
                 }
                 self.pause().await;
             }
@@ -164,7 +172,9 @@ impl Auditor<'_> {
         abroad: &Mutex<Unnamed>,
         take: &(impl Fn(Unordered) + Sync),
     ) -> Result<(), Error> {
-        let walks = self.topology.scopes.keys().map(|&scope| self.strike_off_orders(scope, abroad));
+        // A site may have been added since the audit began.
+        let topology = self.console.lines.topology();
+        let walks = topology.scopes.keys().map(|&scope| self.strike_off_orders(scope, abroad));
         let outcomes = futures::future::join_all(walks).await;
         let left = std::mem::take(&mut *lock(abroad)).into_rest();
         if !left.is_empty() {
@@ -215,14 +225,13 @@ fn reach_of(editions: &[Permissions]) -> Option<Reach> {
     is_for_ticketing.then_some(if is_at_home { Reach::Home } else { Reach::Anywhere })
 }
 
-/// What a right's row shows as spent, and by whom. Of a right that is lost or made up, there is only the alarm.
+/// What a right's row shows as spent, and by whom. Of a right that is lost or made up, there is only the alarm,
+/// unless it is from before a restore.
 fn spent_of(key: &str, row: &Row, fleet: &Fleet) -> Option<(DeviceId, Grant, Units)> {
     let usage = row.usage.as_ref()?;
     match Right::from_row(row) {
         Some((Right { grant, device, .. }, _)) => Some((device, grant, usage.spent.clone())),
-        None => {
-            Some((fleet.holder_of(key)?.id.parse().ok()?, Grant::of_right_key(key)?, usage.twice.clone()))
-        }
+        None => Some((fleet.id_of_holder(key)?, Grant::of_right_key(key)?, &usage.spent | &usage.twice)),
     }
 }
 

@@ -112,8 +112,8 @@ pub(super) fn refund(
         let (right, usage) = (Right::from_row(&row), row.usage.unwrap_or_default());
         let (is_its_own, spent) = match right {
             Some((right, _)) => (right.device == device && right.grant == grant, usage.spent),
-            // It has said that the right was lost with a cut.
-            None => (key.starts_with(&Right::prefix_of_device(device)), usage.twice),
+            // It has said that the right was lost with a cut, or by a restore.
+            None => (key.starts_with(&Right::prefix_of_device(device)), &usage.spent | &usage.twice),
         };
         let units = &units & &spent;
         if is_its_own && !units.is_empty() && bytes < GROUP_BYTES {

@@ -70,6 +70,11 @@ impl Sold {
         seller(&self.sale, &self.line.id)
     }
 
+    /// The tags of the devices that ended any of it.
+    pub fn enders(&self) -> impl Iterator<Item = &str> {
+        self.endings.iter().map(Name::device_tag)
+    }
+
     /// Whether it has one place for each unit, and all of one item, as every line that a till writes does.
     pub fn is_well_formed(&self) -> bool {
         let purchase = &self.line.detail;
