@@ -6,19 +6,22 @@
 //! Holds and withdrawals wait for the whole recall. The end of a wait frees nothing.
 //!
 //! Sites are servers, and each replies to a gathering without waiting for any device. So a customer who asks as it
-//! begins sees that round trip out, however far they are: a large order is not refused while the sites have plenty.
+//! begins sees that round trip out, however far or busy they are, and the recall lasts while that customer can wait:
+//! a large order is not refused while the sites have plenty.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use seamline_cluster::Tuning;
-use seamline_core::Moment;
+use seamline_core::{Moment, fail_point};
 use seamline_escrow::Draft;
 
 use super::queue::Asked;
 
 /// How many requests may wait.
 const WAITING_MAX: usize = 10_000;
+/// What is left of a customer's time for a refusal to reach the till.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct RecallWaits {
@@ -28,12 +31,15 @@ pub(super) struct RecallWaits {
     waiting: usize,
 }
 
+#[derive(Default)]
 struct RecallWait {
     recalled_at: Moment,
     /// Oldest first.
     requests: Vec<Asked>,
     /// When the first of them may wait no longer.
     due_at: Option<Moment>,
+    /// Until when the last of those customers may wait who need only the sites' replies.
+    awaited_until: Moment,
 }
 
 impl RecallWaits {
@@ -65,10 +71,23 @@ impl RecallWaits {
     }
 
     /// Until when a customer may wait. `is_for_sites` says that what the sites have yet to give back could be enough.
-    pub fn customer_waits_until(&self, item: &str, taken_up_at: Moment, is_for_sites: bool) -> Moment {
-        let recalled_at = self.items.get(item).map_or(taken_up_at, |wait| wait.recalled_at.min(taken_up_at));
+    /// The recall is then kept going for that long.
+    pub fn customer_waits_until(&mut self, item: &str, asked: &Asked, is_for_sites: bool) -> Moment {
+        let (wait, taken_up_at) = (self.items.get_mut(item), asked.taken_up_at);
+        let recalled_at = wait.as_ref().map_or(taken_up_at, |wait| wait.recalled_at.min(taken_up_at));
         let until = recalled_at + self.customer_wait;
-        if is_for_sites && taken_up_at <= until { self.work_waits_until(taken_up_at) } else { until }
+        if !is_for_sites || taken_up_at > until {
+            return until;
+        }
+        if !asked.is_live() || fail_point!("gathering-ends-before-its-customer") {
+            return self.work_waits_until(taken_up_at);
+        }
+        let until =
+            taken_up_at + (asked.deadline - taken_up_at).saturating_sub(ANSWER_TIME).max(self.timeout);
+        if let Some(wait) = wait {
+            wait.awaited_until = wait.awaited_until.max(until.min(asked.deadline));
+        }
+        until
     }
 
     /// Until when a hold or a withdrawal may wait.
@@ -98,9 +117,11 @@ impl RecallWaits {
             }
             due.append(&mut wait.requests);
             wait.due_at = None;
-            if now - wait.recalled_at >= self.timeout {
+            if now >= wait.ends_at(self.timeout) {
                 draft.end_recall(item);
             }
+            // Those who still have to wait will say so again.
+            wait.awaited_until = Moment::default();
             draft.item(item).is_some_and(|item| item.recalling)
         });
         self.waiting -= due.len();
@@ -108,14 +129,18 @@ impl RecallWaits {
     }
 
     fn wait_for(&mut self, now: Moment, item: &str) -> &mut RecallWait {
-        let begin = || RecallWait { recalled_at: now, requests: Vec::new(), due_at: None };
+        let begin = || RecallWait { recalled_at: now, ..RecallWait::default() };
         self.items.entry(item.to_owned()).or_insert_with(begin)
     }
 }
 
 impl RecallWait {
+    fn ends_at(&self, timeout: Duration) -> Moment {
+        (self.recalled_at + timeout).max(self.awaited_until)
+    }
+
     fn due_at(&self, timeout: Duration) -> Moment {
-        let ends_at = self.recalled_at + timeout;
+        let ends_at = self.ends_at(timeout);
         self.due_at.map_or(ends_at, |at| at.min(ends_at))
     }
 }

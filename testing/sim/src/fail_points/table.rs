@@ -3,7 +3,7 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, legacies, lost_cuts,
-    orders, outboxes, plenty, pruning, rebuilding, schisms, slowness, standstills, voters,
+    orders, outboxes, plenty, pruning, rebuilding, schisms, slow_sites, slowness, standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -197,6 +197,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("large-order-told-sold-out", General, &[TrueRefusal]),
     // A pending sale waits for a site that may have its units.
     Guard::scene("silent-site-declines-pending-sale", plenty::a_pending_sale_waits_for_a_site_that_is_cut_off, &[TrueDecline]),
+    // A customer waits for the sites' replies, also for longer than a recall lasts.
+    Guard::scene("gathering-ends-before-its-customer", slow_sites::a_lone_customer_gets_all_that_is_free_although_a_site_is_slow, &[NoLeak]),
     // A till whose stock was recalled asks for more.
     Guard::scene("recall-ends-top-ups", plenty::a_till_is_stocked_again_after_a_recall, &[Stocked]),
     // A top-up that its site has nothing for goes on to the item's own seam.

@@ -1,0 +1,15 @@
+# promises-7: a lone customer heard "none now" because the sites were slow
+
+**How it showed.** At rest and with no fault, a till asked for all 35 free units of a tour-wide item, and would have waited 8 s. It heard `none_now` after 1.006 s.
+The machine was overloaded. The server that led every seam had `recall_timeout_ms = 1000`, and twice sent its devices nothing for over 0.3 s.
+The till's journal shows no grant and no top-up, and the site's recall of its rights reached it 0.15 s after the refusal.
+
+**Cause.** The keeper had too few units of its own, and gathered the slices. A customer waited for the sites' replies only for as long as a recall lasts, which is a time chosen for silent handhelds.
+Then the recall ended, the slices counted as out of reach, and the customer was refused with most of the time unspent. [stock-19](stock-19-declined-for-a-silent-site.md) had mended that only for pending sales.
+
+**Fix.** A customer whom the sites' replies could serve waits until half a second before the claim's own deadline, and the recall lasts that long (`seam/src/recall_waits.rs`).
+
+**Cost.** If a site is down, those who ask just as a gathering begins, and need its slice, hear `none_now` after up to 4.5 s in place of 1.5 s. The keeper lends and deals nothing of that item ahead of need meanwhile.
+Later customers are refused at once, as before. A hold still waits only for `recall_timeout_ms`.
+
+**Test.** The scene `a_lone_customer_gets_all_that_is_free_although_a_site_is_slow`, with the fail point `gathering-ends-before-its-customer`. The scene `only_the_first_customer_waits_for_a_site_that_stays_silent` bounds the cost.
