@@ -31,8 +31,12 @@ fn back_up_and_restore(world: &mut World) -> Verdict {
 /// One of the site's hosts is far away, so its cut is always some receipts behind.
 #[cfg_attr(test, test)]
 pub(crate) fn a_backup_from_a_host_that_lags_has_every_receipt() -> Verdict {
-    (0..8).try_for_each(|seed| {
+    // The hosts that a backup reads are drawn, and only few draws take a lagging one for every scope.
+    (0..64).try_for_each(|seed| {
         let mut plan = one_site(5, 1);
+        if seed >= 8 {
+            plan.far_delay = ms(200);
+        }
         plan.topology.scopes.insert(scope("north"), ids(&[1, 4, 5]));
         back_up_and_restore(&mut stage(plan, seed)?)
     })
