@@ -3,6 +3,7 @@
 **How it showed.** At rest and with no fault, a till asked for all 35 free units of a tour-wide item, and would have waited 8 s. It heard `none_now` after 1.006 s.
 The machine was overloaded. The server that led every seam had `recall_timeout_ms = 1000`, and twice sent its devices nothing for over 0.3 s.
 The till's journal shows no grant and no top-up, and the site's recall of its rights reached it 0.15 s after the refusal.
+A second run, with the same setting, refused all 90 units of an untouched item after 1.006 s too. Receipts then took a second, against a median of 0.09 s. Why those servers paused is not known.
 
 **Cause.** The keeper had too few units of its own, and gathered the slices. A customer waited for the sites' replies only for as long as a recall lasts, which is a time chosen for silent handhelds.
 Then the recall ended, the slices counted as out of reach, and the customer was refused with most of the time unspent. [stock-19](stock-19-declined-for-a-silent-site.md) had mended that only for pending sales.
