@@ -167,9 +167,8 @@ async fn the_last_host_of_a_scope_with_no_rows_lets_the_others_be_backed_up() {
     until_count(&cluster.device("reader", north()).await, north(), "sold", 1).await;
 }
 
-/// keeping-4. The sale is in north's books, but only the stock scope's lost rows said that its seat was out.
+/// The sales are in north's books, but the stock scope's rows are from before it lent the seats and dealt most of the caps.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a seat that the books have sold is frozen")]
 async fn a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows() {
     let tables =
         format!("[[scope]]\nname = \"stock\"\nhosts = [4, 5, 6]\nstock = true\n[tuning]\n{SHORT_LOGS}");
@@ -177,11 +176,20 @@ async fn a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows() {
     cluster.order("replace-after --never").await;
     let (mut till, other) =
         tokio::join!(Staff::join(&cluster, "till", north()), cluster.device("other", north()));
-    let arena = json!({ "item": "arena", "seats": [["1A", "1B"]] });
-    till.until(json!({ "op": "create_items", "scope": "tour", "items": [arena] }), json!({})).await;
+    let arena = json!({ "item": "arena", "seats": [["1A", "1B", "1C"]] });
+    let items = [arena, json!({ "item": "cap", "count": 1000 })];
+    till.until(json!({ "op": "create_items", "scope": "tour", "items": items }), json!({})).await;
     write_past_floor(&cluster, &other, &[6]).await;
     cluster.stop(6).await;
-    till.sell("after", &[json!({ "scope": "tour", "item": "arena", "seats": ["1A"], "price": 5 })]).await;
+    let seat = |seat| json!({ "scope": "tour", "item": "arena", "seats": [seat], "price": 5 });
+    till.sell("pair", &[seat("1A"), seat("1B")]).await;
+    till.until(json!({ "op": "refund", "sale": sale("pair"), "lines": ["2"] }), json!({})).await;
+    till.sell("resold", &[seat("1B")]).await;
+    for number in 0..36 {
+        let lines = [json!({ "scope": "tour", "item": "cap", "count": 25, "price": 5 })];
+        let request = json!({ "op": "sell", "sale": sale(&format!("caps{number}")), "lines": lines });
+        till.until(request, json!({ "outcome": "confirmed" })).await;
+    }
     till.sync().await;
     write_past_floor(&cluster, &other, &[1, 2, 3]).await;
     lose_the_other_hosts_of_south(&mut cluster).await;
@@ -190,8 +198,17 @@ async fn a_sale_counts_as_sold_although_its_lender_is_restored_from_old_rows() {
     found(&mut cluster, &[1, 2, 3, 4, 5, 6]).await;
 
     let mut office = Staff::join(&cluster, "office", north()).await;
-    let report = office.until(json!({ "op": "stock", "scope": "tour", "item": "arena" }), json!({})).await;
-    assert_eq!(report["items"][0]["sold"], 1, "a seat that the books have sold is frozen: {report}");
+    let mut counts = Vec::new();
+    for item in ["arena", "cap"] {
+        let report = office.until(json!({ "op": "stock", "scope": "tour", "item": item }), json!({})).await;
+        counts.push(["sold", "frozen"].map(|field| report["items"][0][field].as_u64().unwrap()));
+    }
+    assert_eq!(counts, [[2, 1], [900, 100]], "units that the books have sold are frozen");
+
+    output_of(&mut cluster.command("release-frozen", "--cluster . --accept-selling-twice")).await;
+    office.until_stock("tour", "arena", json!({ "sold": 2, "frozen": 0 })).await;
+    office.until(json!({ "op": "refund", "sale": sale("resold") }), json!({})).await;
+    office.until_stock("tour", "arena", json!({ "sold": 1, "frozen": 1 })).await;
 }
 
 #[tokio::test]

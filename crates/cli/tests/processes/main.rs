@@ -17,6 +17,7 @@ mod false_alarms;
 mod faults;
 mod forged_books;
 mod formats;
+mod founding;
 mod gateway;
 mod gateway_changes;
 mod gateway_keys;

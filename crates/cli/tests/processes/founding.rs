@@ -1,0 +1,59 @@
+//! Servers that start with nothing on their disks.
+
+use std::fs;
+
+use seamline_server::SeamCondition;
+
+use crate::harness::*;
+
+/// keeping-5, a known bug.
+#[tokio::test]
+#[should_panic(expected = "the seam waits for an operator")]
+async fn a_seam_is_founded_although_its_voters_were_all_stopped_before_they_met() {
+    let mut cluster = Cluster::configure(3).await;
+    for server in 1..=3 {
+        cluster.spawn(server, cluster.server_command(server).arg("--found"));
+        let has_started = async || cluster.report(server).await.is_some_and(|it| !it.status.seams.is_empty());
+        eventually("a founder to start", has_started).await;
+        cluster.stop(server).await;
+    }
+    (1..=3).for_each(|server| cluster.restart(server));
+    cluster.until_all_serve().await;
+    eventually("the root to have a leader", async || {
+        let seams = cluster.report(1).await.unwrap().status.seams;
+        let condition = seams.iter().find(|seam| seam.scope == tour()).map(|seam| seam.condition);
+        assert_ne!(condition, Some(SeamCondition::Unfounded), "the seam waits for an operator");
+        matches!(condition, Some(SeamCondition::Leading | SeamCondition::Following))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_emptied_server_learns_the_cluster_although_its_file_once_listed_no_other() {
+    let mut cluster = Cluster::start(3).await;
+    let till = cluster.device("till", north()).await;
+    receipt(&bump(&till, north(), "sold").await).await;
+    cluster.let_reach(&till, &[]);
+    cluster.kill(1).await;
+    fs::remove_dir_all(cluster.path("data-1")).unwrap();
+    let right = fs::read_to_string(cluster.path("cluster.toml")).unwrap();
+    let mut lone: toml::Table = right.parse().unwrap();
+    lone["server"].as_array_mut().unwrap().truncate(1);
+    for scope in lone["scope"].as_array_mut().unwrap() {
+        scope["hosts"] = vec![1].into();
+    }
+    fs::write(cluster.path("cluster.toml"), lone.to_string()).unwrap();
+    cluster.restart(1);
+    let is_believed =
+        async || cluster.report(1).await.is_some_and(|it| it.serving && it.status.placement > 0);
+    eventually("it to go by its file", is_believed).await;
+    cluster.stop(1).await;
+
+    fs::write(cluster.path("cluster.toml"), right).unwrap();
+    cluster.restart(1);
+    cluster.until_all_serve().await;
+    let status = async || cluster.report(1).await.unwrap().status;
+    assert_eq!(status().await.peers.len(), 2, "it takes itself for the whole cluster");
+    eventually("it to be repaired", async || status().await.repaired).await;
+    until_count(&cluster.device_at("reader", north(), 1).await, north(), "sold", 1).await;
+}
