@@ -616,6 +616,29 @@ fn a_unit_of_a_lost_grant_that_was_lent_again_is_recalled_and_stays_off_sale_unt
 }
 
 #[test]
+fn a_frozen_unit_is_frozen_again_once_it_is_back_from_a_lost_grant() {
+    let mut side = Side::with(row("A B C"));
+    side.restore();
+    let lost = sell_on_lost_grant(&mut side, root(), (0..2).into());
+    assert_eq!(side.item(root()).frozen, (2..3).into());
+    side.upload(vec![Return::new(lost.clone(), (0..1).into(), false).edit()]);
+    side.refund(&lost, (1..2).into());
+    assert!(!sells(&mut side, "A") && !sells(&mut side, "B"), "a seat that nobody released is on sale");
+    assert_eq!(side.item(root()).frozen, (0..3).into());
+}
+
+/// lostcut-7 in the README.
+#[test]
+#[should_panic(expected = "a refunded seat stays off sale")]
+fn a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it() {
+    let (mut before_loss, mut side) = (Side::with(row("A B")), Side::with(row("A B")));
+    let lost = before_loss.claim(root(), Want::Seats(seats("A"))).unwrap().grant;
+    side.refund(&lost, (0..1).into());
+    side.upload(vec![Return::late_sale(lost, (0..1).into()).edit()]);
+    assert_eq!(side.item(root()).free, (0..2).into(), "a refunded seat stays off sale");
+}
+
+#[test]
 fn a_sites_lost_grant_is_booked_wherever_its_units_are() {
     let ([_, north, south], mut side) = (scopes(), Side::with(Supply::Count(400)));
     side.top_up(north, 20);

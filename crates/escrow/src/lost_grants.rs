@@ -1,4 +1,4 @@
-//! Sales on a grant that was lost with a cut, in a cluster that was not restored.
+//! Sales on a grant that was lost with a cut, and not by a restore.
 //!
 //! The seam takes those units to be free. A server that takes such a sale from an outbox finds no right for it, and sends
 //! the lender word. The units then go on a closed loan, as after a [restore](super::frozen). One that has been lent again

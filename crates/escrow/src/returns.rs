@@ -11,7 +11,7 @@
 
 use seamline_core::rights::{
     CHECKED_REFUND_PREFIX, DOUBTED_RETURN_PREFIX, EARLY_REFUND_PREFIX, Grant, Loan, NOTICE_PREFIX, Notice,
-    REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return,
+    REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return, Terms,
 };
 use seamline_core::{Op, Scope, Units, codec, fail_point};
 
@@ -125,6 +125,8 @@ impl Draft<'_> {
             return None;
         }
 
+        // A sale on a lost grant may have taken its units from the frozen ones, and a till can make one up.
+        let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
         let item = self.item_mut(name);
         if was_open && count_out(item, &loan).is_none() {
             self.cut.reject(&open_key);
@@ -132,7 +134,8 @@ impl Draft<'_> {
         }
         let units_before = loan.out.len();
         loan.out = &loan.out - &freed;
-        let unlent = if is_from_before_a_restore { &mut item.frozen } else { &mut item.free };
+        let is_frozen = is_from_before_a_restore || (may_have_been_frozen && item.slice.is_none());
+        let unlent = if is_frozen { &mut item.frozen } else { &mut item.free };
         *unlent = &*unlent | &freed;
         withhold(item);
         let is_open = was_open && !returned.closes && !loan.out.is_empty();

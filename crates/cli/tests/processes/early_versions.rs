@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use seamline_core::protocol::{Hello, Read, RequestId, ToDevice, ToServer, Upload};
-use seamline_core::rights::{ClaimId, Grant};
+use seamline_core::rights::{ClaimId, Grant, Return};
 use seamline_core::{Dot, Edit, HolderId, Incarnation, LifeId, Op, Scope, WriterId};
 use serde_json::json;
 
@@ -33,8 +33,12 @@ async fn has_row(cluster: &Cluster, reader: &RawDevice, server: u16, (scope, key
 }
 
 async fn upload_late(cluster: &Cluster, device: &RawDevice, first: u64, edit: Edit) {
+    upload_late_group(cluster, device, first, vec![edit]).await;
+}
+
+async fn upload_late_group(cluster: &Cluster, device: &RawDevice, first: u64, edits: Vec<Edit>) {
     let late = Hello { late_runs: vec![Range { start: first, end: first + 1 }], ..hello(vec![RUN]) };
-    let upload = ToServer::Upload(Upload { run: RUN, first, groups: vec![vec![edit]] });
+    let upload = ToServer::Upload(Upload { run: RUN, first, groups: vec![edits] });
     eventually("a receipt", async || {
         let (mut session, _) = device.greeted_with(cluster, 1, &late).await;
         session.sender.send(&upload).await.is_ok()
@@ -129,4 +133,27 @@ async fn units_spent_on_a_made_up_lost_grant_raise_an_alarm_and_can_be_released(
     output_of(&mut cluster.command("cluster", "release raw --cluster . --unordered --accept-selling-twice"))
         .await;
     office.until_stock("tour", "shirt", json!({ "free": 10, "sold": 0 })).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_till_puts_frozen_seats_on_sale_through_a_made_up_lost_grant() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let raw = RawDevice::join_as(&cluster, north(), "till").await;
+    back_up(&cluster).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    office.until_stock("north", "arena", json!({ "frozen": 8 })).await;
+
+    let (holder, claim) = (HolderId::of_life(raw.id, LifeId(1)), ClaimId(1));
+    let (scope, item, incarnation) = (north(), "arena".into(), Incarnation(u32::MAX));
+    let grant = Grant { scope, item, lender: scope, number: 1, holder, claim, incarnation };
+    let use_of = |op| Edit { scope, key: grant.right_key(), op };
+    upload_late(&cluster, &raw, 1, use_of(Op::Spend((0..7).into()))).await;
+    office.until_stock("north", "arena", json!({ "frozen": 1, "sold": 7 })).await;
+    let returned = Return::new(grant.clone(), (0..7).into(), false).edit();
+    upload_late_group(&cluster, &raw, 2, vec![returned, use_of(Op::HandBack((0..7).into()))]).await;
+    office.until_stock("north", "arena", json!({ "sold": 0 })).await;
+    let report = office.until(json!({ "op": "stock", "item": "arena" }), json!({})).await["items"][0].take();
+    assert_eq!((&report["frozen"], &report["free"]), (&json!(8), &json!(0)));
 }
