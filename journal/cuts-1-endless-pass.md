@@ -11,3 +11,6 @@ A pass still starts again if the shape's own rows change by more than `recent_by
 **Cost.** Up to 16 MiB for a shape, during a catch-up.
 
 **Test.** `a_long_first_sync_ends_although_rows_are_removed_meanwhile` and `a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips` in `testing/sim/src/scenes/standstills.rs`, with the fail points `changes-age-during-a-pass` and `pass-sends-every-page`.
+
+**Still open.** While a shape changes by more than `recent_bytes` in each pass, its device gets no cut. No fix has been tried.
+`a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept` is expected to fail. It lowers `recent_bytes` to 4 KiB, and first shows that the same writes let the sync end with 16 MiB.

@@ -14,3 +14,6 @@ Then the recall ended, the slices counted as out of reach, and the customer was 
 Later customers are refused at once, as before. A hold still waits only for `recall_timeout_ms`.
 
 **Test.** The scene `a_lone_customer_gets_all_that_is_free_although_a_site_is_slow`, with the fail point `gathering-ends-before-its-customer`. The scene `only_the_first_customer_waits_for_a_site_that_stays_silent` bounds the cost.
+
+**Still open.** A hold that a slow site could serve, and a customer who comes more than `recall_wait_ms` into a gathering, hear `none_now` with time left and units free. No fix has been tried.
+`a_lone_hold_gets_all_that_is_free_although_a_site_is_slow` and `a_customer_who_comes_late_to_a_gathering_gets_all_that_is_free` are expected to fail.

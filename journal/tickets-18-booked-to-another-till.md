@@ -12,3 +12,5 @@ The row's own name is still shown to a role that may not read `$device/`, in `au
 **Cost.** A site's takings and an export of its ledger read its enrolments, about 100 bytes for each device. Three roles can see the names and roles of their site's devices. A running cluster needs `set-roles` again.
 
 **Test.** `takings::a_till_cannot_book_its_sales_to_another`, and `no_device_passes_for_another_on_the_roster`. The alarm's wording has none.
+
+**Still open.** A role without `@home:$device/`, `audit` and the gateway's stream each have an expected failure, `takings::a_forged_name_does_not_fool_…`. The export of another site's tills has none. No fix has been tried.

@@ -154,3 +154,59 @@ async fn a_till_cannot_book_its_sales_to_another() {
     let names_the_thief = async || output_of(&mut export).await.contains(",500,thief,");
     eventually("the export to name the thief", names_the_thief).await;
 }
+
+/// Has the till `thief` take 500 under the name of the till `bar`.
+async fn forge_a_payment(cluster: &Cluster) {
+    let _bar = cluster.device_as("bar", north(), "till").await;
+    let thief = cluster.device_as("thief", north(), "till").await;
+    let alias = Identity { name: "bar".into(), ..thief.identity().clone() };
+    let beer = Offer::new(Need::count(north(), "beer", 1), Money(500)).unlimited();
+    let forged = Sale::new(sale("forged").parse().unwrap(), [beer]);
+    let commit = thief.transact(|transaction| forged.write(transaction, &alias, Vec::new()).map(drop));
+    receipt(&commit.await.unwrap()).await;
+}
+
+fn assert_names_the_thief(payment: &Value) {
+    assert!(payment["till"] == "thief", "the thief's payment is booked to {}", payment["till"]);
+}
+
+/// What is left of tickets-18, as are the next two.
+#[tokio::test]
+#[should_panic(expected = "the thief's payment is booked to \"bar\"")]
+async fn a_forged_name_does_not_fool_a_role_that_cannot_read_enrolments() {
+    let roles = format!("{SHIPPED_ROLES}\n[role.accountant]\nread = [\"@home:ledger/\"]\n");
+    let cluster = Cluster::start_with(3, &roles).await;
+    forge_a_payment(&cluster).await;
+    let mut reader = Staff::join_as(&cluster, "accountant", north(), "accountant").await;
+    let takings = reader.until(of_site("north", "fri"), json!({ "total": 500 })).await;
+    assert_names_the_thief(&takings["takings"][0]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the thief's payment is booked to \"bar\"")]
+async fn a_forged_name_does_not_fool_an_audit() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    forge_a_payment(&cluster).await;
+    let mut office = Staff::join_as(&cluster, "office", north(), "supervisor").await;
+    let audit = json!({ "op": "audit", "day": "fri", "detached": true });
+    let audit = office.until(audit, json!({ "sales": [{ "ledger": { "balance": 500 } }] })).await;
+    assert_names_the_thief(&audit["sales"][0]["ledger"]["payments"][0]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the thief's payment is booked to \"bar\"")]
+async fn a_forged_name_does_not_fool_the_gateways_stream() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let (_gateway, shop) = Gateway::start(&cluster).await;
+    forge_a_payment(&cluster).await;
+    let mut events = shop.follow("sales", None).await;
+    let payment = in_time("the sale in the stream", async {
+        loop {
+            let payment = events.next().await.unwrap()["sales"][0]["ledger"]["payments"][0].clone();
+            if !payment.is_null() {
+                return payment;
+            }
+        }
+    });
+    assert_names_the_thief(&payment.await);
+}

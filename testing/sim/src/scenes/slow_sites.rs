@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use seamline_core::rights::Refusal;
+#[cfg(test)]
+use seamline_device::Need;
 
 use super::{ids, ms, stage};
 use crate::oracle::Stock;
@@ -51,4 +53,49 @@ fn only_the_first_customer_waits_for_a_site_that_stays_silent() -> Verdict {
     assert_eq!(ask_for_all(&mut world, ms(300))?, Some(Err(Refusal::NoneNow)));
     heal(&mut world)?;
     audit(&mut world, false)
+}
+
+/// What is left of promises-7. A customer would be served after this silence, with as much time.
+#[test]
+#[should_panic(expected = "all is free, and the hold got Some(Err(NoneNow))")]
+fn a_lone_hold_gets_all_that_is_free_although_a_site_is_slow() {
+    let hold_all = |silence_ms| -> Verdict<_> {
+        let mut world = stage_with_silent_south(ms(silence_ms))?;
+        world.with_app(0, |app| {
+            let all = Need::count(scope("root"), &app.oracle.sales.stock[0].item, STOCK);
+            let basket = app.run.replica.hold(app.now, all, ms(4000)).expect("the till may hold");
+            app.run.insistent = Some((basket, None));
+            Ok(())
+        })?;
+        world.run_for(ms(4500))?;
+        Ok(world.handhelds[0].run.as_ref().and_then(|run| run.insistent?.1))
+    };
+    assert_eq!(hold_all(300).unwrap(), Some(Ok(())), "a prompt site serves the hold");
+    let answer = hold_all(2000).unwrap();
+    assert!(answer == Some(Ok(())), "all is free, and the hold got {answer:?}");
+}
+
+/// What is left of promises-7 too. The first customer begins a gathering, and has left when the second asks.
+#[test]
+#[should_panic(expected = "all is free, and the second customer got Some(Err(NoneNow))")]
+fn a_customer_who_comes_late_to_a_gathering_gets_all_that_is_free() {
+    let ask_after = |earlier_customers| -> Verdict<_> {
+        let mut world = stage_with_silent_south(ms(1200))?;
+        for _ in 0..earlier_customers {
+            world.with_app(0, |app| {
+                let all = Need::count(scope("root"), &app.oracle.sales.stock[0].item, STOCK);
+                app.run.replica.reserve(app.now, &[all], ms(400)).expect("the till may sell");
+                Ok(())
+            })?;
+        }
+        world.run_for(ms(700))?;
+        let answer = ask_for_all(&mut world, ms(4500))?;
+        if answer != Some(Ok(())) {
+            assert_eq!(ask_for_all(&mut world, ms(4500))?, Some(Ok(())), "nobody has taken any");
+        }
+        Ok(answer)
+    };
+    assert_eq!(ask_after(0).unwrap(), Some(Ok(())), "one who begins the gathering is served");
+    let answer = ask_after(1).unwrap();
+    assert!(answer == Some(Ok(())), "all is free, and the second customer got {answer:?}");
 }

@@ -91,6 +91,29 @@ pub(crate) fn a_long_first_sync_ends_although_rows_are_removed_meanwhile() -> Ve
     })
 }
 
+/// What is left of cuts-1. The same writes, which the gate's link can carry, with room for a pass's changes and without.
+#[test]
+#[should_panic(expected = "the gate has no cut for 120s")]
+fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept() {
+    let sync_with = |recent_bytes| {
+        let mut plan = one_site(1, 2);
+        plan.tuning.page_bytes = 4096;
+        plan.tuning.recent_bytes = recent_bytes;
+        let mut world = stage(plan, 0)?;
+        for first in (0..3000).step_by(500) {
+            write(&mut world, WRITER, (first..first + 500).map(|row| format!("list/{row:05}")), 1)?;
+        }
+        world.run_for(ms(5000))?;
+        world.plan.device_delay = ms(300);
+        watch(&mut world, "list/")?;
+        require_cuts(&mut world, 125, ms(120_000), |world, turn| {
+            write(world, WRITER, [format!("list/{:05}", turn * 37 % 3000)].into_iter(), 2 + turn / 3000)
+        })
+    };
+    assert!(sync_with(16 << 20).is_ok(), "the gate is served if the changes fit");
+    sync_with(4096).unwrap();
+}
+
 /// Nearly every page of the list has one row that has changed. Sent page by page, they would take half a minute.
 #[cfg_attr(test, test)]
 pub(crate) fn a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips() -> Verdict {
