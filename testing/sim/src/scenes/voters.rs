@@ -338,6 +338,8 @@ pub(crate) fn a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again(
         catch_moment(&mut world, "all are repaired", |world| {
             world.hosts.values().all(|host| host.is_whole(world.now))
         })?;
+        let voters = show(&mut world, FIRST).voters(site).len();
+        Rule::Progress.require(voters == 3, || "all are repaired, and the seam has two voters".into())?;
         world.cut_server_power(SECOND, FOR_GOOD);
         world.run_for(ms(20_000))?;
         let is_led = show(&mut world, FIRST).leader(site).is_some();
