@@ -130,11 +130,11 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - deletions: [1](deletions-1-edited-file.md), [2](deletions-2-overlapping-backups.md), [3](deletions-3-restored-directory.md), [4](deletions-4-last-host.md)
 - device: [1](device-1-seventeenth-creation.md), [2](device-2-scattered-seat-maps.md), [3](device-3-lost-page.md), [4](device-4-silent-loss.md), [5](device-5-stale-store.md), [6](device-6-empty-database.md), [7](device-7-torn-witness.md), [8](device-8-shared-witness.md), [9](device-9-counted-twice.md), [10](device-10-half-a-group.md), [11](device-11-early-version.md), [12](device-12-slow-link.md), [13](device-13-notes-times-namesakes.md), [14](device-14-salvaged-shift.md), [15](device-15-salvaged-forger.md), [16](device-16-move-on-a-full-disk.md), [17](device-17-pending-after-narrowing.md)
 - forcing: [1](forcing-1-hasty-pruning-alarm.md), [2](forcing-2-replaced-proposal.md), [3](forcing-3-takeover-alarm.md), [4](forcing-4-emptied-disk-vouched-for.md)
-- guards: [1](guards-1-last-units-of-a-slice.md), [2](guards-2-a-loosened-scene.md), [3](guards-3-far-supplier.md), [4](guards-4-false-sold-out.md), [5](guards-5-seeds-that-turn-work-away.md)
+- guards: [1](guards-1-last-units-of-a-slice.md), [2](guards-2-a-loosened-scene.md), [3](guards-3-far-supplier.md), [4](guards-4-false-sold-out.md), [5](guards-5-seeds-that-turn-work-away.md), [6](guards-6-missed-flip.md)
 - hostile: [1](hostile-1-lone-hand-back.md), [2](hostile-2-shut-out-too-soon.md), [3](hostile-3-off-sale-unnoticed.md), [4](hostile-4-greetings-without-end.md), [5](hostile-5-sold-to-nobody.md)
-- keeping: [1](keeping-1-mutual-drop.md), [2](keeping-2-old-rows-seam.md), [3](keeping-3-init-over-identities.md), [4](keeping-4-old-lender.md)
+- keeping: [1](keeping-1-mutual-drop.md), [2](keeping-2-old-rows-seam.md), [3](keeping-3-init-over-identities.md), [4](keeping-4-old-lender.md), [5](keeping-5-founders-never-met.md), [6](keeping-6-lone-file.md)
 - limits: [1](limits-1-refund-without-its-sale.md), [2](limits-2-pending-declined-unread.md), [3](limits-3-gateway-sells-again.md), [4](limits-4-damaged-logs.md), [5](limits-5-own-row-replaced.md), [6](limits-6-scattered-refunds.md), [7](limits-7-overlong-log.md)
-- lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md)
+- lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md), [6](lostcut-6-frozen-units-freed.md), [7](lostcut-7-early-refund-on-a-lost-grant.md)
 - promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)

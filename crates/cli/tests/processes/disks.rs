@@ -27,14 +27,20 @@ fn files(cluster: &Cluster, folder: &str, extension: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// Flips a bit in the middle of each file, in place. A running server may have just deleted one.
+/// Flips a bit in the middle of each file, in place.
 fn flip_bits(paths: &[PathBuf]) {
-    for file in paths.iter().filter_map(|path| fs::File::options().read(true).write(true).open(path).ok()) {
-        let (middle, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
-        if file.read_exact_at(&mut byte, middle).is_ok() {
-            file.write_all_at(&[byte[0] ^ 0x10], middle).unwrap();
-        }
+    paths.iter().for_each(|path| _ = flip_bit(path));
+}
+
+/// Returns whether it could. A running server may have just deleted the file, or not yet written any of it.
+fn flip_bit(path: &Path) -> bool {
+    let Ok(file) = fs::File::options().read(true).write(true).open(path) else { return false };
+    let (middle, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
+    let has_byte = file.read_exact_at(&mut byte, middle).is_ok();
+    if has_byte {
+        file.write_all_at(&[byte[0] ^ 0x10], middle).unwrap();
     }
+    has_byte
 }
 
 async fn copy_directory(from: &Path, to: &Path) {
@@ -184,8 +190,7 @@ async fn the_scrub_finds_rot_that_nobody_reads() {
     let mut flipped = Vec::new();
     eventually("the damage to the state to be found", async || {
         let mut fresh = files(&cluster, "data-1/state", "sst");
-        fresh.retain(|path| !flipped.contains(path));
-        flip_bits(&fresh);
+        fresh.retain(|path| !flipped.contains(path) && flip_bit(path));
         flipped.extend(fresh);
         cluster.log(1).contains("damage found in the state")
     })
