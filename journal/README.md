@@ -135,7 +135,7 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - keeping: [1](keeping-1-mutual-drop.md), [2](keeping-2-old-rows-seam.md), [3](keeping-3-init-over-identities.md), [4](keeping-4-old-lender.md), [5](keeping-5-founders-never-met.md), [6](keeping-6-lone-file.md)
 - limits: [1](limits-1-refund-without-its-sale.md), [2](limits-2-pending-declined-unread.md), [3](limits-3-gateway-sells-again.md), [4](limits-4-damaged-logs.md), [5](limits-5-own-row-replaced.md), [6](limits-6-scattered-refunds.md), [7](limits-7-overlong-log.md)
 - lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md), [6](lostcut-6-frozen-units-freed.md), [7](lostcut-7-early-refund-on-a-lost-grant.md)
-- promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md)
+- promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)
 - security: [1](security-1-quarantine-freeze.md), [2](security-2-orders-exhaust-memory.md), [3](security-3-spent-on-nothing.md), [4](security-4-forgotten-forgery.md), [5](security-5-equal-digests.md), [6](security-6-pinned-watches.md), [7](security-7-outrun-audit.md), [8](security-8-empty-groups.md), [9](security-9-last-word-scan.md), [10](security-10-ways-round-limits.md), [11](security-11-removed-server.md)

@@ -277,6 +277,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("takeover-alarm-ignores-the-backlog", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // An emptied disk counts as sound again only once every member has told it of the seams' epochs.
     Guard::scene("seasoned-by-a-majority", voters::nobody_can_vouch_for_an_emptied_disk_that_has_not_heard_of_its_epoch, &[NoOversell]),
+    // A force gives an elected voter time to take over, once the decisions that both wait for have come.
+    Guard::scene("force-overtakes-a-takeover", voters::a_force_gives_way_to_a_leader_that_was_taking_over, &[NoOversell]),
+    // A server that has emitted a forced charter takes no more part in the old epoch.
+    Guard::scene("forcer-goes-on-voting", voters::a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing, &[NoOversell]),
     // A host is repaired only once it votes in its scopes' seams.
     Guard::scene("repaired-without-a-vote", voters::a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again, &[Progress]),
     // Forcing the root, or changing the members, takes a majority of them.

@@ -98,6 +98,89 @@ pub(crate) fn a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted() -> 
     Ok(())
 }
 
+/// Orders a force five times a second, as the command does, while a till claims. Nothing may be overruled, whether the
+/// force is made or called off.
+fn force_while_claiming(
+    world: &mut World,
+    server: ServerId,
+    mut meanwhile: impl FnMut(&mut World, usize) -> Verdict,
+) -> Verdict {
+    for step in 0..1500 {
+        if step % 10 == 0 {
+            world.give_order(server, &Order::ForceSeam(scope("north"), Epoch::default()));
+        }
+        if step % 25 == 0 && world.handhelds[1].run.as_ref().is_some_and(|run| !run.is_waiting()) {
+            world.with_app(1, |app| app.insist(0, 1))?;
+        }
+        meanwhile(world, step)?;
+        world.run_for(ms(20))?;
+    }
+    let is_led = show(world, server).leader(scope("north")).is_some();
+    Rule::Progress.require(is_led, || "the seam has no leader".into())?;
+    let overruled = |server| world.hosts[&server].status(world.now).map(|it| it.counters.overruled_decisions);
+    Rule::NoOversell
+        .require(overruled(server) == Some(0), || "the old epoch decided beside the forced one".into())
+}
+
+/// The survivors elect a leader, which waits for the dead one's last decision. Their lanes are slow, so that takes
+/// long enough for a force, which waits for the same decision.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_gives_way_to_a_leader_that_was_taking_over() -> Verdict {
+    for (seed, server) in (0..8).zip([SECOND, THIRD].into_iter().cycle()) {
+        let stock = vec![Stock::new(0, scope("north"), false, 1000)];
+        let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
+        plan.tuning.batch_bytes = 1;
+        plan.tuning.seal_interval = ms(100);
+        let mut world = stage(plan, seed)?;
+        gather(&mut world)?;
+        come_to_rest(&mut world)?;
+        let entries = seam(&world, FIRST, scope("north")).entries;
+        let writers = [SECOND, THIRD].map(|server| {
+            let writer = world.add_device(scope("north"));
+            world.handhelds[writer].confined_to = Some(server);
+            writer
+        });
+        world.run_for(ms(10_000))?;
+        for row in 0..100 {
+            writers.iter().try_for_each(|&writer| super::put(&mut world, writer, &format!("{row}"), 1))?;
+            world.run_for(ms(10))?;
+        }
+        let entries = entries.max(seam(&world, FIRST, scope("north")).entries);
+        world.with_app(0, |app| app.insist(0, 1))?;
+        strand_decision(&mut world, entries)?;
+        force_while_claiming(&mut world, server, |_, _| Ok(()))?;
+    }
+    Ok(())
+}
+
+/// A vouch lets the old voters go on just as the force is made, and its charter is slow to reach any cut.
+#[cfg_attr(test, test)]
+pub(crate) fn a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing() -> Verdict {
+    for (seed, server) in (0..8).zip([SECOND, THIRD].into_iter().cycle()) {
+        let stock = vec![Stock::new(0, scope("north"), false, 1000)];
+        let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
+        plan.tuning.batch_bytes = 1;
+        plan.tuning.seal_interval = ms(100);
+        let mut world = stage(plan, seed)?;
+        world.handhelds[2].confined_to = Some(server);
+        world.stop_server(FIRST, FOR_GOOD);
+        world.stop_server(SECOND, Duration::ZERO);
+        world.run_for(ms(15_000))?;
+        for row in 0..60 {
+            super::put(&mut world, 2, &format!("{row}"), 1)?;
+            world.run_for(ms(10))?;
+        }
+        force_while_claiming(&mut world, server, |world, step| {
+            if step == 20 {
+                let vouch = Order::Vouch(SECOND, show(world, SECOND).present[&SECOND].start);
+                world.give_order(SECOND, &vouch);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
 /// The decision hands the seam to voters that cannot begin either. One order must still end with a leader.
 #[test]
 fn a_force_goes_on_through_a_handover_that_it_has_kept() -> Verdict {
