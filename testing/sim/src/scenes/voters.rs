@@ -181,6 +181,125 @@ pub(crate) fn a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing() -
     Ok(())
 }
 
+/// The site's seam waits for a dead voter, since the second has restarted. The lanes are slow, and `server` has a backlog.
+/// If that is the fourth, it has since been made a host, but no leader was there to make it a voter.
+#[cfg(test)]
+fn stuck_behind_a_backlog(seed: u64, server: ServerId) -> Verdict<World> {
+    let (site, is_newcomer) = (scope("north"), server > THIRD);
+    let stock = vec![Stock::new(0, site, false, 1000)];
+    let mut plan = Plan { stock, near_delay: ms(10), ..one_site(if is_newcomer { 5 } else { 3 }, 3) };
+    if is_newcomer {
+        plan.topology.scopes.insert(scope("root"), ids(&[3, 4, 5]));
+    }
+    plan.tuning.batch_bytes = 1;
+    plan.tuning.seal_interval = ms(100);
+    let mut world = stage(plan, seed)?;
+    world.handhelds[2].confined_to = Some(server);
+    world.stop_server(FIRST, FOR_GOOD);
+    world.stop_server(SECOND, Duration::ZERO);
+    world.run_for(ms(15_000))?;
+    if is_newcomer {
+        world.give_order(server, &Order::Move(site, ids(&[2, 3, 4])));
+        world.run_for(ms(30_000))?;
+        assert!(!show(&mut world, server).voters(site).contains(&server));
+    }
+    for row in 0..60 {
+        super::put(&mut world, 2, &format!("{row}"), 1)?;
+        world.run_for(ms(10))?;
+    }
+    Ok(world)
+}
+
+#[cfg(test)]
+fn vouch_for(world: &mut World, voter: ServerId) {
+    if let Some(start) = show(world, voter).present.get(&voter).map(|it| it.start) {
+        world.give_order(voter, &Order::Vouch(voter, start));
+    }
+}
+
+/// What is left of promises-8. The fourth server has no vote to withhold from the epoch that it has ended.
+#[test]
+#[should_panic(expected = "the old epoch decided beside the forced one")]
+fn a_force_by_a_host_that_is_no_voter_overrules_nothing() {
+    let force_and_vouch_at = |seed, vouch_step| {
+        force_while_claiming(&mut stuck_behind_a_backlog(seed, ServerId(4))?, ServerId(4), |world, step| {
+            if Some(step) == vouch_step {
+                vouch_for(world, SECOND);
+            }
+            Ok(())
+        })
+    };
+    assert!(force_and_vouch_at(1, None).is_ok(), "the force alone does harm");
+    force_and_vouch_at(1, Some(20)).expect("nothing is overruled");
+}
+
+/// What is left of promises-8 too. The second server's charter arrives first and is led, and then loses to the third's.
+#[test]
+#[should_panic(expected = "the old epoch decided beside the forced one")]
+fn two_survivors_that_are_both_ordered_to_force_overrule_nothing() {
+    let mut world = stuck_behind_a_backlog(0, THIRD).expect("the scene can be set");
+    let verdict = force_while_claiming(&mut world, THIRD, |world, step| {
+        if step % 10 == 0 {
+            world.give_order(SECOND, &Order::ForceSeam(scope("north"), Epoch::default()));
+        }
+        Ok(())
+    });
+    // The losing charter itself counts as one.
+    let status = world.hosts[&THIRD].status(world.now).expect("the server is running");
+    assert_ne!(status.counters.overruled_decisions, 1, "only the charter is overruled");
+    verdict.expect("nothing is overruled");
+}
+
+/// A restart before the charter is sealed loses it, and the vouches let the old epoch go on. After that, it holds.
+#[test]
+fn a_server_that_restarts_as_it_forces_a_seam_overrules_nothing() -> Verdict {
+    for server in [SECOND, THIRD] {
+        for restart_step in [20, 200, 202, 206, 208, 230] {
+            force_while_claiming(&mut stuck_behind_a_backlog(0, server)?, server, |world, step| {
+                if step == restart_step {
+                    world.stop_server(server, Duration::ZERO);
+                } else if (restart_step..restart_step + 200).contains(&step) {
+                    [SECOND, THIRD].into_iter().for_each(|voter| vouch_for(world, voter));
+                }
+                Ok(())
+            })?;
+        }
+    }
+    Ok(())
+}
+
+/// The lanes take four parcels a second. A dead leader's successor waits for as long as they are behind, and no longer.
+#[test]
+fn a_seam_is_led_again_once_the_slowest_lanes_have_drained() -> Verdict {
+    let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 1000)]);
+    let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
+    plan.tuning.batch_bytes = 1;
+    plan.tuning.seal_interval = ms(250);
+    let mut world = stage(plan, 0)?;
+    gather(&mut world)?;
+    come_to_rest(&mut world)?;
+    let writers = [SECOND, THIRD].map(|server| {
+        let writer = world.add_device(site);
+        world.handhelds[writer].confined_to = Some(server);
+        writer
+    });
+    world.run_for(ms(10_000))?;
+    for row in 0..300 {
+        writers.iter().try_for_each(|&writer| super::put(&mut world, writer, &format!("{row}"), 1))?;
+        world.run_for(ms(20))?;
+    }
+    let entries = seam(&world, FIRST, site).entries;
+    world.with_app(0, |app| app.insist(0, 1))?;
+    strand_decision(&mut world, entries)?;
+    world.run_for(ms(20_000))?;
+    assert_eq!(show(&mut world, SECOND).leader(site), None, "the backlog holds nothing up");
+    world.run_for(ms(70_000))?;
+    let is_led = show(&mut world, SECOND).leader(site).is_some();
+    Rule::Progress.require(is_led, || "the seam has no leader".into())?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
 /// The decision hands the seam to voters that cannot begin either. One order must still end with a leader.
 #[test]
 fn a_force_goes_on_through_a_handover_that_it_has_kept() -> Verdict {
