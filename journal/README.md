@@ -135,11 +135,11 @@ Those that are still open are in [the README](../README.md#known-bugs). See also
 - keeping: [1](keeping-1-mutual-drop.md), [2](keeping-2-old-rows-seam.md), [3](keeping-3-init-over-identities.md), [4](keeping-4-old-lender.md), [5](keeping-5-founders-never-met.md), [6](keeping-6-lone-file.md)
 - limits: [1](limits-1-refund-without-its-sale.md), [2](limits-2-pending-declined-unread.md), [3](limits-3-gateway-sells-again.md), [4](limits-4-damaged-logs.md), [5](limits-5-own-row-replaced.md), [6](limits-6-scattered-refunds.md), [7](limits-7-overlong-log.md)
 - lostcut: [1](lostcut-1-unchecked-versions.md), [2](lostcut-2-lost-grant.md), [3](lostcut-3-lost-topology.md), [4](lostcut-4-sold-in-a-lost-cut.md), [5](lostcut-5-removal-before-its-version.md), [6](lostcut-6-frozen-units-freed.md), [7](lostcut-7-early-refund-on-a-lost-grant.md)
-- promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md)
+- promises: [1](promises-1-force-forgets-a-decision.md), [2](promises-2-own-top-up.md), [3](promises-3-retry-told-of-no-sale.md), [4](promises-4-receipt-before-answer.md), [5](promises-5-repaired-without-a-vote.md), [6](promises-6-import-after-restock.md), [7](promises-7-gathering-ends-too-soon.md), [8](promises-8-force-beside-a-takeover.md), [9](promises-9-shown-before-saved.md)
 - recovery: [1](recovery-1-death-in-a-handover.md), [2](recovery-2-scope-added-after-a-restore.md), [3](recovery-3-forced-keeper-sells-twice.md), [4](recovery-4-forced-keeper-leaks.md), [5](recovery-5-incarnation-guessed.md), [6](recovery-6-late-sale-not-counted.md), [7](recovery-7-lost-revocations.md), [8](recovery-8-lost-cut.md), [9](recovery-9-parted-root.md), [10](recovery-10-full-log.md), [11](recovery-11-force-locked-out.md), [12](recovery-12-false-success.md), [13](recovery-13-false-alarm-in-a-restore.md), [14](recovery-14-removed-server.md)
 - restoring: [1](restoring-1-recall-hides-retirement.md), [2](restoring-2-late-sales-in-two-epochs.md), [3](restoring-3-late-sale-on-a-hidden-loan.md), [4](restoring-4-refund-before-its-late-sale.md), [5](restoring-5-seats-moved-after-two-forces.md), [6](restoring-6-twice-out-unit-leaks.md)
 - security: [1](security-1-quarantine-freeze.md), [2](security-2-orders-exhaust-memory.md), [3](security-3-spent-on-nothing.md), [4](security-4-forgotten-forgery.md), [5](security-5-equal-digests.md), [6](security-6-pinned-watches.md), [7](security-7-outrun-audit.md), [8](security-8-empty-groups.md), [9](security-9-last-word-scan.md), [10](security-10-ways-round-limits.md), [11](security-11-removed-server.md)
-- seeds: [1](seeds-1-endless-elections.md), [2](seeds-2-far-read.md), [3](seeds-3-slow-grants.md), [4](seeds-4-accept-again.md), [5](seeds-5-empty-backup.md), [6](seeds-6-many-runs.md)
+- seeds: [1](seeds-1-endless-elections.md), [2](seeds-2-far-read.md), [3](seeds-3-slow-grants.md), [4](seeds-4-accept-again.md), [5](seeds-5-empty-backup.md), [6](seeds-6-many-runs.md), [7](seeds-7-voters-wait.md)
 - server: [1](server-1-blocked-log.md), [2](server-2-unwritable-log.md), [3](server-3-slow-rebuild.md), [4](server-4-thin-link.md), [5](server-5-pruning-freeze.md), [6](server-6-pinned-floor.md), [7](server-7-thin-uplink.md)
 - stock: [1](stock-1-pending-in-its-own-way.md), [2](stock-2-too-many-claims.md), [3](stock-3-scattered-refunds.md), [4](stock-4-withdrawal-falsely-refused.md), [5](stock-5-stale-sold-out.md), [6](stock-6-report-hides-sales.md), [7](stock-7-refund-overwrites-refund.md), [8](stock-8-recall-ends-top-ups.md), [9](stock-9-restock-reaches-no-till.md), [10](stock-10-recall-outlives-leader.md), [11](stock-11-salvaged-shift.md), [12](stock-12-pending-keeps-seats.md), [13](stock-13-refused-hold-kept.md), [14](stock-14-hold-refused-for-ever.md), [15](stock-15-given-back-for-good.md), [16](stock-16-scattered-right.md), [17](stock-17-sold-out-with-units-left.md), [18](stock-18-refund-of-unknown-scope.md), [19](stock-19-declined-for-a-silent-site.md), [20](stock-20-replaced-leader-says-sold-out.md), [21](stock-21-pending-sale-against-top-ups.md), [22](stock-22-refused-for-its-own-claim.md), [23](stock-23-frozen-although-sold.md)
 - tickets: [1](tickets-1-gate-after-a-restore.md), [2](tickets-2-numbers-changed.md), [3](tickets-3-async-closure.md), [4](tickets-4-events-dropped.md), [5](tickets-5-stale-takings.md), [6](tickets-6-partition-blames-a-till.md), [7](tickets-7-python-aborts-at-exit.md), [8](tickets-8-upgrade-charged-twice.md), [9](tickets-9-empty-list-refunds-all.md), [10](tickets-10-receipt-before-answer.md), [11](tickets-11-stream-reports-a-loss.md), [12](tickets-12-gateways-share-keys.md), [13](tickets-13-stock-routes-and-keys.md), [14](tickets-14-large-refund.md), [15](tickets-15-nan-sells-one.md), [16](tickets-16-note-taken-for-a-sale.md), [17](tickets-17-restored-till-says-declined.md), [18](tickets-18-booked-to-another-till.md), [19](tickets-19-leak-in-flight.md)

@@ -115,3 +115,22 @@ fn a_device_that_enrolled_under_a_lost_topology_gives_it_up_for_good() {
     bench.restart();
     assert_eq!(bench.accept().topology_version, earlier.version);
 }
+
+/// Known bug promises-9. The sale's own call is not answered until it is saved, but the view does not wait.
+#[test]
+#[should_panic(expected = "a unit whose sale was shown is sold again")]
+fn a_sale_that_the_view_has_shown_outlasts_a_power_cut() {
+    let mut bench = stocked();
+    bench.sync(None);
+    bench.holds_syncs = true;
+    let basket = bench.reserve(&[Need::count(home(), "cap", 1)]);
+    let order = |transaction: &mut Transaction<'_>, _| transaction.put(home(), "order/1", "Ada");
+    bench.replica.confirm(bench.now, basket, order).unwrap();
+    bench.poll();
+    let was_shown = !bench.shown().is_empty();
+
+    bench.holds_syncs = false;
+    bench.cut_power();
+    let is_sold_again = bench.sell("cap", 10).is_ok();
+    assert!(!(was_shown && is_sold_again), "a unit whose sale was shown is sold again");
+}
