@@ -9,8 +9,7 @@
 That was not all. If a second voter restarted in the same moment, it was no founder, and a true vouch for it was refused: with no election in its memory, it looked emptied.
 The seam log now records that its server has once rejoined every seam. A voter with such a log and no memory of an epoch is new to it, and can be vouched for. An emptied or damaged log has no such note, [until it has heard from every member](forcing-4-emptied-disk-vouched-for.md).
 
-**Cost.** The formats of the charter and of the seam log. And the voter that was dead has no memory of the epoch, so if another loses its disk before that one is back, the restart rule counts two lost disks and waits.
-A vouch for the first ends that: `a_vouch_for_a_voter_that_missed_a_handover_makes_up_for_a_lost_disk`. The rule could go on by itself, but would then no longer notice an old disk beside an empty one.
+**Cost.** The formats of the charter and of the seam log. And the voter that was dead has no memory of the epoch, which [counted as a lost disk](seeds-7-voters-wait.md).
 
 **Test.** In the model of the restart rule, founders now go on at any step, with disks lost before and after: `a_founder_need_not_hear_from_the_others_whatever_disks_are_lost_before_and_after`. It is unsafe if later starts do too, as it should be.
 The scenes of the fail points `founder-waits-for-the-dead`, `every-start-is-a-founder` and `newcomer-taken-for-emptied`, and `a_new_scope_is_led_although_one_of_its_hosts_has_just_died`.

@@ -143,11 +143,3 @@ fn books_come_right_after_the_seams_that_keep_items_are_forced_in_a_partition() 
 fn a_restored_cluster_is_changed_forced_and_restored_again() {
     assert_theme(Theme::Afterlife, 20, &["backup: restored again", "change: seam forced"]);
 }
-
-/// Known bug seeds-7. A seed names another run once any timing changes, so if this stops failing, that shows no fix.
-#[test]
-#[should_panic(expected = "a seam is left with no leader")]
-fn seams_are_led_again_in_the_seeds_that_are_known_to_stall() {
-    let violations = [1_047_110_573, 3_047_110_161, 6_047_110_379].map(|seed| run(seed).violation);
-    assert!(violations.iter().all(Option::is_none), "a seam is left with no leader");
-}

@@ -6,9 +6,7 @@ use seamline_server::SeamCondition;
 
 use crate::harness::*;
 
-/// keeping-5, a known bug.
 #[tokio::test]
-#[should_panic(expected = "the seam waits for an operator")]
 async fn a_seam_is_founded_although_its_voters_were_all_stopped_before_they_met() {
     let mut cluster = Cluster::configure(3).await;
     for server in 1..=3 {

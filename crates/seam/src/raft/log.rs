@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use seamline_core::{Bytes, codec};
+use seamline_core::{Bytes, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
 /// One entry of the log: a decision, or the empty entry with which a leader begins its term.
@@ -49,6 +49,8 @@ pub struct Memory {
     pub is_damaged: bool,
     /// Whether the damage may have taken a change of this memory that had been synced, and was not just a garbled tail.
     pub has_lost: bool,
+    /// The other voters that it has never known to have a memory of this epoch, so that it would not miss one.
+    pub unmet: Vec<ServerId>,
 }
 
 /// A change to a [`Memory`], as it is written to disk.
@@ -58,6 +60,8 @@ pub enum Change {
     Reset(Memory),
     /// Raises the term.
     Term(u64),
+    /// Notes that another voter has a memory on its disk.
+    Met(ServerId),
     /// Replaces the entries from index `first` on, and drops those up to index `compacted`.
     Append { compacted: u64, first: u64, entries: Vec<Entry> },
 }
@@ -126,7 +130,7 @@ impl Memory {
                 return false;
             }
         }
-        let shows_the_log = !matches!(change, Change::Term(_));
+        let shows_the_log = matches!(change, Change::Reset(_) | Change::Append { .. });
         self.apply(change) && shows_the_log
     }
 
@@ -136,6 +140,7 @@ impl Memory {
         match change {
             Change::Reset(memory) => *self = memory,
             Change::Term(term) => self.term = term,
+            Change::Met(voter) => self.unmet.retain(|&unmet| unmet != voter),
             Change::Append { compacted, first, entries } => {
                 self.log.compact(compacted, u64::MAX);
                 if first <= self.log.base.index || first > self.log.last_index() + 1 {

@@ -1,5 +1,7 @@
 //! Puts one seam's decisions in order. Nothing outside this folder knows which Raft library does it.
 
+#[cfg(test)]
+mod enlisting;
 mod log;
 #[cfg(test)]
 mod model;

@@ -178,17 +178,13 @@ impl Model for Seam {
                 self.restart(&mut state, &mut voter, true);
             }
             Step::Vouch => {
-                let others =
-                    VOTERS.into_iter().filter(|&other| other != me).map(|other| ServerId(other.into()));
-                let mut restart = Restart::new(recollection(voter.term, voter.log), others);
+                let mut restart = voter.restart(me, VOTERS);
                 restart.is_disk_seasoned = true;
                 restart.vouch();
                 voter.take_part(restart.outcome()?);
             }
             Step::GiveUp => {
-                let others =
-                    VOTERS.into_iter().filter(|&other| other != me).map(|other| ServerId(other.into()));
-                let mut restart = Restart::new(recollection(voter.term, voter.log), others);
+                let mut restart = voter.restart(me, VOTERS);
                 if let Role::Starting { heard: Some((other, term, log)), .. } = voter.role {
                     restart.hear(ServerId(other.into()), recollection(term, log));
                 }
@@ -201,9 +197,9 @@ impl Model for Seam {
                 match &mut voter.role {
                     Role::Starting { heard: Some(first), .. } => {
                         let answers = [*first, (other, term, log)];
-                        voter.resume(&answers);
+                        voter.resume(me, &answers);
                     }
-                    _ if self.rule == Rule::AskOnlyOne => voter.resume(&[(other, term, log)]),
+                    _ if self.rule == Rule::AskOnlyOne => voter.resume(me, &[(other, term, log)]),
                     Role::Starting { heard, .. } => *heard = Some((other, term, log)),
                     _ => return None,
                 }
@@ -302,12 +298,16 @@ impl Voter {
         matches!(self.role, Role::Starting { is_forgetful: true, .. })
     }
 
+    fn restart(&self, me: u8, voters: impl IntoIterator<Item = u8>) -> Restart {
+        let voters = voters.into_iter().map(|voter| ServerId(voter.into()));
+        Restart::new(ServerId(me.into()), recollection(self.term, self.log), voters)
+    }
+
     /// Applies the production rule.
-    fn resume(&mut self, answers: &[(u8, u8, EntryTerms)]) {
-        let others = answers.iter().map(|&(other, ..)| ServerId(other.into()));
-        let mut restart = Restart::new(recollection(self.term, self.log), others.clone());
-        for (other, &(_, term, log)) in others.zip(answers) {
-            restart.hear(other, recollection(term, log));
+    fn resume(&mut self, me: u8, answers: &[(u8, u8, EntryTerms)]) {
+        let mut restart = self.restart(me, answers.iter().map(|&(other, ..)| other));
+        for &(other, term, log) in answers {
+            restart.hear(ServerId(other.into()), recollection(term, log));
         }
         self.take_part(restart.outcome().expect("all have answered"));
     }
@@ -342,6 +342,7 @@ fn recollection(term: u8, log: EntryTerms) -> Recollection {
             ..Memory::default()
         }),
         founding: false,
+        is_unemptied: false,
     }
 }
 

@@ -107,8 +107,7 @@ impl Cluster {
     fn restart(&mut self, me: usize) {
         let disks = [Some(self.machines[me].disk.clone()), self.backups[me].clone(), None];
         let memory = disks[self.dice.random_range(0..3)].clone();
-        let mut restart =
-            Restart::new(found(memory), VOTERS.into_iter().filter(|&other| other != VOTERS[me]));
+        let mut restart = Restart::new(VOTERS[me], found(memory), VOTERS);
         for other in restart.unheard() {
             restart.hear(other, found(Some(self.machines[usize::from(other.0)].node.memory().clone())));
         }
@@ -126,7 +125,7 @@ impl Cluster {
 }
 
 fn found(memory: Option<Memory>) -> Recollection {
-    Recollection { memory, founding: false }
+    Recollection { memory, founding: false, is_unemptied: false }
 }
 
 fn storm_then_calm(seed: u64) -> Cluster {
@@ -206,17 +205,19 @@ fn two_voters_that_are_equally_patient_elect_a_leader() {
 #[test]
 fn empty_disks_found_a_seam_only_when_told_to() {
     let outcome = |own: Recollection, one: Recollection, other: Recollection| {
-        let mut restart = Restart::new(own, [VOTERS[1], VOTERS[2]]);
+        let mut restart = Restart::new(VOTERS[0], own, VOTERS);
         restart.hear(VOTERS[1], one);
         assert_eq!(restart.outcome(), None, "one answer is never enough");
         restart.hear(VOTERS[2], other);
         restart.outcome()
     };
-    let (empty, founder) = (|| found(None), || Recollection { memory: None, founding: true });
+    let (empty, founder) = (|| found(None), || Recollection { founding: true, ..found(None) });
     let used = storm_then_calm(3).machines.remove(0).disk;
 
     assert_eq!(outcome(empty(), empty(), empty()), None);
-    assert_eq!(outcome(empty(), founder(), empty()), Some(Memory::default()));
+    let alone = Memory { unmet: VOTERS[1..].to_vec(), ..Memory::default() };
+    assert_eq!(outcome(empty(), founder(), empty()), Some(alone.clone()));
+    assert_eq!(outcome(found(Some(alone)), empty(), empty()), None, "the others may have gone on without it");
     assert_eq!(outcome(empty(), found(Some(Memory::default())), empty()), Some(Memory::default()));
     assert_eq!(outcome(empty(), found(Some(used.clone())), empty()), None);
     assert_eq!(outcome(founder(), found(Some(used.clone())), empty()), Some(used));
@@ -225,7 +226,7 @@ fn empty_disks_found_a_seam_only_when_told_to() {
 #[test]
 fn a_voter_with_no_memory_learns_from_the_others_whether_it_can_have_lost_one() {
     let judge = |answers: &[Option<&Memory>]| {
-        let mut restart = Restart::new(found(None), [VOTERS[1], VOTERS[2]]);
+        let mut restart = Restart::new(VOTERS[0], found(None), VOTERS);
         VOTERS[1..]
             .iter()
             .zip(answers)

@@ -2,8 +2,9 @@
 
 use super::Guard;
 use crate::scenes::{
-    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, leads, legacies, lost_cuts,
-    orders, outboxes, plenty, pruning, rebuilding, schisms, slow_sites, slowness, standstills, voters,
+    backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
+    lost_cuts, orders, outboxes, plenty, pruning, rebuilding, schisms, slow_sites, slowness, standstills,
+    voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -261,6 +262,16 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("every-start-is-a-founder", voters::a_founder_that_has_restarted_waits_for_all_the_others, &[NoOversell]),
     // A voter that is new to an epoch, on a disk that was not emptied, can be vouched for.
     Guard::scene("newcomer-taken-for-emptied", voters::a_voter_that_restarts_as_a_seam_is_handed_to_it_can_be_vouched_for, &[Progress]),
+    // A voter that missed the founding of an epoch is no lost disk.
+    Guard::scene("latecomer-counts-as-a-lost-disk", latecomers::a_voter_that_missed_a_handover_and_one_lost_disk_stop_nothing, &[Progress]),
+    // It is enough that its disk has seen the start which the charter names.
+    Guard::scene("named-start-is-forgotten", latecomers::a_latecomer_need_not_have_heard_from_every_member, &[Progress]),
+    // But a voter that another has met is no latecomer.
+    Guard::scene("old-disk-taken-for-a-latecomer", latecomers::an_old_disk_beside_an_empty_one_is_no_latecomer, &[NoOversell]),
+    // Nor is one whose disk may have been emptied.
+    Guard::scene("emptied-disk-taken-for-a-latecomer", latecomers::two_empty_disks_are_noticed_by_a_voter_that_has_met_only_one, &[NoOversell]),
+    // A voter that is told to found a seam writes an empty memory at once.
+    Guard::scene("order-to-found-leaves-no-trace", latecomers::voters_that_were_all_stopped_before_they_met_found_their_seams, &[Progress]),
     // Two voters whose logs have lost synced records do not answer for each other.
     Guard::scene("damaged-logs-count-as-sound", voters::two_damaged_seam_logs_stop_the_seam_until_it_is_forced, &[NoOversell]),
     // A leader that waits in vain for an earlier decision is not repaired.

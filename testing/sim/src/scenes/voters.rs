@@ -418,31 +418,6 @@ pub(crate) fn nobody_can_vouch_for_an_emptied_disk_that_has_not_heard_of_its_epo
     Rule::NoOversell.require(is_waiting, || "a voter that has forgotten its promises votes again".into())
 }
 
-/// It was dead when the seam was handed to it, so it has no memory of the epoch. With one lost disk, that looks like two.
-#[test]
-fn a_vouch_for_a_voter_that_missed_a_handover_makes_up_for_a_lost_disk() -> Verdict {
-    let (site, newcomer) = (scope("north"), ServerId(4));
-    let mut world = stage(Plan { stock: vec![Stock::new(0, site, false, STOCK)], ..one_site(4, 1) }, 0)?;
-    gather(&mut world)?;
-    world.give_order(FIRST, &Order::Move(site, ids(&[1, 2, 4])));
-    catch_moment(&mut world, "the hosts change", |world| {
-        show(world, FIRST).placement.topology.voters(site).contains(&newcomer)
-    })?;
-    world.cut_server_power(newcomer, FOR_GOOD);
-    world.run_for(ms(10_000))?;
-    world.with_app(0, |app| app.insist(0, 1))?;
-    world.run_for(ms(2000))?;
-    world.replace_disk(SECOND, Default::default(), Duration::ZERO);
-    world.run_for(ms(3000))?;
-    world.mend_servers();
-    world.run_for(ms(20_000))?;
-    assert_eq!(seam(&world, newcomer, site).condition, SeamCondition::Unfounded);
-    let vouch = Order::Vouch(newcomer, show(&mut world, FIRST).present[&newcomer].start);
-    insist(&mut world, FIRST, &vouch, |overview| overview.leader(site).is_some())?;
-    heal(&mut world)?;
-    audit(&mut world, false)
-}
-
 /// Each of the two may have lost the same decision, which the third never had. Only an operator may take that risk.
 #[cfg_attr(test, test)]
 pub(crate) fn two_damaged_seam_logs_stop_the_seam_until_it_is_forced() -> Verdict {
