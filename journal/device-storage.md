@@ -16,7 +16,7 @@ Three runs each, of 3,000 durable commits and then 32,000 with one sync per 64, 
 
 **Choice.** The last. It is no faster, but it is the only one in which the time locked does not grow with the disk's sync time, and a
 handheld's flash is far slower than this disk. A full disk also fails the write itself, before anything is shown, so there is nothing to roll back.
-The price is that the view shows a group a moment before it is saved, and that some syncing is still inline: one each time the log starts over, and the end of a checkpoint if writes never pause.
+The price was that the view showed a group a moment before it was saved ([no longer](promises-9-shown-before-saved.md)), and that some syncing is still inline: one each time the log starts over, and the end of a checkpoint if writes never pause.
 
 Only reasoned about: a thread that owns the database makes every closure `'static`, and every read wait behind a sync. An async lock
 deadlocks as soon as an app stops polling a future that is queued for it. A writer connection behind an in-memory overlay shows cuts that a full disk then takes back.

@@ -6,8 +6,9 @@ use std::fmt::Display;
 use std::mem;
 use std::time::Duration;
 
+use crate::as_saved::AsSaved;
 use crate::storage::{Storage, WriteBatch};
-use crate::{Error, Output, Signal};
+use crate::{Error, GroupNumber, Output, Signal};
 
 /// How long work that nobody asked for waits after the disk has failed it.
 pub(crate) const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,7 +16,7 @@ pub(crate) const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const UNSYNCED_BYTES_MAX: usize = 256 << 10;
 
 pub(crate) struct Io<S> {
-    storage: S,
+    storage: AsSaved<S>,
     unsynced_bytes: usize,
     is_sync_wanted: bool,
     outputs: Vec<Output>,
@@ -27,7 +28,7 @@ impl<S: Storage> Io<S> {
     /// A sync is wanted from the start, since a run begins by moving the witness to itself.
     pub fn new(storage: S) -> Self {
         Self {
-            storage,
+            storage: AsSaved::new(storage),
             unsynced_bytes: 0,
             is_sync_wanted: true,
             outputs: Vec::new(),
@@ -37,6 +38,11 @@ impl<S: Storage> Io<S> {
     }
 
     pub fn storage(&self) -> &dyn Storage {
+        self.storage.latest()
+    }
+
+    /// Without the memos and the pending sales of unsaved groups.
+    pub fn saved_storage(&self) -> &dyn Storage {
         &self.storage
     }
 
@@ -53,6 +59,18 @@ impl<S: Storage> Io<S> {
         self.write(batch)?;
         self.want_sync();
         Ok(())
+    }
+
+    /// Like [`Self::save`], for the batch of one of the device's groups.
+    pub fn save_group(&mut self, number: GroupNumber, batch: &WriteBatch) -> Result<(), Error> {
+        self.check_running()?;
+        self.storage.write_group(number, batch).inspect_err(|error| self.note_error(error))?;
+        self.want_sync();
+        Ok(())
+    }
+
+    pub fn note_saved(&mut self, through: GroupNumber) {
+        self.storage.note_saved(through);
     }
 
     pub fn want_sync(&mut self) {

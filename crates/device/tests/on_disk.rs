@@ -223,3 +223,49 @@ async fn with_the_default_witness_a_copied_directory_is_a_copy_and_a_renamed_one
     assert!(Device::open(Options::new(copy)).await.unwrap().status().unwrap().restored);
     assert_eq!(Device::open(Options::new(renamed)).await.unwrap().holder(), device.holder());
 }
+
+/// These tests have one thread, so no sync ends until they wait.
+#[tokio::test]
+async fn a_failed_transaction_is_answered_only_once_all_that_it_saw_is_saved() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    let home = device.home();
+    let has_refund = |view: &View<'_>| view.has_memo("refunded");
+    let refund = |tx: &mut Transaction<'_>| {
+        if has_refund(tx)? {
+            return Err(Error::InvalidArgument("already refunded".into()));
+        }
+        tx.memo("refunded");
+        tx.add(home, "refunds", 1)
+    };
+    let first = device.commit(refund).unwrap();
+    assert_eq!((device.read(has_refund), device.rehearse(refund)), (Ok(false), Ok(())));
+
+    assert!(matches!(device.transact(refund).await, Err(Error::InvalidArgument(_))));
+    assert_eq!(first.saved().now_or_never(), Some(Ok(())), "it told of an unsaved refund");
+    assert_eq!(device.read(has_refund), Ok(true));
+}
+
+#[tokio::test]
+async fn a_read_of_the_latest_state_waits_until_that_is_saved() {
+    let directory = tempdir().unwrap();
+    let device = enrolled(directory.path()).await;
+    let note = |tx: &mut Transaction<'_>| {
+        tx.memo("noted");
+        tx.add(device.home(), "notes", 1)
+    };
+    let commit = device.commit(note).unwrap();
+    assert_eq!(device.read_latest(|view| view.has_memo("noted")).await, Ok(true));
+    assert_eq!(commit.saved().now_or_never(), Some(Ok(())));
+}
+
+/// The last run may have been killed between a sale and its witness. This one shows that sale from the start.
+#[tokio::test]
+async fn the_witness_has_moved_by_the_time_that_a_device_is_open() {
+    let directory = tempdir().unwrap();
+    enrolled(directory.path()).await.close().await;
+    let witness = || fs::read(directory.path().join("witness")).unwrap();
+    let before = witness();
+    let _device = Device::open(Options::new(directory.path())).await.unwrap();
+    assert_ne!(witness(), before);
+}

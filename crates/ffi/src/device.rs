@@ -113,6 +113,10 @@ impl RawDevice {
             .map(RawCommit::of)
     }
 
+    async fn all_saved(&self) -> Result<()> {
+        Ok(self.device()?.all_saved().await?)
+    }
+
     fn rehearse(&self, closure: Box<dyn RawClosure>) -> Result<()> {
         self.device()?.rehearse(|transaction| lend(transaction, &*closure, RawGiven::default()))
     }

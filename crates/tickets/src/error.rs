@@ -68,22 +68,6 @@ pub enum Error {
     Catalog { line: u64, reason: String },
 }
 
-impl Error {
-    /// Whether a retry may take it to mean that its first try went through.
-    pub(crate) fn tells_of_an_earlier_deed(&self) -> bool {
-        matches!(
-            self,
-            Self::NameInUse(_)
-                | Self::NamePending(_)
-                | Self::NameDeclined(_)
-                | Self::LineInUse(_)
-                | Self::LineEnded(_)
-                | Self::PlaceEnded(_)
-                | Self::Refunded(_)
-        )
-    }
-}
-
 impl From<Broken> for Error {
     fn from(broken: Broken) -> Self {
         Self::Broken(Box::new(broken))

@@ -18,17 +18,19 @@ pub struct OpenOrder {
 }
 
 impl OpenOrder {
+    /// It sees unsaved groups too, so what it finds must not be told until those are saved.
     pub(crate) async fn find(device: &Device, name: &SaleName) -> Result<Self, Error> {
-        let held = device.read(|view| held_rows(view, name))?;
+        let held = device.peek(|view| held_rows(view, name))?;
         let (entries, detached) = match held {
             Some(entries) => (entries, None),
             None => {
                 let Shape { scope, prefix } = Book::Orders.shape(&name.unstamped());
                 let rows = device.fetch_for_update(scope, &prefix).await?;
-                (rows.entries(), Some(rows))
+                (device.peek(|view| Ok::<_, Error>(rows.entries_in(view)))?, Some(rows))
             }
         };
-        let sale = only_sale(name, &entries)?.ok_or_else(|| Error::NoSuchSale(name.clone()))?;
+        let sale = once_saved(device, only_sale(name, &entries)).await?;
+        let sale = sale.ok_or_else(|| Error::NoSuchSale(name.clone()))?;
         Ok(Self { sale, detached })
     }
 
@@ -41,7 +43,7 @@ impl OpenOrder {
     pub fn read(&self, view: &View<'_>) -> Result<Order, Error> {
         let mut entries = match (held_rows(view, &self.sale)?, &self.detached) {
             (Some(entries), _) => entries,
-            (None, Some(rows)) => rows.entries(),
+            (None, Some(rows)) => rows.entries_in(view),
             // It is no longer watched, which this reports.
             (None, None) => scan(view, &Book::Orders.shape(&self.sale))?,
         };
@@ -49,6 +51,14 @@ impl OpenOrder {
         entries.retain(|entry| Books::sale_of(entry).is_some_and(is_its));
         Ok(Order::read_all(&entries).next().ok_or_else(|| Error::NoSuchSale(self.sale.clone()))??)
     }
+}
+
+/// Holds back an error that came of [`Device::peek`], until a power cut could no longer undo the groups that it tells of.
+pub(crate) async fn once_saved<T>(device: &Device, outcome: Result<T, Error>) -> Result<T, Error> {
+    if outcome.is_err() {
+        device.all_saved().await?;
+    }
+    outcome
 }
 
 /// A sale's rows in the order book, if the device watches them. With them come its loose notes and its namesakes.

@@ -97,7 +97,8 @@ export class Native {
       this.#underWay.delete(answered);
     }
     this.#closures.delete(id);
-    closure?.rethrow();
+    // A failure is held back until the groups that the closure saw are saved. If they never are, that is the error.
+    if (answer.error?.code !== "failed") closure?.rethrow();
     return result(answer);
   }
 

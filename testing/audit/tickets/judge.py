@@ -61,7 +61,7 @@ class Judge(Verdict):
             return
         view.judge(came, changed, (reader, now))
         if last_asked_at and not self.has_lost_disk(who, last_asked_at, now):
-            went = [(sale, fact) for sale, fact in went if not view.has(sale, fact) and not self.may_be_unsaved(who, sale, fact, now)]
+            went = [(sale, fact) for sale, fact in went if not view.has(sale, fact)]
             self.expect("a view never goes back, even over a kill", not went, reader, now, len(went), went[:5])
             if entry["what"] == "stream":
                 self.expect("a token is good while the disk is", not entry["reset"], reader, now)
@@ -71,11 +71,6 @@ class Judge(Verdict):
             lacking = [act for act in self.own[who] if act.fate == "saved" and act.answered_at < asked_at and act.lost_at > now and not view.shows(act)]
             promise = "a restart or a copy shows all that was saved" if entry["what"] == "view" else "a stream starts with all that its gateway has answered"
             self.expect(promise, not lacking, reader, now, lacking[:2])
-
-    def may_be_unsaved(self, who, sale, fact, now):
-        """A view shows its own groups before they are saved."""
-        acts = [act for act in self.history.by_sale[sale] if act.who == who and act.answered_at > now]
-        return any(fact in act.facts or (act.op == "upgrade" and fact.startswith("add/")) for act in acts)
 
     def on_stream(self, entry):
         for parts in [] if self.is_restored else entry.get("sales", []):

@@ -49,8 +49,8 @@ impl Commands {
         Ok(())
     }
 
-    pub fn read(&self, Read { keys, prefixes, digest }: Read) -> Reply {
-        let mut entries = self.device.read(|view| {
+    pub async fn read(&self, Read { keys, prefixes, digest }: Read) -> Reply {
+        let reading = self.device.read_latest(|view| {
             let mut entries = Vec::new();
             for key in &keys {
                 entries.extend(view.entry(self.scope(key.scope), &key.key)?);
@@ -59,7 +59,8 @@ impl Commands {
                 entries.extend(view.scan(self.scope(prefix.scope), &prefix.prefix)?);
             }
             Ok::<_, Error>(entries)
-        })?;
+        });
+        let mut entries = reading.await?;
         // In the order of a detached read, so that their digests can be compared.
         entries.sort_by(|one, other| (one.scope, &one.key).cmp(&(other.scope, &other.key)));
         entries.dedup();

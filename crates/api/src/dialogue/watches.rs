@@ -50,6 +50,8 @@ impl Dialogue {
             return Ok(done(()));
         }
         let mut query = self.commands.device.live(shapes)?;
+        // So that it starts with the requests before it.
+        self.commands.device.all_saved().await.ok();
         let first = query.next().await?;
         if initial != Some(false) {
             self.output.send(self.event(id, &subject, &first)?).await;

@@ -14,7 +14,7 @@ use seamline_core::{
 use super::status::waiting_for;
 use super::{Replica, Status};
 use crate::outbox::Checked;
-use crate::storage::{Storage, WriteBatch};
+use crate::storage::{Storage, StorageError, WriteBatch};
 use crate::uplink::MESSAGE_BYTES_MAX;
 use crate::view::ViewState;
 use crate::wallet::{self, EditLists};
@@ -23,7 +23,7 @@ use crate::{
     QueryStep, Refused, Reply, Shortage, Spends, Transaction, View,
 };
 
-/// A transaction that has been written and shown, but perhaps not yet saved.
+/// A transaction that has been written. It is not shown, and nobody may be told of it, until it is saved.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Committed<T> {
     /// What its closure returned.
@@ -123,6 +123,11 @@ impl<S: Storage> Replica<S> {
         self.outbox.saved()
     }
 
+    /// Fails while groups cannot be saved, as on a full disk. The replica goes on trying.
+    pub fn check_saving(&self) -> Result<(), Error> {
+        self.outbox.sync_failure().map_or(Ok(()), |reason| Err(StorageError::Failed(reason.into()).into()))
+    }
+
     /// The last group that is on two servers.
     pub fn received_through(&self) -> GroupNumber {
         self.outbox.received()
@@ -136,8 +141,13 @@ impl<S: Storage> Replica<S> {
 
 /// Reading, and asking servers.
 impl<S: Storage> Replica<S> {
-    /// The device's state, to read.
+    /// The device's state, to show. It has just those of its own groups that are saved.
     pub fn view(&self) -> View<'_> {
+        self.view.read_saved(self.io.saved_storage())
+    }
+
+    /// What a transaction would see now. Tell nobody of it until [`Self::committed_through`] is saved.
+    pub fn latest_view(&self) -> View<'_> {
         self.view.read(self.io.storage())
     }
 
@@ -250,12 +260,19 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Runs a transaction and checks its edits as [`Self::commit`] would, then throws them away.
+    /// Nothing waits for a sync here, so it sees only saved groups.
     pub fn rehearse<T, E: From<Error>>(
         &self,
         transaction: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        let draft = self.draft(Moment::default(), transaction)?;
-        self.check(draft.edits, self.edition())?;
+        let draft = self.draft_on(self.view(), Moment::default(), transaction)?;
+        self.outbox.check(
+            draft.edits,
+            &self.identity,
+            &self.topology,
+            self.edition(),
+            self.outbox.saved(),
+        )?;
         Ok(draft.value)
     }
 
@@ -278,8 +295,17 @@ impl<S: Storage> Replica<S> {
         now: Moment,
         run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Draft<T>, E> {
+        self.draft_on(self.latest_view(), now, run)
+    }
+
+    fn draft_on<T, E>(
+        &self,
+        view: View<'_>,
+        now: Moment,
+        run: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<Draft<T>, E> {
         let mut transaction =
-            Transaction::new(self.view(), &self.topology, self.outbox.next_dot(), self.outbox.unix_ms(now));
+            Transaction::new(view, &self.topology, self.outbox.next_dot(), self.outbox.unix_ms(now));
         let value = run(&mut transaction)?;
         let (edits, batch) = transaction.into_parts();
         Ok(Draft { value, edits, batch })
@@ -290,8 +316,8 @@ impl<S: Storage> Replica<S> {
     }
 
     fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
-        self.wallet.check_uses(&edits, &self.view())?;
-        self.outbox.check(edits, &self.identity, &self.topology, edition)
+        self.wallet.check_uses(&edits, &self.latest_view())?;
+        self.outbox.check(edits, &self.identity, &self.topology, edition, self.outbox.committed())
     }
 
     fn append<T>(&mut self, now: Moment, draft: Draft<T>) -> Result<Committed<T>, Error> {
@@ -317,9 +343,13 @@ impl<S: Storage> Replica<S> {
             "a device uses only units that it holds, and each once"
         );
         let group = self.outbox.append(now, &mut self.io, checked, batch, is_final)?;
-        self.view.note_group(&group);
-        self.wallet.note_group(&group.edits);
-        Ok(Committed { value, dot: Some(group.dot), number: self.outbox.committed() })
+        let (dot, number) = (group.dot, self.outbox.committed());
+        self.wallet.note_group(number, &group.edits);
+        self.view.note_group(number, group);
+        if fail_point!("shown-before-saved") {
+            self.show_through(number);
+        }
+        Ok(Committed { value, dot: Some(dot), number })
     }
 }
 
@@ -385,8 +415,13 @@ impl<S: Storage> Replica<S> {
         self.wallet.is_restocking(scope, item)
     }
 
-    /// What the device can sell with no network.
+    /// What the device can sell with no network. Units leave this once the group that uses them is saved.
     pub fn holdings(&self) -> Vec<Holding> {
+        self.wallet.saved_holdings()
+    }
+
+    /// The holdings that go with [`Self::latest_view`].
+    pub fn latest_holdings(&self) -> Vec<Holding> {
         self.wallet.holdings()
     }
 
@@ -443,9 +478,9 @@ impl<S: Storage> Replica<S> {
         Ok(committed)
     }
 
-    /// This device's transactions that are not settled yet, oldest first.
+    /// This device's transactions that are not settled yet, oldest first, as far as that is saved.
     pub fn pendings(&self) -> Result<Vec<Pending>, Error> {
-        Ok(wallet::list_pendings(self.io.storage())?)
+        Ok(wallet::list_pendings(self.io.saved_storage())?)
     }
 
     /// Whether a pending transaction has its answer.
@@ -479,7 +514,7 @@ impl<S: Storage> Replica<S> {
         let (value, checked, mut batch) = checked?;
         settlement.remove_record(&mut batch);
         let committed = self.append_checked(now, value, checked, batch, true)?;
-        self.wallet.note_settled();
+        self.wallet.note_settled(committed.number);
         Ok(committed)
     }
 

@@ -28,7 +28,6 @@ use crate::wallet::Holder;
 
 /// What restores have left behind.
 pub(super) struct Restores {
-    has_new_holder: bool,
     is_restored_copy: bool,
     /// The runs that were in the outbox when the device last started over.
     late_runs: Vec<RunId>,
@@ -44,15 +43,9 @@ impl Restores {
         // A database with no past lacks its witness because its very first open crashed.
         let has_past = view.resume_token().is_some() || !outbox.is_empty();
         Ok(Self {
-            has_new_holder: stored_epoch.is_none_or(|stored| stored.id != outbox.epoch().id),
             is_restored_copy: has_past && stored_epoch.is_some_and(|stored| stored.id != outbox.epoch().id),
             late_runs: storage::load(storage, &Table::LateRuns.key())?.unwrap_or_default(),
         })
-    }
-
-    /// Whether this run began with a holder id that no earlier run had.
-    pub fn has_new_holder(&self) -> bool {
-        self.has_new_holder
     }
 
     /// Whether this run found the database to be a restored copy.

@@ -49,7 +49,8 @@ impl Index {
         self.read(|lookup| lookup.find(key)).await
     }
 
-    /// Reads the index and the view from one state, which has all that was committed before this call.
+    /// Reads the index and the view from one state, which has all that was committed before this call, unless the disk
+    /// is failing to save it.
     ///
     /// Like any read it needs no network, and is [`Error::NotHeld`] unless the rows are held. It is `async` so
     /// that sales and cuts can go on while a large index is built. Cancelling it loses nothing.
@@ -57,6 +58,7 @@ impl Index {
         &self,
         read: impl FnOnce(&Lookup<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
+        self.device.all_saved().await.ok();
         let mut read = Some(read);
         loop {
             let result = self.device.shared().call(|replica, _| {

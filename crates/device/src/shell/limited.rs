@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use super::{Commit, Device};
 use crate::{
-    BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Refused, Replica, Shortage, Signal,
-    Spends, Transaction,
+    BasketId, Committed, Entry, Error, Forecast, Holding, Need, Pending, Read, Refused, Replica, Shortage,
+    Signal, Spends, Transaction,
 };
 
 /// Long enough for a seam to elect a new leader, or for the device to find another server.
@@ -80,7 +80,7 @@ impl Device {
             decision.map(|()| replica.confirm(now, id, transaction))
         };
         Ok(match self.decide(reserve, finish).await? {
-            Ok(committed) => Outcome::Confirmed(self.sold(committed?, tapped_at).await?),
+            Ok(committed) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
             Err(refused) => Outcome::Refused(refused),
         })
     }
@@ -106,8 +106,8 @@ impl Device {
             Err(_) => Ok((replica.defer(now, pending, |tx| transaction(tx, None)), false)),
         };
         Ok(match self.decide(reserve, finish).await? {
-            Ok((committed, true)) => Outcome::Confirmed(self.sold(committed?, tapped_at).await?),
-            Ok((committed, false)) => Outcome::Pending(self.saved(committed?).await?),
+            Ok((committed, true)) => Outcome::Confirmed(self.sold(committed, tapped_at).await?),
+            Ok((committed, false)) => Outcome::Pending(self.saved(committed).await?),
             Err(refused) => Outcome::Refused(refused),
         })
     }
@@ -127,7 +127,7 @@ impl Device {
         };
         let committed = self.shared().until(Signal::Settlement, settle).await?;
         self.shared().poke.notify_one();
-        Ok(self.saved(committed?).await?)
+        self.saved(committed).await
     }
 
     /// Declines the transaction that is pending under a key, for a device that is lost and will never settle it.
@@ -136,9 +136,18 @@ impl Device {
     /// No sale is ever revoked by this: if that device has confirmed the transaction, or turns up and confirms it
     /// before it sees the decline, the confirmation wins.
     pub async fn abandon(&self, scope: Scope, key: &str) -> Result<Commit, Error> {
-        let found = self.fetch(scope, &[key], &[]).await?.entries.into_iter().next();
-        let entry = found.unwrap_or_else(|| Entry { scope, key: key.to_owned(), row: Row::default() });
-        self.saved(self.shared().call(|replica, now| replica.abandon(now, &entry))?).await
+        let rows = self
+            .fetch_whole(Read { scope, keys: vec![key.to_owned()], prefixes: Vec::new(), after: None })
+            .await?;
+        // Read under the commit's lock: this device may itself have confirmed the transaction meanwhile.
+        let abandon = |replica: &mut Replica<Store>, now| {
+            let found = rows.entries_in(&replica.latest_view()).pop();
+            replica.abandon(
+                now,
+                &found.unwrap_or_else(|| Entry { scope, key: key.to_owned(), row: Row::default() }),
+            )
+        };
+        self.saved(self.shared().call(abandon)).await
     }
 
     /// This device's transactions that are still pending, oldest first.
@@ -179,7 +188,8 @@ impl Device {
         self.decide(|replica, now| replica.hold(now, need, wait), |_, _, _, decision| decision).await
     }
 
-    /// What this device can sell right now with no network, in order of scope and item.
+    /// What this device can sell right now with no network, in order of scope and item. The units of a sale that is
+    /// under way are among them until it is saved.
     pub fn holdings(&self) -> Result<Vec<Holding>, Error> {
         self.shared().look(|replica| Ok(replica.holdings()))
     }
@@ -199,7 +209,7 @@ impl Device {
 
     /// Puts this device's unsold units of an item back on sale, and stops topping it up.
     pub async fn hand_back(&self, scope: Scope, item: &str) -> Result<Commit, Error> {
-        self.saved(self.shared().call(|replica, now| replica.hand_back(now, scope, item))?).await
+        self.saved(self.shared().call(|replica, now| replica.hand_back(now, scope, item))).await
     }
 
     /// Hands back everything. Await [`Commit::received`] before putting the device away: no timeout ever frees
@@ -209,7 +219,7 @@ impl Device {
     /// way, and any that were have gone back. A basket that is still waiting may be refused as unavailable. Pending
     /// transactions go on claiming, so let [`Self::pendings`] empty first, or their units wait for the next opening.
     pub async fn end_shift(&self) -> Result<Commit, Error> {
-        Ok(self.saved(self.shared().call(Replica::end_shift)?).await?.ending_shift())
+        Ok(self.saved(self.shared().call(Replica::end_shift)).await?.ending_shift())
     }
 
     /// Opens a basket, and calls `finish` under the same lock that finds it decided.
@@ -228,16 +238,14 @@ impl Device {
         self.shared().until(Signal::Decided(id), attempt).await
     }
 
-    async fn sold<T>(&self, committed: Committed<T>, tapped_at: Moment) -> Result<Commit<T>, Error> {
-        if committed.dot.is_some() {
-            self.shared().time_sale(committed.number, tapped_at);
+    async fn sold<T, E: From<Error>>(
+        &self,
+        outcome: Result<Committed<T>, E>,
+        tapped_at: Moment,
+    ) -> Result<Commit<T>, E> {
+        if let Ok(Committed { dot: Some(_), number, .. }) = &outcome {
+            self.shared().time_sale(*number, tapped_at);
         }
-        self.saved(committed).await
-    }
-
-    async fn saved<T>(&self, committed: Committed<T>) -> Result<Commit<T>, Error> {
-        let commit = self.track(committed);
-        commit.saved().await?;
-        Ok(commit)
+        self.saved(outcome).await
     }
 }

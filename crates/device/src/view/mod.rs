@@ -1,6 +1,9 @@
 //! What a device shows: the last cut of its shapes, with its own later groups laid on top.
 //!
 //! [`ViewState`] owns all of it. A [`View`] borrows that state, to read it at one instant.
+//!
+//! A power cut can undo a group until it is saved, so until then it is shown to nobody. It lies in an overlay of its own,
+//! which only transactions and the wallet read, and whatever comes of a transaction waits for all that it could see.
 
 mod detached;
 mod overlay;

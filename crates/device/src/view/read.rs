@@ -22,13 +22,15 @@ pub struct View<'a> {
     pub(super) storage: &'a dyn Storage,
     shapes: &'a Shapes,
     overlay: &'a Overlay,
+    /// The groups that are not saved yet, unless this view is to be shown.
+    pub(super) unsaved: Option<&'a Overlay>,
     /// The edits of the transaction that is reading, if one is.
     pub(super) draft: Overlay,
 }
 
 impl<'a> View<'a> {
     pub(super) fn new(storage: &'a dyn Storage, shapes: &'a Shapes, overlay: &'a Overlay) -> Self {
-        Self { storage, shapes, overlay, draft: Overlay::default() }
+        Self { storage, shapes, overlay, unsaved: None, draft: Overlay::default() }
     }
 
     /// Whether a key, or every key with that prefix, can be read.
@@ -154,7 +156,7 @@ impl<'a> View<'a> {
             }
         }
         let start = after.filter(|after| *after >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
-        for overlay in [self.overlay, &self.draft] {
+        for overlay in self.overlays() {
             let keys = overlay.keys(scope, start).take_while(|key| key.starts_with(prefix));
             for key in keys.filter(|key| key::has_prefix(key, prefix)).take(limit) {
                 rows.entry(key.clone()).or_default();
@@ -174,8 +176,12 @@ impl<'a> View<'a> {
     }
 
     fn with_own_edits(&self, scope: Scope, key: &str, mut row: Row) -> Row {
-        self.overlay.apply(scope, key, &mut row);
-        self.draft.apply(scope, key, &mut row);
+        self.overlays().for_each(|overlay| overlay.apply(scope, key, &mut row));
         row
+    }
+
+    /// The oldest first.
+    fn overlays(&self) -> impl Iterator<Item = &Overlay> {
+        [Some(self.overlay), self.unsaved, Some(&self.draft)].into_iter().flatten()
     }
 }

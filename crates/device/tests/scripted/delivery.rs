@@ -202,6 +202,7 @@ fn a_pending_sale_is_settled_under_the_role_that_it_was_saved_under() {
                 .map(|()| answer.is_ok())
         });
         assert_eq!(settled.unwrap().value, is_granted);
+        bench.poll();
         assert_eq!(bench.replica.pendings().unwrap(), []);
         assert!(matches!(bench.commit(|tx| tx.put(home(), "job/2", "new")), Err(Error::Forbidden(_))));
     }

@@ -10,5 +10,6 @@ mod model;
 mod pending;
 mod restore;
 mod rights;
+mod shown;
 mod stock;
 mod view;

@@ -116,9 +116,7 @@ fn a_device_that_enrolled_under_a_lost_topology_gives_it_up_for_good() {
     assert_eq!(bench.accept().topology_version, earlier.version);
 }
 
-/// Known bug promises-9. The sale's own call is not answered until it is saved, but the view does not wait.
 #[test]
-#[should_panic(expected = "a unit whose sale was shown is sold again")]
 fn a_sale_that_the_view_has_shown_outlasts_a_power_cut() {
     let mut bench = stocked();
     bench.sync(None);

@@ -111,10 +111,16 @@ class Device:
 
     def transact(self, transaction: Callable[[Transaction], T]) -> Commit[T]:
         """Commits a closure's edits as one group, and returns once that is saved. It needs no network."""
-        return self.commit(transaction).saved()
+        try:
+            commit = self.commit(transaction)
+        except Exception:
+            # The closure sees groups that are not saved yet, and its failure may tell of them.
+            wait_for(self._raw.all_saved())
+            raise
+        return commit.saved()
 
     def commit(self, transaction: Callable[[Transaction], T]) -> Commit[T]:
-        """Like `transact` without the wait, for loading in bulk. Tell nobody until `Commit.saved`."""
+        """Like `transact` without the wait, for loading in bulk. Reads show it once it is saved: tell nobody until `Commit.saved`."""
         with Closure(lambda tx, _: transaction(tx)) as closure:
             return Commit(self._raw.commit(closure), closure.value)
 

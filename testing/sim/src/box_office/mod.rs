@@ -64,7 +64,7 @@ pub(crate) fn trade(world: &mut World) -> Verdict {
 impl BoxOffice {
     fn act(&mut self, app: &mut App<'_>) -> Verdict {
         let home = app.run.replica.identity().home;
-        let Some(entries) = read_books(&app.run.replica.view(), home) else {
+        let Some(entries) = read_books(&app.run.replica.latest_view(), home) else {
             return BOOKS.iter().try_for_each(|book| app.watch(Shape::new(home, *book)));
         };
         self.told.judge_books(home, &entries, &mut Default::default())?;
@@ -80,7 +80,7 @@ impl BoxOffice {
 
     /// Sells what the device holds, or else gets some more.
     fn sell(&mut self, app: &mut App<'_>) -> Verdict {
-        let Some(held) = app.run.replica.holdings().pop() else {
+        let Some(held) = app.run.replica.latest_holdings().pop() else {
             return (0..app.dice.within(1..=4)).try_for_each(|_| app.hold_one(0));
         };
         let need = Need::count(held.scope, &held.item, held.units.len().min(4));

@@ -174,6 +174,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("run-id-from-disk", General, &[Durability]),
     // A database that is behind its witness gives up its rights.
     Guard::seeds("witness-ignored", General, &[NoOversell]),
+    // A device shows its own group only once that is saved.
+    Guard::scene("shown-before-saved", devices::what_a_device_has_shown_of_its_own_outlasts_a_power_cut, &[Durability]),
     // A cut's row takes the place of any that is still waiting to be filed.
     Guard::seeds("unfiled-row-outranks-cut", Chase, &[Causality, Exactness]),
     // A layer stays until all its rows have been filed.

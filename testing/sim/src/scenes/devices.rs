@@ -4,11 +4,11 @@ use seamline_core::{Permissions, Role, Roles, ServerId, Shape};
 use seamline_device::{Error, WaitingFor};
 use seamline_server::{AccessOrder, Order, Overview};
 
-use super::{catch_moment, ms, one_site, put, stage};
+use super::{catch_moment, edit, ms, one_site, put, stage};
 use crate::forgery::require_agreement;
 use crate::ousting::insist;
 use crate::plan::scope;
-use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, heal, unrest, wait};
+use crate::steps::{FOR_GOOD, RECOVERY_TIME_MAX, audit, heal, unrest, wait};
 use crate::violation::{Rule, Verdict};
 use crate::world::{AccessChange, World};
 
@@ -26,6 +26,20 @@ fn remove(world: &mut World, device: usize, key: &str) -> Verdict {
         let outcome = app.run.replica.commit::<_, Error>(app.now, |tx| tx.remove(scope("north"), key));
         outcome.map(drop).map_err(|error| Rule::NeverRefused.broken(error.to_string()))
     })
+}
+
+#[cfg_attr(test, test)]
+pub(crate) fn what_a_device_has_shown_of_its_own_outlasts_a_power_cut() -> Verdict {
+    let mut world = stage(one_site(3, 1), 0)?;
+    watch(&mut world, 0, "a/")?;
+    world.run_for(ms(2000))?;
+    edit(&mut world, 0)?;
+    world.stop_device(0, ms(100));
+    let memory = &mut world.handhelds[0].memory;
+    memory.disk.borrow_mut().lose_unsynced();
+    memory.lose_power(&mut world.dice);
+    heal(&mut world)?;
+    audit(&mut world, false)
 }
 
 #[test]

@@ -118,7 +118,7 @@ fn of_device(name: &str, words: &[&str], cluster: &mut Cluster) -> Result<bool> 
         ["holds", item, count @ ..] if count.len() <= 1 => {
             let (scope, item) = parse_name(item, home)?;
             let holdings =
-                replica.holdings().into_iter().filter(|held| held.scope == scope && held.item == item);
+                replica.latest_holdings().into_iter().filter(|held| held.scope == scope && held.item == item);
             let units: u64 = holdings.map(|held| held.units.len()).sum();
             Ok(if count.is_empty() { units > 0 } else { units == count[0].parse::<u64>()? })
         }

@@ -13,7 +13,9 @@ use seamline_core::protocol::RequestId;
 use seamline_core::rights::Refusal;
 use seamline_core::rights::StockChange;
 use seamline_core::{Dot, Moment, Scope, Shape};
-use seamline_device::{BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError};
+use seamline_device::{
+    BasketId, Committed, Error, GroupNumber, Need, Replica, Reply, Signal, StorageError, View,
+};
 
 use crate::coverage::Coverage;
 use crate::dice::Dice;
@@ -141,13 +143,7 @@ impl App<'_> {
     pub fn on_signal(&mut self, signal: Signal) -> Verdict {
         match signal {
             Signal::Saved(through) => {
-                while let Some(&(number, dot)) = self.run.unsaved.front()
-                    && number <= through
-                {
-                    self.run.unsaved.pop_front();
-                    self.memory.saved.push(dot);
-                    self.oracle.sales.on_saved(dot);
-                }
+                self.take_for_saved(through);
                 Ok(())
             }
             Signal::Decided(basket) => self.on_decided(basket),
@@ -156,8 +152,44 @@ impl App<'_> {
         }
     }
 
-    /// Checks the view, if it can have changed. Whatever it shows has happened before the next group.
+    /// From now on, the oracle holds the device to these groups.
+    fn take_for_saved(&mut self, through: GroupNumber) {
+        let count = self.run.unsaved.partition_point(|(number, _)| *number <= through);
+        for (_, dot) in self.run.unsaved.drain(..count) {
+            self.memory.saved.push(dot);
+            self.oracle.sales.on_saved(dot);
+        }
+    }
+
     pub fn check_view(&mut self) -> Verdict {
+        self.check_latest_view()?;
+        self.check_shown_view()
+    }
+
+    /// Readers get all that a transaction sees, but for some unsaved groups. To show a group is to say that it is saved: it
+    /// must then outlast a power cut, and its units must not be sold again.
+    fn check_shown_view(&mut self) -> Verdict {
+        if self.run.unsaved.is_empty() {
+            return Ok(());
+        }
+        let readings = self.read(&self.run.replica.view())?;
+        let shown =
+            BTreeSet::from_iter(readings.iter().flat_map(|it| &it.rows).flat_map(|(_, row)| row.dots()));
+        if let Some(&(number, _)) = self.run.unsaved.iter().rfind(|(_, dot)| shown.contains(dot)) {
+            self.take_for_saved(number);
+        }
+        let mut past = self.memory.known.all.clone();
+        for (_, dot) in
+            self.run.unsaved.iter().filter(|(number, _)| *number > self.run.replica.saved_through())
+        {
+            self.coverage.note("views checked beside an unsaved group");
+            self.oracle.history.leave_out(*dot, &mut past);
+        }
+        self.require_view(&readings, &past)
+    }
+
+    /// Checks what a transaction sees, if it can have changed. All of that has happened before the next group.
+    fn check_latest_view(&mut self) -> Verdict {
         let writes = Some(self.memory.writes());
         if std::mem::replace(&mut self.run.checked_writes, writes) == writes {
             return Ok(());
@@ -208,7 +240,10 @@ impl App<'_> {
     }
 
     fn read_view(&self) -> Verdict<Vec<Reading>> {
-        let view = self.run.replica.view();
+        self.read(&self.run.replica.latest_view())
+    }
+
+    fn read(&self, view: &View<'_>) -> Verdict<Vec<Reading>> {
         let read = |bucket: Bucket| {
             let entries = view.scan(bucket.scope, &bucket.prefix());
             let entries =

@@ -60,9 +60,19 @@ class Device private constructor(internal val raw: RawDevice) {
     // Writing
 
     /** Commits a lambda's edits as one group, and returns once that is saved. It needs no network. */
-    suspend fun <T> transact(edits: Transaction.() -> T): Commit<T> = commit(edits).also { it.saved() }
+    suspend fun <T> transact(edits: Transaction.() -> T): Commit<T> {
+        val commit = try {
+            commit(edits)
+        } catch (failure: Exception) {
+            // The lambda sees groups that are not saved yet, and its failure may tell of them.
+            offload { raw.allSaved() }
+            throw failure
+        }
+        commit.saved()
+        return commit
+    }
 
-    /** Like [transact] without the wait, for loading in bulk. Tell nobody until [Commit.saved]. */
+    /** Like [transact] without the wait, for loading in bulk. Reads show it once it is saved: tell nobody until [Commit.saved]. */
     suspend fun <T> commit(edits: Transaction.() -> T): Commit<T> =
         Closure { edits() }.during { Commit(raw.commit(it), it.value) }
 
