@@ -16,9 +16,10 @@ It did not take itself for restored, lacked the sale, and the four units were so
 A refusal is not held back. An unsaved sale refuses just what its basket had refused while it reserved the units, and `sold_out` comes from servers, which have only saved groups.
 `status` counts unsaved groups, and says that it waits for the disk.
 
-Holding back every answer instead would have stopped reads on a full disk, and `read` cannot wait.
+Holding back every answer instead would have stopped reads on a full disk, and Rust's `read` may be on the thread that ends the sync.
 
-**Cost.** A read that follows `commit`, or a `transact` that was not awaited, lacks that group until it is saved. JSON lines keep their order by waiting. A transaction that decides by a detached read must call `entries_in`.
+**Cost.** In Rust, a `read` that follows a bare `commit` lacks that group until it is saved. In JSON lines and the other SDKs it waits for the sync, unless the disk is failing, and in Node that blocks the event loop.
+A transaction that decides by a detached read must call `entries_in`.
 Live queries and errors come up to one sync later, and an open takes one more. `commit` and `peek` still return at once, and say that nobody may be told yet.
 
 **Tests.** `a_sale_that_the_view_has_shown_outlasts_a_power_cut` in `crates/device/tests/scripted/restore.rs`, all of `shown.rs` beside it, and the last three of `crates/device/tests/on_disk.rs`.

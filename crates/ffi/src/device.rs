@@ -118,11 +118,13 @@ impl RawDevice {
     }
 
     fn rehearse(&self, closure: Box<dyn RawClosure>) -> Result<()> {
-        self.device()?.rehearse(|transaction| lend(transaction, &*closure, RawGiven::default()))
+        self.device()?
+            .block_until_shown()
+            .rehearse(|transaction| lend(transaction, &*closure, RawGiven::default()))
     }
 
     fn read(&self, closure: Box<dyn RawClosure>) -> Result<()> {
-        self.device()?.read(|mut view| lend(&mut view, &*closure, RawGiven::default()))
+        self.device()?.block_until_shown().read(|mut view| lend(&mut view, &*closure, RawGiven::default()))
     }
 
     fn watch(&self, scope: Scope, prefix: &str, every: Option<Duration>) -> Result<()> {

@@ -112,9 +112,9 @@ impl Calls {
             Call::Open(_) | Call::Salvage(_) | Call::MoveTo(_) => unreachable!("these need no open device"),
             Call::Close {} => Ok(device.close().map(done).await),
 
-            Call::Read {} => device.read(|view| lend_view(id, view)).map(done),
+            Call::Read {} => device.block_until_shown().read(|view| lend_view(id, view)).map(done),
             Call::Transact {} => Ok(json!({ "group": show::group(device.transact(lend).await?.dot()) })),
-            Call::Rehearse {} => device.rehearse(lend).map(done),
+            Call::Rehearse {} => device.block_until_shown().rehearse(lend).map(done),
             Call::Spend { needs, wait_ms } => spend(commands, id, needs, wait_ms).await,
             Call::Pendings {} => Ok(show::list(device.pendings()?, |pending| pending.key.into())),
             Call::ForgetMemos { prefix } => Ok(device.forget_memos(&prefix).await.map(done)?),

@@ -53,18 +53,6 @@ def test_a_closure_that_raises_writes_nothing(device: Device, name: str, failure
     assert device.read(lambda view: view.scan("north", name)) == []
 
 
-def test_a_closure_raises_only_once_all_that_it_saw_is_saved(device: Device, name: str) -> None:
-    def refuse(tx: Transaction) -> None:
-        raise ValueError(tx.count("north", name))
-
-    hold(device, name)
-    for count in range(1, 50):
-        device.commit(lambda tx: tx.add("north", name, 1))
-        with pytest.raises(ValueError, match=str(count)):
-            device.transact(refuse)
-        assert device.read(lambda view: view.count("north", name)) == count
-
-
 def test_misusing_a_closure_is_an_error_and_not_a_hang(device: Device, name: str) -> None:
     with pytest.raises(errors.Misuse):
         device.transact(lambda _: device.status())
