@@ -2,15 +2,19 @@
 
 **How it showed.** A device on a long round trip got no cut for as long as others wrote, on one unbroken connection. So did a first sync during which many rows were removed.
 
-**Cause.** A shape's recent changes were dropped after 2,048 stamps, even while a pass would need them at its end. It then needed another pass. And a pass sent each page that had even one changed row, so it took a round trip for every eight pages.
+**Cause.** A pass needs the shape's recent changes at its end. They were dropped after 2,048 stamps, and once they took `recent_bytes`. It then needed another pass. And a pass sent each page that had even one changed row, so it took a round trip for every eight pages.
 
-**Fix.** The changes are kept, within `recent_bytes`, while any device is catching up on the shape. A pass gathers rows over several pages before it sends them.
+**Fix.** The changes are kept while any device is catching up on the shape, and a pass gathers rows over several pages before it sends them.
 
-A pass still starts again if the shape's own rows change by more than `recent_bytes` during it.
+Once the changes that a device lacks fill a quarter of their room, they are staged, and count as delivered. In a pass, that is those to the keys that it has passed. The same goes for a shape that waits for another's pass, or that small pieces do not keep up with.
+Such changes never take the window's last place twice running, so hot rows cannot stop a pass.
 
-**Cost.** Up to 16 MiB for a shape, during a catch-up.
+Keeping only the changed keys would have moved the limit by a factor. A snapshot would have sent rows as they were, which a device that changes hosts must never get.
 
-**Test.** `a_long_first_sync_ends_although_rows_are_removed_meanwhile` and `a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips` in `testing/sim/src/scenes/standstills.rs`, with the fail points `changes-age-during-a-pass` and `pass-sends-every-page`.
+A device still gets no cut while a shape changes faster than its link, or by more than `recent_bytes` (16 MiB) in a round trip.
 
-**Still open.** While a shape changes by more than `recent_bytes` in each pass, its device gets no cut. No fix has been tried.
-`a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept` is expected to fail. It lowers `recent_bytes` to 4 KiB, and first shows that the same writes let the sync end with 16 MiB.
+**Cost.** Up to 16 MiB for a shape, during a catch-up. A row may be staged more than once, and a till may have to store 4 MiB at a time. No message changed its form.
+
+**Test.** In `testing/sim/src/scenes/standstills.rs`: `a_long_first_sync_ends_although_rows_are_removed_meanwhile`, `a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips` and
+`a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept`, with the fail points `changes-age-during-a-pass`, `pass-sends-every-page` and `changes-overflow-a-pass`.
+`a_gate_catches_up_on_several_shapes_that_change_by_more_than_is_kept` also compares every row, and `a_few_hot_rows_do_not_hold_up_a_pass` guards the fix.

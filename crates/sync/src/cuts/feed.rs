@@ -45,6 +45,8 @@ pub(super) struct Feed {
     pub is_behind: bool,
     /// How many rows its shapes have taken from the wake.
     pub reached_back_rows: usize,
+    /// Whether changes have been staged to keep it up since its last scan.
+    has_kept_up: bool,
 }
 
 /// Why a feed stopped.
@@ -81,6 +83,7 @@ impl Feed {
             is_scanning: false,
             is_behind: false,
             reached_back_rows: 0,
+            has_kept_up: false,
         }
     }
 
@@ -151,7 +154,23 @@ impl Feed {
         if is_whole {
             self.send_cut(ready, latest, current, outbox);
         }
+        // Changes never take the window's last place twice running, or they could keep a pass from ever going on.
+        let places_min = if served.needs_scan && self.has_kept_up { 2 } else { 1 };
+        if (served.has_more || served.needs_scan) && self.window.places() >= places_min {
+            self.keep_up(watches, latest, current, outbox);
+        }
         served
+    }
+
+    /// Stages the pressing changes of the shapes that the device could not be shown.
+    fn keep_up(&mut self, watches: &Watches, latest: &Age, current: &Current, outbox: &mut Outbox) {
+        let mut room_bytes = CUT_BYTES_MAX;
+        let stage =
+            |it: &mut Follower| it.keep_up(watches.get(&it.shape), current.state, latest, &mut room_bytes);
+        for stage in Vec::from_iter(self.followers.values_mut().filter_map(stage)) {
+            self.has_kept_up = true;
+            self.send_stage(stage, current, outbox);
+        }
     }
 
     /// Scans one page for the first shape that needs it. Held shapes go first, since cuts wait for them.
@@ -164,9 +183,11 @@ impl Feed {
         current: &Current,
         outbox: &mut Outbox,
     ) -> Result<usize> {
+        self.has_kept_up = false;
         let behind =
             self.followers.values_mut().filter(|follower| follower.needs_scan(watches.get(&follower.shape)));
-        if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, follower.is_in_pass()))
+        let can_wait = |it: &Follower| it.is_in_pass() && it.needs_page(watches.get(&it.shape));
+        if let Some(follower) = behind.min_by_key(|follower| (!follower.is_held, can_wait(follower)))
             && let Some(stage) = follower.scan(watches, current.state, latest, budget_bytes)?
         {
             let bytes = codec::encoded_len(&stage.rows);

@@ -21,7 +21,12 @@ pub(super) struct Window {
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.sent_at.len() < CUT_WINDOW as usize
+        self.places() > 0
+    }
+
+    /// How many more messages may be sent.
+    pub fn places(&self) -> usize {
+        (CUT_WINDOW as usize).saturating_sub(self.sent_at.len())
     }
 
     pub fn on_sent(&mut self, now: Moment) {

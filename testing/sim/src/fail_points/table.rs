@@ -142,6 +142,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("resume-past-dropped-changes", General, &[Causality, Exactness, Convergence]),
     // A shape's changes are kept while a device is catching up on it.
     Guard::scene("changes-age-during-a-pass", standstills::a_long_first_sync_ends_although_rows_are_removed_meanwhile, &[Progress]),
+    // Changes that a device's catch-up would outlast are staged before they overflow.
+    Guard::scene("changes-overflow-a-pass", standstills::a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept, &[Progress]),
+    // A lane's backlog does not wait for the beat.
+    Guard::scene("backlog-waits-for-the-beat", standstills::the_smallest_and_rarest_batches_still_carry_what_devices_write, &[Progress]),
     // A pass gathers rows over several pages before it sends them.
     Guard::scene("pass-sends-every-page", standstills::a_gate_that_missed_scattered_changes_gets_them_in_few_round_trips, &[Progress]),
     // A device that small pieces do not bring to a cut is sent larger ones.

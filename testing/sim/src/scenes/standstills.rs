@@ -91,10 +91,9 @@ pub(crate) fn a_long_first_sync_ends_although_rows_are_removed_meanwhile() -> Ve
     })
 }
 
-/// What is left of cuts-1. The same writes, which the gate's link can carry, with room for a pass's changes and without.
-#[test]
-#[should_panic(expected = "the gate has no cut for 120s")]
-fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept() {
+/// The same writes, which the gate's link can carry, with room for a pass's changes and without.
+#[cfg_attr(test, test)]
+pub(crate) fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept() -> Verdict {
     let sync_with = |recent_bytes| {
         let mut plan = one_site(1, 2);
         plan.tuning.page_bytes = 4096;
@@ -111,7 +110,97 @@ fn a_first_sync_ends_although_its_shape_changes_by_more_than_is_kept() {
         })
     };
     assert!(sync_with(16 << 20).is_ok(), "the gate is served if the changes fit");
-    sync_with(4096).unwrap();
+    sync_with(4096)
+}
+
+/// Each shape's changes would overflow during the other's pass, and so would the tombstones.
+/// Every state that the gate is shown must be one that the writer was in.
+#[test]
+fn a_gate_catches_up_on_several_shapes_that_change_by_more_than_is_kept() -> Verdict {
+    use std::collections::BTreeMap;
+
+    const ROWS: usize = 3000;
+    const PREFIXES: [&str; 2] = ["list/", "other/"];
+    let (mut plan, north) = (one_site(1, 2), scope("north"));
+    plan.tuning.page_bytes = 4096;
+    plan.tuning.recent_bytes = 8192;
+    plan.tuning.tombstones = 100;
+    let mut world = stage(plan, 0)?;
+    let key = |prefix: &str, turn: usize| format!("{prefix}{:05}", turn * 37 % ROWS);
+    // A turn writes one row of each shape, and removes the one that half of all turns have come after.
+    let take_turn = |world: &mut World, turn: usize| {
+        commit(world, WRITER, |transaction| {
+            for prefix in PREFIXES {
+                transaction.put_greatest(north, &key(prefix, turn), turn.to_string())?;
+                transaction.remove(north, &key(prefix, turn + ROWS / 2))?;
+            }
+            transaction.add(north, TURNS, 1)
+        })
+    };
+    (0..ROWS).try_for_each(|turn| take_turn(&mut world, turn))?;
+    world.run_for(ms(10_000))?;
+    world.plan.device_delay = ms(300);
+    PREFIXES.into_iter().try_for_each(|prefix| watch(&mut world, prefix))?;
+
+    let mut checked = 0;
+    for turn in ROWS..ROWS + 12_000 {
+        // The gate has the shapes by then, and must catch up on what it has missed.
+        if turn == ROWS + 5000 {
+            Rule::Progress
+                .require(std::mem::take(&mut checked) > 0, || "the first sync does not end".into())?;
+            world.take_offline(GATE, ms(10_000));
+        }
+        take_turn(&mut world, turn)?;
+        world.run_for(ms(10))?;
+        let Some(turns) = turns_shown(&mut world)?.map(|it| it as usize) else { continue };
+        for prefix in PREFIXES.into_iter().filter(|_| turn % 200 == 0) {
+            let Ok(rows) = world.with_app(GATE, |app| Ok(app.run.replica.view().scan(north, prefix)))? else {
+                continue;
+            };
+            let shown = rows.iter().filter_map(|row| Some((row.key.clone(), row.value()?.to_vec())));
+            let written =
+                (turns - ROWS / 2..turns).map(|turn| (key(prefix, turn), turn.to_string().into_bytes()));
+            Rule::Exactness.require(shown.eq(BTreeMap::from_iter(written)), || {
+                format!("{prefix} is not as of {turns}")
+            })?;
+            checked += usize::from(
+                prefix == PREFIXES[1] && turns + 200 > turn && !(ROWS + 5000..ROWS + 6000).contains(&turn),
+            );
+        }
+    }
+    Rule::Progress.require(checked > 0, || "the catch-up does not end".into())
+}
+
+/// A few rows change so fast that they are always pressing. The pass must still get its turns.
+#[test]
+fn a_few_hot_rows_do_not_hold_up_a_pass() -> Verdict {
+    let mut plan = one_site(1, 2);
+    plan.tuning.page_bytes = 4096;
+    plan.tuning.recent_bytes = 8192;
+    let mut world = stage(plan, 0)?;
+    for first in (0..3000).step_by(500) {
+        write(&mut world, WRITER, (first..first + 500).map(|row| format!("list/{row:05}")), 1)?;
+    }
+    world.run_for(ms(5000))?;
+    world.plan.device_delay = ms(300);
+    watch(&mut world, "list/")?;
+    require_cuts(&mut world, 65, ms(60_000), |world, _| {
+        write(world, WRITER, (0..3).map(|row| format!("list/{row:05}")), 1000)
+    })
+}
+
+/// Paced by the beat, the lane would carry four groups a second. Decisions and revocations would wait behind the rest.
+#[cfg_attr(test, test)]
+pub(crate) fn the_smallest_and_rarest_batches_still_carry_what_devices_write() -> Verdict {
+    let mut plan = one_site(3, 2);
+    plan.tuning.batch_bytes = 1;
+    plan.tuning.seal_interval = ms(250);
+    let mut world = stage(plan, 0)?;
+    watch(&mut world, "list/")?;
+    require_cuts(&mut world, 10, FOR_GOOD, |world, _| write(world, WRITER, [].into_iter(), 0))?;
+    world.run_for(ms(3000))?;
+    let shown = turns_shown(&mut world)?;
+    Rule::Progress.require(shown == Some(1000), || format!("the gate has {shown:?} of 1,000 groups"))
 }
 
 /// Nearly every page of the list has one row that has changed. Sent page by page, they would take half a minute.

@@ -129,6 +129,7 @@ pub(crate) fn a_force_gives_way_to_a_leader_that_was_taking_over() -> Verdict {
     for (seed, server) in (0..8).zip([SECOND, THIRD].into_iter().cycle()) {
         let stock = vec![Stock::new(0, scope("north"), false, 1000)];
         let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
+        plan.tuning.has_slow_lane = true;
         plan.tuning.batch_bytes = 1;
         plan.tuning.seal_interval = ms(100);
         let mut world = stage(plan, seed)?;
@@ -159,6 +160,7 @@ pub(crate) fn a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing() -
     for (seed, server) in (0..8).zip([SECOND, THIRD].into_iter().cycle()) {
         let stock = vec![Stock::new(0, scope("north"), false, 1000)];
         let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
+        plan.tuning.has_slow_lane = true;
         plan.tuning.batch_bytes = 1;
         plan.tuning.seal_interval = ms(100);
         let mut world = stage(plan, seed)?;
@@ -191,6 +193,7 @@ fn stuck_behind_a_backlog(seed: u64, server: ServerId) -> Verdict<World> {
     if is_newcomer {
         plan.topology.scopes.insert(scope("root"), ids(&[3, 4, 5]));
     }
+    plan.tuning.has_slow_lane = true;
     plan.tuning.batch_bytes = 1;
     plan.tuning.seal_interval = ms(100);
     let mut world = stage(plan, seed)?;
@@ -273,6 +276,7 @@ fn a_server_that_restarts_as_it_forces_a_seam_overrules_nothing() -> Verdict {
 fn a_seam_is_led_again_once_the_slowest_lanes_have_drained() -> Verdict {
     let (site, stock) = (scope("north"), vec![Stock::new(0, scope("north"), false, 1000)]);
     let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
+    plan.tuning.has_slow_lane = true;
     plan.tuning.batch_bytes = 1;
     plan.tuning.seal_interval = ms(250);
     let mut world = stage(plan, 0)?;
