@@ -1,10 +1,26 @@
-# hostile-5: stock that is sold to nobody, with no alarm (open)
+# hostile-5: stock that is sold to nobody, with no alarm
 
-This is what is left of [security-3](security-3-spent-on-nothing.md), after [hostile-3](hostile-3-off-sale-unnoticed.md). Each case has an expected failure in `off_sale::`. No fix for any was built.
+This is what was left of [security-3](security-3-spent-on-nothing.md), after [hostile-3](hostile-3-off-sale-unnoticed.md). The tests are in `off_sale::`.
 
-| a stolen device | why the audit cannot tell |
-| --- | --- |
-| writes whole orders, at any price | Its rows are just those of a real sale, and a price of 0 is a real one too. Only the cash can tell. A limit on sales would refuse honest tills' offline backlogs. |
-| has a role that may write more than the books | Its app may keep its sales in any of those keys, and an alarm would name every honest device of such an app. |
-| enrolled after the backup that was restored | Only its certificate has its role, so the audit cannot tell it from the case above. Servers would have to enrol such a device again when it calls. That can be done. |
-| ends a sale from before a restore, with no refund | An honest refund that reaches a seam before the late sale does is dropped, and leaves the same rows. |
+## A device whose enrolment a restore lost: fixed
+
+Only its certificate had its role, so the audit did not judge it. Now a host that lacks a caller's enrolment has the seam record it again, and goes on asking after the session has ended. That costs one lookup for each connection.
+Test: `a_till_whose_enrolment_a_restore_has_lost_raises_an_alarm_by_spending_on_nothing`.
+
+## A role that may write more than the books: fixed, where its sales have orders
+
+The audit guessed from a role's keys whether its sales have orders, so one key for a cloakroom ended the alarm, and an operator could not say otherwise. Now `sells_by_order = true` says so, for any role that an operator defines. Roles have a new field.
+Test: `a_role_that_is_wider_than_the_books_raises_an_alarm_by_spending_on_nothing`.
+
+**Without that setting it cannot be done.** `spend` takes any edits, or none, and that is how an app with no tickets uses up limited things. Take such an app, under `member`, that spends ten units and writes nothing else, and a thief that makes the same calls.
+The configuration and every message are the same, so whatever names the thief names that app. `a_role_that_need_not_write_orders_spends_without_an_alarm` shows it.
+
+## Whole orders, at any price: cannot be done
+
+Take an honest till that sells ten shirts offline, and a stolen one that makes the same calls while nobody pays. Both send the same bytes, with the same key. The payment and the customer are outside the system, so it cannot tell the two apart.
+A price list would not help, since the thief would write the listed price. Nor would a limit on sales, since the honest till can reach any limit that the thief can. Only the cash can tell.
+What can be had is there: the orders name the till, and a refund brings the units back. `an_order_for_nobody_passes_for_a_real_one_until_it_is_refunded` shows it.
+
+## A sale from before a restore that is ended with no refund: open
+
+An honest refund that reaches a seam before the late sale does is dropped, and leaves the same rows.

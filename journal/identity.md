@@ -20,7 +20,7 @@ These were reasoned about, not measured. Only the choice was built.
 | Ordinary certificate lifetimes | A wrong clock at either end would strand an outbox. |
 
 ## The choice
-- The operator keeps the **root**. It signs servers, tokens and one **device issuer**, which every server holds.
+- The operator keeps the **root**. It signs servers, tokens and one **device issuer**, which every server holds. Since [security-11](security-11-removed-server.md) each server has its own.
 - The issuer carries an X.509 name constraint that excludes servers' names. The TLS library enforces it, so there is no
   check of ours to forget. `a_stolen_device_issuer_cannot_make_a_server` forges such a chain, and sees it refused.
 - A device's certificate carries its whole `Identity`, so accepting a connection reads no table.

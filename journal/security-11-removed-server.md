@@ -1,16 +1,23 @@
-# security-11: a removed server's key opened the whole cluster (partly open)
+# security-11: a removed server's key opened the whole cluster
 
-**How it showed.** The key of a server that had been replaced was taken for a peer. It also minted a console's certificate, and a device with the `operator` role that no list showed.
+**How it showed.** The key of a server that had been replaced was taken for a peer. It also minted a console's certificate, a device with the `operator` role that no list showed, and badges that gates believed.
 
-**The cause.** Removed servers are heard on purpose: two that were removed while cut off may hold the only copies of sales with receipts. And every server has the key of the one device issuer.
+**The cause.** Removed servers are heard on purpose: two that were removed while cut off may hold the only copies of sales with receipts. And every server had the key of the one device issuer.
 
-**Fixed: as a peer.** A removed server can be *shut out*. No server then takes its batches, votes, reads, copies or cluster map, or keeps its links up. It is only told who the members are, at its old address, so that it can still send devices on.
+**The fix: as a peer.** A removed server can be *shut out*. No server then takes its batches, votes, reads, copies or cluster map, or keeps its links up. It is only told who the members are, at its old address, so that it can still send devices on.
 `remove-server` and `replace` shut it out by themselves if it answers, knows of its removal, and two members have [all that is in its log](hostile-2-shut-out-too-soon.md). Otherwise they say that it is still heard, and name `cluster shut-out`.
-Refusing every removed server at once would lose those sales. All three commands say what the key can still do. The placement has a new field.
+Refusing every removed server at once would lose those sales.
 
-Tests: `removed_servers::a_running_server_is_shut_out_once_the_members_have_all_that_it_holds` and `a_silent_server_is_heard_until_an_operator_shuts_it_out`.
+**The fix: as an issuer.** [The guide](../docs/security.md#a-removed-server) has the rules.
 
-**Open: it mints devices and consoles.** `removed_servers::the_key_of_a_server_that_is_shut_out_mints_no_device` is expected to fail. Two fixes were thought through, and neither was built:
+- Each server has its own issuer, and the topology says which are shut out. Consoles of those are refused.
+- A token has a *warrant*: the authority's signature of the device's identity. It goes into every certificate. So no server can make up a device or a role, and a stolen key cannot fill the quarantine under endless ids.
+- A shut-out issuer's certificate counts if the device's enrolment has its key. If there is no enrolment, the device uploads into quarantine. No certificate is renewed without a matching enrolment, or a forgery could be laundered before the shut-out.
+- A gate cannot look enrolments up. So the topology has a *roll* of the devices that enrolled at a shut-out server, and a badge stays the same for life. Refusing all its badges would have turned away honest customers after every replacement.
+- A gate must check the badge of a server that is newer than all it knows, so a code carries the root's signature of the issuer. To keep it small, both public keys are worked out from the signatures. That takes the `p256` crate.
 
-- *Take only devices whose enrolment is in their home.* A restore loses enrolments, and a host that is cut off lacks the latest. Honest devices would then be shut out with sales in their outboxes.
-- *Give each server its own issuer.* The devices that it enrolled honestly must stay valid, some of them offline for months, and nothing in a certificate tells those from minted ones. So it needs the first as well, and gates need the same for badges.
+**The cost.** The formats of keys, tokens, certificates, codes, enrolments and the topology change. A code is about 10 characters longer, and 16 if its till enrolled after a restore. A token is 86 longer. A handshake checks one more signature, and a scan
+recovers two keys in place of checking one signature. The topology grows by 10 bytes for each device on the roll. A shut-out asks every home for its enrolments.
+A device that enrolled after the backup, has not called since the restore, and whose issuer is shut out after the restore needs an operator: no server has any record of its key.
+
+**Tests.** `removed_servers::` for peers, and `stolen_servers::` for the rest.

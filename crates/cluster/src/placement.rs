@@ -100,6 +100,7 @@ impl Placement {
             let theirs: Self = codec::decode(&version.value).map_err(Volume::State.damaged())?;
             self.rulings.insist_on_all(&theirs.rulings);
             self.topology.revoked = self.rulings.revoked();
+            self.topology.distrust_mut().take_in(&theirs.topology.distrust);
             self.topology.roles.take_in(&theirs.topology.roles);
         }
         Ok(row.dots())
@@ -115,6 +116,12 @@ impl Placement {
         let Topology { version, servers, scopes, .. } = &self.topology;
         let fingerprint = || crc32c::crc32c(&codec::encode(&(Vec::from_iter(servers.keys()), scopes)));
         (*version == FOUNDING_VERSION).then(fingerprint)
+    }
+
+    /// Whether a server has been removed, or may have been left out by a restore.
+    pub fn is_former(&self, server: ServerId) -> bool {
+        self.removed.contains_key(&server)
+            || (self.topology.incarnation.is_restored() && !self.topology.servers.contains_key(&server))
     }
 
     /// The hosts that a scope will have once it has stopped moving. For the root, its voters.

@@ -5,8 +5,8 @@
 
 use crate::Shape;
 use crate::limits::{
-    CLAIMS_MAX, KEY_BYTES_MAX, READ_TARGETS_MAX, RUNS_MAX, SHAPES_MAX, SHAPES_NESTED_MAX,
-    UPLOAD_WINDOW_GROUPS,
+    CLAIMS_MAX, KEY_BYTES_MAX, LOST_EDITIONS_MAX, LOST_SCOPES_MAX, READ_TARGETS_MAX, RUNS_MAX, SHAPES_MAX,
+    SHAPES_NESTED_MAX, UPLOAD_WINDOW_GROUPS,
 };
 use crate::protocol::{Bookmark, Hello, Read, ToServer};
 
@@ -49,6 +49,10 @@ impl ToServer {
             Self::Read(_, read) => read.check(),
             Self::Claims(claims) => at_most(CLAIMS_MAX, "claims in a message", claims.len()),
             Self::TopUps(top_ups) => at_most(CLAIMS_MAX, "top-ups in a message", top_ups.len()),
+            Self::Lost(lost) => {
+                at_most(LOST_EDITIONS_MAX, "lost editions", lost.editions.len())?;
+                at_most(LOST_SCOPES_MAX, "lost scopes", lost.scopes.len())
+            }
             // A seam answers a stock request that is too large.
             Self::Stock(_)
             | Self::Unwatch(_)

@@ -143,6 +143,8 @@ pub struct Issuance {
     pub issued_unix_s: u64,
     /// The edition of its role that the device enrolled under. It can have known no earlier one.
     pub edition: crate::EditionId,
+    /// The name that the next edition would have got when the device enrolled. One from between the two was lost by then.
+    pub next_edition: crate::EditionId,
 }
 
 fn write_hex(bytes: &[u8; 10], f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -30,6 +30,8 @@ pub struct Permissions {
     pub hold_max: u64,
     /// How many claims a second one server takes from it. None is [`CLAIMS_PER_S_DEFAULT`].
     pub claims_per_s: Option<u32>,
+    /// Whether all its sales are ticketing's, whatever else it may write. The audit then wants an order for each.
+    pub sells_by_order: bool,
 }
 
 /// One device's permissions.

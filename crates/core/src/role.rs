@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Area, Incarnation, Permissions, Scope};
+use crate::{Area, Bytes, Incarnation, Permissions, Scope};
 
 /// Every device is sent the roles, so they must stay small.
 const ROLES_BYTES_MAX: usize = 64 << 10;
@@ -47,6 +47,21 @@ struct Editions {
     /// One for each of the permissions. They never fall.
     ids: Vec<EditionId>,
     permissions: Vec<Permissions>,
+    /// Likewise, the authority's signatures. A founding edition has an empty one, since no backup lacks it.
+    seals: Vec<Bytes>,
+}
+
+/// An edition with the authority's signature, which is how a device proves one that the servers have lost.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedEdition {
+    /// The role.
+    pub role: Role,
+    /// The edition's name.
+    pub id: EditionId,
+    /// What it allows.
+    pub permissions: Permissions,
+    /// The signature of those three.
+    pub seal: Bytes,
 }
 
 /// Names an edition of a role by the topology that it was added to. The default is that of a cluster's founding.
@@ -104,9 +119,45 @@ impl Roles {
 
     /// Every edition of the defined roles, and each role's oldest first.
     pub fn history(&self) -> impl Iterator<Item = (Role, EditionId, &Permissions)> {
-        self.0.iter().flat_map(|(&role, Editions { ids, permissions })| {
+        self.0.iter().flat_map(|(&role, Editions { ids, permissions, .. })| {
             ids.iter().zip(permissions).map(move |(&id, permissions)| (role, id, permissions))
         })
+    }
+
+    /// The editions of a role that have a seal, oldest first.
+    pub fn sealed(&self, role: Role) -> impl Iterator<Item = SealedEdition> {
+        let editions = self.0.get(&role).into_iter();
+        let all = editions.flat_map(|it| it.ids.iter().zip(&it.permissions).zip(&it.seals));
+        all.filter(|(_, seal)| !seal.is_empty()).map(move |((&id, permissions), seal)| SealedEdition {
+            role,
+            id,
+            permissions: permissions.clone(),
+            seal: seal.clone(),
+        })
+    }
+
+    /// Whether this very edition is known here.
+    pub fn has(&self, edition: &SealedEdition) -> bool {
+        self.history().any(|known| known == (edition.role, edition.id, &edition.permissions))
+    }
+
+    /// Keeps an edition's seal, if that edition is known here.
+    pub fn add_seal(&mut self, edition: SealedEdition) {
+        if let Some(Editions { ids, permissions, seals }) = self.0.get_mut(&edition.role)
+            && let Some(place) =
+                ids.iter().zip(&*permissions).position(|known| known == (&edition.id, &edition.permissions))
+        {
+            seals[place] = edition.seal;
+        }
+    }
+
+    /// Keeps another history's seals for the editions that have none here.
+    fn add_seals_of(&mut self, other: &Self) {
+        for edition in other.0.keys().flat_map(|&role| other.sealed(role)) {
+            if self.sealed(edition.role).all(|known| known.id != edition.id) {
+                self.add_seal(edition);
+            }
+        }
     }
 
     /// Whether an edition is later than all that are known here of its role.
@@ -129,6 +180,7 @@ impl Roles {
         for (role, permissions) in later.defined() {
             roles.push(role, permissions.clone(), EditionId { incarnation, version: 0 });
         }
+        roles.add_seals_of(later);
         roles
     }
 
@@ -143,13 +195,15 @@ impl Roles {
     /// voters have both changed a role, the forced root's edition stays current.
     pub fn take_in(&mut self, other: &Self) {
         for (role, id, edition) in other.history() {
-            let Editions { ids, permissions } = self.0.entry(role).or_default();
+            let Editions { ids, permissions, seals } = self.0.entry(role).or_default();
             if !ids.iter().zip(&*permissions).any(|known| known == (&id, edition)) {
                 let place = ids.partition_point(|&known| known < id);
                 ids.insert(place, id);
                 permissions.insert(place, edition.clone());
+                seals.insert(place, Bytes::new());
             }
         }
+        self.add_seals_of(other);
     }
 
     /// Defines a role for a cluster's founding.
@@ -188,6 +242,7 @@ impl Roles {
         let editions = self.0.entry(role).or_default();
         editions.ids.push(id);
         editions.permissions.push(permissions);
+        editions.seals.push(Bytes::new());
     }
 }
 

@@ -1,10 +1,14 @@
 //! Which servers there are, and which of them host each scope.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Edit, EditionId, Forbidden, Identity, Incarnation, Permit, Roles, Scope, ServerId};
+use crate::{
+    Bytes, DeviceId, Distrust, Edit, EditionId, Forbidden, Identity, Incarnation, Permit, Roles, Scope,
+    SealedEdition, ServerId,
+};
 
 /// How many servers host a scope and vote in its seam, unless the whole cluster is smaller.
 const HOSTS_PER_SCOPE: usize = 3;
@@ -28,6 +32,21 @@ pub struct Topology {
     pub roles: Roles,
     /// The devices that are revoked. It is here so that offline devices can distrust what those have signed.
     pub revoked: BTreeSet<DeviceId>,
+    /// The servers whose keys make no devices any more. It is here for the same reason.
+    pub distrust: Arc<Distrust>,
+    /// The scopes that were added after the founding, so that a backup may lack them.
+    pub sealed_scopes: Arc<BTreeMap<Scope, SealedScope>>,
+}
+
+/// A scope with the authority's signature, which is how a device proves one that a restore has lost.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedScope {
+    /// The scope.
+    pub scope: Scope,
+    /// Whether it is a stock scope.
+    pub is_for_stock: bool,
+    /// The signature of those two.
+    pub seal: Bytes,
 }
 
 /// Where a server is.
@@ -91,6 +110,21 @@ impl Topology {
         (self.incarnation, self.version) > (other.incarnation, other.version)
     }
 
+    /// For adding to [`Self::distrust`], which the copies of a topology share.
+    pub fn distrust_mut(&mut self) -> &mut Distrust {
+        Arc::make_mut(&mut self.distrust)
+    }
+
+    /// Keeps a scope's seal, unless it has one.
+    pub fn add_seal(&mut self, sealed: SealedScope) {
+        Arc::make_mut(&mut self.sealed_scopes).entry(sealed.scope).or_insert(sealed);
+    }
+
+    /// The name of an edition that is added to this topology.
+    pub fn next_edition(&self) -> EditionId {
+        EditionId { incarnation: self.incarnation, version: self.version }
+    }
+
     /// The scopes that are neither the root nor stock scopes.
     pub fn sites(&self) -> impl Iterator<Item = Scope> {
         self.scopes.keys().copied().filter(|scope| *scope != self.root && !self.stock_scopes.contains(scope))
@@ -145,15 +179,16 @@ impl Topology {
     }
 
     /// Checks a group as [`Permit::check_group`] does, but takes each edit that any edition of the role allows, from
-    /// `first` on. What any of them lets the device rewrite is no creation.
+    /// `first` on, or that a `lost` one does. What any of them lets the device rewrite is no creation.
     pub fn check_group_since<'e>(
         &self,
         identity: &Identity,
-        first: EditionId,
+        (first, lost): (EditionId, &[SealedEdition]),
         edits: &'e [Edit],
     ) -> Result<Vec<&'e Edit>, Forbidden> {
         let (permit, mut creations) = (self.permit(identity), Vec::new());
         let earlier = self.roles.editions_since(identity.role, first).iter().rev().skip(1);
+        let earlier = earlier.chain(lost.iter().map(|it| &it.permissions));
         for edit in edits.chunks(1) {
             let mut verdict = permit.check_group(edit);
             for permissions in earlier.clone() {

@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Memos = b'm',
     /// For each register and member that the device has written, the group that last did.
     OwnWrites = b'n',
+    /// The scopes and editions that the device has known, and the cluster has lost.
+    Lost = b'x',
     /// A copy for a salvage, far enough from the first to be in another block.
     SpareCredentials = b'y',
     Certificate = b'z',

@@ -26,6 +26,8 @@ async fn enrolled(directory: &Path) -> Device {
         incarnation: Incarnation::FIRST,
         roles: Default::default(),
         revoked: Default::default(),
+        distrust: Default::default(),
+        sealed_scopes: Default::default(),
         stock_scopes: Default::default(),
         version: 1,
         root,

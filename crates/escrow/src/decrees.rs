@@ -26,7 +26,14 @@ impl Draft<'_> {
     pub fn enrol(&mut self, enrolment: &Enrolment) -> bool {
         let key = Enrolment::key(enrolment.identity.device);
         match self.read::<Enrolment>(&key) {
-            Some(earlier) => earlier.key_hash == enrolment.key_hash,
+            Some(earlier) if earlier.key_hash != enrolment.key_hash => false,
+            Some(mut earlier) => {
+                if !earlier.issuers.is_superset(&enrolment.issuers) {
+                    earlier.issuers.extend(&enrolment.issuers);
+                    self.write(key, &earlier);
+                }
+                true
+            }
             None => {
                 self.write(key, enrolment);
                 true

@@ -291,7 +291,9 @@ fn a_token_belongs_to_the_first_key_and_a_decree_needs_its_guard() {
     let mut seam = Seam::with(Supply::Count(0));
     let identity = Identity { device: DeviceId(1), name: "till".into(), home: scope(), role: Role::Member };
     let mut enrol = |key| {
-        seam.decide(|draft| draft.enrol(&Enrolment { identity: identity.clone(), key_hash: [key; 32] }))
+        seam.decide(|draft| {
+            draft.enrol(&Enrolment { identity: identity.clone(), key_hash: [key; 32], issuers: [].into() })
+        })
     };
     assert_eq!([enrol(1), enrol(2), enrol(1)], [true, false, true]);
 

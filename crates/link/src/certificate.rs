@@ -1,8 +1,9 @@
 //! What the cluster's certificates say, and how it is read back.
 //!
-//! A server is known by a DNS name under [`SERVER_DOMAIN`]. The device issuer is constrained to names under
+//! A server is known by a DNS name under [`SERVER_DOMAIN`]. A device issuer is constrained to names under
 //! [`DEVICE_DOMAIN`], and every chain is checked against that constraint. So nothing that it signs can pass
-//! as a server or as the operator, even if its key is stolen from one.
+//! as a server or as the operator, even if its key is stolen from one. Nor can it make up a device, or change one's role:
+//! that takes the root's [`Warrant`].
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -11,21 +12,27 @@ use rcgen::{
     KeyUsagePurpose, NameConstraints, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::CertificateDer;
-use seamline_core::{Identity, Incarnation, Issuance, ServerId, codec};
+use seamline_core::{Identity, Incarnation, Issuance, Issuer, ServerId, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
 use webpki::EndEntityCert;
 
-use crate::notary::Badge;
+use crate::notary::{Badge, Commission};
+use crate::token::Warrant;
 
 /// These names are never looked up, and `.invalid` is reserved so that nobody can own them.
 const SERVER_DOMAIN: &str = "server.seamline.invalid";
 const DEVICE_DOMAIN: &str = "device.seamline.invalid";
 const OPERATOR_NAME: &str = "operator.seamline.invalid";
-/// The device issuer signs this one, which gives a server nothing new: it could already enrol a device and read.
+/// A device issuer signs this one, which gives a server nothing new for as long as it is taken for a peer.
 const OBSERVER_NAME: &str = "observer.device.seamline.invalid";
-/// A device's certificate carries its encoded [`Identity`] and [`Issuance`] in a URI that starts with this.
+/// A device's certificate carries its encoded [`Identity`], [`Issuance`] and [`Warrant`] in a URI that starts with this.
 const IDENTITY_URI_PREFIX: &str = "seamline:device:1:";
 /// It carries its [`Badge`] in one that starts with this.
 const BADGE_URI_PREFIX: &str = "seamline:badge:1:";
+/// A device issuer's carries its [`Commission`] in one that starts with this.
+const ISSUER_URI_PREFIX: &str = "seamline:issuer:1:";
 /// A server's carries its [`Incarnation`] in one that starts with this.
 const INCARNATION_URI_PREFIX: &str = "seamline:incarnation:";
 
@@ -39,7 +46,7 @@ pub enum Caller {
     /// Whoever has the cluster's authority, and so may change the cluster.
     Operator,
     /// A server's console, which may look at anything and change nothing.
-    Observer,
+    Observer(Issuer),
     /// Someone with no certificate, who may only ask to enrol.
     Stranger,
 }
@@ -51,13 +58,31 @@ pub struct DeviceCertificate {
     pub identity: Identity,
     /// When the certificate was signed, and under what terms.
     pub issuance: Issuance,
+    /// Who signed it.
+    pub issuer: Issuer,
     pub(crate) public_key: Vec<u8>,
+    pub(crate) warrant: Warrant,
+    pub(crate) badge: Option<Badge>,
+}
+
+impl DeviceCertificate {
+    /// The hash that the device's enrolment has of its key.
+    pub fn key_hash(&self) -> [u8; 32] {
+        Sha256::digest(&self.public_key).into()
+    }
+
+    /// Who signed the device's badge, when it enrolled.
+    pub fn first_issuer(&self) -> Issuer {
+        self.badge.map_or(self.issuer, |badge| badge.commission.issuer)
+    }
 }
 
 impl Caller {
-    /// Whom a certificate names. This proves nothing until its chain has been verified.
-    pub(crate) fn named_by(certificate: &CertificateDer<'_>) -> Option<Self> {
-        let certificate = EndEntityCert::try_from(certificate).ok()?;
+    /// Whom a chain of certificates names. This proves nothing until it has been verified.
+    pub(crate) fn named_by(chain: &[impl AsRef<[u8]>]) -> Option<Self> {
+        let own = chain.first()?.as_ref();
+        let certificate = own.into();
+        let certificate = EndEntityCert::try_from(&certificate).ok()?;
         let server = certificate
             .valid_dns_names()
             .find_map(|name| name.strip_suffix(SERVER_DOMAIN)?.strip_suffix('.')?.parse().ok());
@@ -67,13 +92,22 @@ impl Caller {
         if certificate.valid_dns_names().any(|name| name == OPERATOR_NAME) {
             return Some(Self::Operator);
         }
+        // TLS takes a chain in any order. With a second issuer in it, the one that is read here need not be the signer.
+        let [_, issuer] = chain else { return None };
+        let issuer = commission(issuer.as_ref())?.issuer;
         if certificate.valid_dns_names().any(|name| name == OBSERVER_NAME) {
-            return Some(Self::Observer);
+            return Some(Self::Observer(issuer));
         }
-        let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(IDENTITY_URI_PREFIX))?;
-        let (identity, issuance) = codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?;
-        let public_key = certificate.subject_public_key_info().to_vec();
-        Some(Self::Device(Box::new(DeviceCertificate { identity, issuance, public_key })))
+        let (identity, issuance, warrant) = carried(own, IDENTITY_URI_PREFIX)?;
+        let (public_key, badge) = (certificate.subject_public_key_info().to_vec(), badge(own));
+        Some(Self::Device(Box::new(DeviceCertificate {
+            identity,
+            issuance,
+            issuer,
+            public_key,
+            warrant,
+            badge,
+        })))
     }
 }
 
@@ -85,10 +119,24 @@ pub(crate) fn incarnation(certificate: &CertificateDer<'_>) -> Option<Incarnatio
 }
 
 pub(crate) fn badge(certificate: &[u8]) -> Option<Badge> {
+    carried(certificate, BADGE_URI_PREFIX)
+}
+
+pub(crate) fn commission(certificate: &[u8]) -> Option<Commission> {
+    carried(certificate, ISSUER_URI_PREFIX)
+}
+
+/// Reads what [`carrying`] has put in a certificate.
+fn carried<T: DeserializeOwned>(certificate: &[u8], prefix: &str) -> Option<T> {
     let certificate = certificate.into();
     let certificate = EndEntityCert::try_from(&certificate).ok()?;
-    let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(BADGE_URI_PREFIX))?;
+    let encoded = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(prefix))?;
     codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()
+}
+
+fn carrying(prefix: &str, value: &impl Serialize) -> SanType {
+    let uri = format!("{prefix}{}", BASE64_URL_SAFE_NO_PAD.encode(codec::encode(value)));
+    SanType::URI(uri.try_into().expect("base64 is ASCII"))
 }
 
 /// A certificate's key, without the name of its algorithm.
@@ -106,8 +154,10 @@ pub(crate) fn for_root() -> CertificateParams {
     for_signer(format!("Seamline cluster {:08x}", rand::random::<u32>()), 1)
 }
 
-pub(crate) fn for_device_issuer() -> CertificateParams {
-    let mut params = for_signer("Seamline device issuer".to_owned(), 0);
+pub(crate) fn for_device_issuer(commission: Commission) -> CertificateParams {
+    let Issuer { server, incarnation } = commission.issuer;
+    let mut params = for_signer(format!("Seamline device issuer {server}.{incarnation}"), 0);
+    params.subject_alt_names.push(carrying(ISSUER_URI_PREFIX, &commission));
     params.name_constraints = Some(NameConstraints {
         permitted_subtrees: vec![GeneralSubtree::DnsName(DEVICE_DOMAIN.to_owned())],
         excluded_subtrees: Vec::new(),
@@ -131,14 +181,14 @@ pub(crate) fn for_observer() -> CertificateParams {
     for_holder(OBSERVER_NAME.to_owned())
 }
 
-pub(crate) fn for_device(identity: &Identity, issuance: Issuance, badge: Option<Badge>) -> CertificateParams {
+pub(crate) fn for_device(
+    (identity, warrant): (&Identity, Warrant),
+    issuance: Issuance,
+    badge: Option<Badge>,
+) -> CertificateParams {
     let mut params = for_holder(format!("{}.{DEVICE_DOMAIN}", identity.device));
-    let uri = |prefix, bytes| {
-        let uri = format!("{prefix}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
-        SanType::URI(uri.try_into().expect("base64 is ASCII"))
-    };
-    params.subject_alt_names.push(uri(IDENTITY_URI_PREFIX, codec::encode(&(identity, issuance))));
-    params.subject_alt_names.extend(badge.map(|badge| uri(BADGE_URI_PREFIX, codec::encode(&badge))));
+    params.subject_alt_names.push(carrying(IDENTITY_URI_PREFIX, &(identity, issuance, warrant)));
+    params.subject_alt_names.extend(badge.map(|badge| carrying(BADGE_URI_PREFIX, &badge)));
     params
 }
 

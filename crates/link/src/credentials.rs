@@ -4,7 +4,7 @@ use std::fmt;
 
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
-use seamline_core::Identity;
+use seamline_core::{Identity, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Caller;
@@ -49,7 +49,7 @@ impl Credentials {
     pub fn identity(&self) -> Option<Identity> {
         match self.holder()? {
             Caller::Device(certificate) => Some(certificate.identity),
-            Caller::Server(_) | Caller::Operator | Caller::Observer | Caller::Stranger => None,
+            Caller::Server(_) | Caller::Operator | Caller::Observer(_) | Caller::Stranger => None,
         }
     }
 
@@ -61,18 +61,15 @@ impl Credentials {
 
     /// The same key with a renewed certificate; none if that is not for the same device and key.
     pub fn renewed(&self, certificate: &[u8]) -> Option<Self> {
-        let (Caller::Device(old), Caller::Device(new)) =
-            (self.holder()?, Caller::named_by(&certificate.into())?)
-        else {
+        let renewed = Self { chain: codec::decode(certificate).ok()?, ..self.clone() };
+        let (Caller::Device(old), Caller::Device(new)) = (self.holder()?, renewed.holder()?) else {
             return None;
         };
-        let mut renewed = self.clone();
-        renewed.chain[0] = certificate.to_vec();
         ((old.identity, old.public_key) == (new.identity, new.public_key)).then_some(renewed)
     }
 
     pub(crate) fn holder(&self) -> Option<Caller> {
-        Caller::named_by(&self.chain.first()?.as_slice().into())
+        Caller::named_by(&self.chain)
     }
 
     pub(crate) fn tls_chain(&self) -> Vec<CertificateDer<'static>> {

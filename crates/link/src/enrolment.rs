@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
+use crate::token::Warrant;
 use crate::{
     Credentials, DeviceKey, Dialer, InvalidCredentials, Link, LinkError, Proxy, Sender, ServerIdentity,
 };
@@ -124,6 +125,7 @@ async fn ask(dialer: &Dialer, host: ServerId, address: &str, request: &Request) 
 pub struct Application<'a> {
     enrolment: Enrolment,
     key: SubjectPublicKeyInfo,
+    warrant: Warrant,
     server: &'a ServerIdentity,
     now: SystemTime,
     sender: Sender<Answer>,
@@ -145,7 +147,7 @@ impl<'a> Application<'a> {
             _ => Err(EnrolRefusal::Malformed),
         };
         match examined {
-            Ok((enrolment, key)) => Ok(Self { enrolment, key, server, now, sender }),
+            Ok((enrolment, key, warrant)) => Ok(Self { enrolment, key, warrant, server, now, sender }),
             Err(refusal) => {
                 sender.send(&Err(refusal)).await.ok();
                 Err(refusal)
@@ -166,12 +168,14 @@ impl<'a> Application<'a> {
     }
 
     fn chain(&self, topology: &Topology) -> Vec<Vec<u8>> {
-        let (identity, issuer) = (&self.enrolment.identity, &self.server.device_issuer);
+        let identity = &self.enrolment.identity;
         let issuance = Issuance {
             issued_unix_s: unix_seconds(self.now),
             edition: topology.roles.edition(identity.role),
+            next_edition: topology.next_edition(),
         };
-        vec![issuer.certify_device(identity, issuance, &self.key), issuer.certificate.clone()]
+        let badge = self.server.badge((identity, issuance.edition), &self.key);
+        self.server.certify_device((identity, self.warrant), issuance, badge, &self.key)
     }
 }
 
@@ -179,7 +183,7 @@ fn examine(
     Request { token, public_key }: &Request,
     server: &ServerIdentity,
     now: SystemTime,
-) -> Result<(Enrolment, SubjectPublicKeyInfo), EnrolRefusal> {
+) -> Result<(Enrolment, SubjectPublicKeyInfo, Warrant), EnrolRefusal> {
     if !token.is_signed_by(&server.credentials().root) {
         return Err(EnrolRefusal::Forged);
     }
@@ -187,5 +191,6 @@ fn examine(
         return Err(EnrolRefusal::Expired);
     }
     let key = SubjectPublicKeyInfo::from_der(public_key).map_err(|_| EnrolRefusal::Malformed)?;
-    Ok((Enrolment { identity: token.identity().clone(), key_hash: Sha256::digest(public_key).into() }, key))
+    let (identity, key_hash) = (token.identity().clone(), Sha256::digest(public_key).into());
+    Ok((Enrolment { identity, key_hash, issuers: [server.issuer()].into() }, key, token.warrant()))
 }

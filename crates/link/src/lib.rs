@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! Authority (the operator's)  ──signs──▶  each ServerIdentity
-//!                             ──signs──▶  each Token
-//!                             ──signs──▶  the device issuer (every server has it)  ──signs──▶  devices
+//!                             ──signs──▶  each server's device issuer  ──signs──▶  devices' keys
+//!                             ──signs──▶  each Token, and a warrant for the device that it names
+//!                             ──signs──▶  each later scope, and each edition of a role
 //! ```
 //!
 //! A device makes a [`DeviceKey`], saves it, and trades a [`Token`] for [`Credentials`] with [`enrol`].
@@ -19,6 +20,7 @@ mod error;
 mod frame;
 mod notary;
 mod proxy;
+mod signature;
 #[cfg(test)]
 mod tests;
 mod tls;

@@ -1,40 +1,37 @@
 //! Statements that one device signs, and that any other can check with no network, such as a ticket on paper.
 //!
 //! ```text
-//! statement | badge: device, home, role, public key, the issuer's signature | the device's signature of both
+//! statement | badge: device, home, role, issuer, the root's signature, the issuer's | the device's signature of both
 //! ```
 //!
-//! A certificate would prove the same as a badge, but at over three times the size. So the device issuer signs a badge
-//! too, and the certificate carries it. Every device has the issuer's certificate, from its own enrolment.
-//!
-//! Each kind of signature covers a prefix of its own, so none can pass for another, for a certificate's or for TLS's.
+//! A chain of certificates would prove the same as a badge, but at many times the size. So a device's issuer signs a badge
+//! too, and the certificate carries it. No key is spelt out: the device's follows from its signature, the issuer's from
+//! its own, and the root has signed that. So whoever checks needs only the root, even for an issuer that is newer than
+//! all it knows.
 
-use rcgen::KeyPair;
-use ring::rand::SystemRandom;
-use ring::signature::{
-    ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, UnparsedPublicKey,
-};
-use seamline_core::{DeviceId, EditionId, Identity, Role, Scope, codec};
+use seamline_core::{DeviceId, EditionId, Identity, Issuer, KeyPrint, Role, Scope, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::signature::{Pair, PublicKey, Recoverable, SecretKey};
 use crate::{Credentials, InvalidCredentials, certificate};
 
-const BADGE_PREFIX: &str = "seamline badge 1";
-const STATEMENT_PREFIX: &str = "seamline statement 1";
-/// Starts a public key that has both its coordinates.
-const UNCOMPRESSED: u8 = 4;
+const ISSUER_PREFIX: &str = "seamline issuer 1";
+const BADGE_PREFIX: &str = "seamline badge 2";
+const STATEMENT_PREFIX: &str = "seamline statement 2";
 
-/// A public key or a signature, each of which is two numbers.
-type Pair = [[u8; 32]; 2];
+/// The start of a key's hash. It says which of the keys that fit a signature has signed, and so tells a statement
+/// that was altered from one by a stranger.
+type Hint = [u8; 3];
 
 /// Signs statements as one device, and checks those of its cluster's other devices.
 pub struct Notary {
-    key: EcdsaKeyPair,
+    key: SecretKey,
     badge: Badge,
-    issuer: Pair,
+    root: PublicKey,
 }
 
-/// Who signed a statement, on the word of the cluster's authority. It may have been revoked since.
+/// Who signed a statement, on the word of one of the cluster's servers. The device may have been revoked since, and the
+/// server [shut out](seamline_core::Distrust::believes).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signatory {
     /// The device.
@@ -45,6 +42,10 @@ pub struct Signatory {
     pub role: Role,
     /// The edition of that role that it enrolled under.
     pub edition: EditionId,
+    /// Whose word that is.
+    pub issuer: Issuer,
+    /// The key that it signed with.
+    pub key: KeyPrint,
 }
 
 /// Why some bytes are not a statement by a device of this cluster.
@@ -59,43 +60,51 @@ pub enum Unproven {
     Foreign,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Badge {
-    signatory: Signatory,
-    key: Pair,
+/// The root's word that a key is an issuer's. That issuer's certificate carries it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Commission {
+    pub issuer: Issuer,
     signature: Pair,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Badge {
+    holder: (DeviceId, Scope, Role, EditionId),
+    pub commission: Commission,
+    signature: Recoverable,
 }
 
 impl Notary {
     /// The notary of the device that has these credentials.
     pub fn new(credentials: &Credentials) -> Result<Self, InvalidCredentials> {
-        let [own, issuer] = &credentials.chain[..] else {
-            return Err(InvalidCredentials::because("they are not a device's"));
-        };
-        let badge =
-            certificate::badge(own).ok_or_else(|| InvalidCredentials::because("there is no badge"))?;
-        let issuer = certificate::public_key(issuer).and_then(|key| coordinates(&key));
-        let issuer = issuer.ok_or_else(|| InvalidCredentials::because("the issuer's key is not P-256"))?;
-        Ok(Self { key: load(&credentials.key)?, badge, issuer })
+        let badge = credentials.chain.first().and_then(|own| certificate::badge(own));
+        let badge = badge.ok_or_else(|| InvalidCredentials::because("there is no badge"))?;
+        let root = PublicKey::of_certificate(&credentials.root);
+        let root = root.ok_or_else(|| InvalidCredentials::because("the root's key is not P-256"))?;
+        Ok(Self { key: SecretKey::load(&credentials.key)?, badge, root })
     }
 
-    /// The statement with about 210 bytes of proof. It is good only for this purpose, such as `"ticket"`.
+    /// The statement with about 220 bytes of proof. It is good only for this purpose, such as `"ticket"`.
     pub fn sign(&self, purpose: &str, statement: &[u8]) -> Vec<u8> {
-        let signature = sign(&self.key, &(STATEMENT_PREFIX, purpose, statement, &self.badge));
-        codec::encode(&(statement, &self.badge, signature))
+        let signature = self.key.sign(&(STATEMENT_PREFIX, purpose, statement, &self.badge));
+        codec::encode(&(statement, &self.badge, signature, hint(self.key.public())))
     }
 
     /// Checks what [`Self::sign`] made on any device, and returns the statement.
     pub fn verify<'a>(&self, purpose: &str, signed: &'a [u8]) -> Result<(Signatory, &'a [u8]), Unproven> {
-        let (statement, badge, signature): (&[u8], Badge, Pair) =
+        let (statement, badge, signature, due): (&[u8], Badge, Pair, Hint) =
             codec::decode(signed).map_err(|_| Unproven::Unreadable)?;
-        if !is_signed(badge.key, &(STATEMENT_PREFIX, purpose, statement, &badge), signature) {
-            return Err(Unproven::Altered);
-        }
-        if !is_signed(self.issuer, &(BADGE_PREFIX, badge.signatory, badge.key), badge.signature) {
+        let message = (STATEMENT_PREFIX, purpose, statement, &badge);
+        let mut keys = Recoverable::choices(signature).filter_map(|it| it.signer(&message));
+        let key = keys.find(|&key| hint(key) == due).ok_or(Unproven::Altered)?;
+        let Commission { issuer, signature } = badge.commission;
+        let issuers_key = badge.signature.signer(&(BADGE_PREFIX, badge.holder, key));
+        if !issuers_key.is_some_and(|its| self.root.has_signed(&(ISSUER_PREFIX, issuer, its), signature)) {
             return Err(Unproven::Foreign);
         }
-        Ok((badge.signatory, statement))
+        let (device, home, role, edition) = badge.holder;
+        let key = KeyPrint::new(device, home, role, &key.hash());
+        Ok((Signatory { device, home, role, edition, issuer, key }, statement))
     }
 }
 
@@ -106,38 +115,24 @@ impl Signatory {
     }
 }
 
-impl Badge {
-    /// None if the device's key is of a kind that this library never makes.
-    pub(crate) fn issue(
-        identity: &Identity,
-        edition: EditionId,
-        key: &[u8],
-        issuer: &KeyPair,
-    ) -> Option<Self> {
-        let signatory =
-            Signatory { device: identity.device, home: identity.home, role: identity.role, edition };
-        let key = coordinates(key)?;
-        let signature = sign(&load(issuer.serialized_der()).ok()?, &(BADGE_PREFIX, signatory, key));
-        Some(Self { signatory, key, signature })
+impl Commission {
+    pub(crate) fn new(issuer: Issuer, key: PublicKey, root: &SecretKey) -> Self {
+        Self { issuer, signature: root.sign(&(ISSUER_PREFIX, issuer, key)) }
     }
 }
 
-fn load(pkcs8: &[u8]) -> Result<EcdsaKeyPair, InvalidCredentials> {
-    EcdsaKeyPair::from_pkcs8(&ECDSA_P256_SHA256_FIXED_SIGNING, pkcs8, &SystemRandom::new())
-        .map_err(InvalidCredentials::because)
+impl Badge {
+    pub(crate) fn issue(
+        (identity, edition): (&Identity, EditionId),
+        key: PublicKey,
+        (commission, issuer): (Commission, &SecretKey),
+    ) -> Self {
+        let holder = (identity.device, identity.home, identity.role, edition);
+        Self { holder, commission, signature: issuer.sign_recoverably(&(BADGE_PREFIX, holder, key)) }
+    }
 }
 
-fn sign(key: &EcdsaKeyPair, message: &impl Serialize) -> Pair {
-    let signature = key.sign(&SystemRandom::new(), &codec::encode(message));
-    codec::decode(signature.expect("the system has a source of randomness").as_ref())
-        .expect("a signature is two numbers")
-}
-
-fn is_signed(key: Pair, message: &impl Serialize, signature: Pair) -> bool {
-    let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, codec::encode(&(UNCOMPRESSED, key)));
-    key.verify(&codec::encode(message), signature.as_flattened()).is_ok()
-}
-
-fn coordinates(key: &[u8]) -> Option<Pair> {
-    codec::decode(key.strip_prefix(&[UNCOMPRESSED])?).ok()
+fn hint(key: PublicKey) -> Hint {
+    let [a, b, c, ..] = key.hash();
+    [a, b, c]
 }

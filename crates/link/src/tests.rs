@@ -32,6 +32,8 @@ impl Cluster {
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
             revoked: Default::default(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
             stock_scopes: Default::default(),
             version: 1,
             root,
@@ -165,7 +167,8 @@ async fn a_token_signed_by_anyone_but_the_root_is_refused() {
     let cluster = Cluster::new().await;
     let (identity, now) = (cluster.token().identity().clone(), SystemTime::now());
     let root = &cluster.identity.credentials().root;
-    let forged = Token::sign(identity, &cluster.topology, now + DAY, root, &generate_key()).unwrap();
+    let holder = (identity, cluster.token().warrant());
+    let forged = Token::sign(holder, &cluster.topology, now + DAY, root, &generate_key()).unwrap();
     assert!(matches!(cluster.enrol(&forged, now).await, Err(EnrolError::Refused(EnrolRefusal::Forged))));
 }
 

@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::signature::PublicKey;
 use crate::{
     Caller, Credentials, InvalidCredentials, Link, LinkError, Proxy, Receiver, Sender, ServerIdentity,
 };
@@ -114,6 +115,7 @@ impl Dialer {
 pub struct Acceptor {
     tls: TlsAcceptor,
     incarnation: Incarnation,
+    root: PublicKey,
 }
 
 impl Acceptor {
@@ -134,26 +136,35 @@ impl Acceptor {
             .map_err(InvalidCredentials::because)?;
         config.alpn_protocols = vec![protocol().into()];
         config.send_tls13_tickets = 0;
-        Ok(Self { tls: Arc::new(config).into(), incarnation: identity.incarnation() })
+        let root = PublicKey::of_certificate(&credentials.root)
+            .ok_or_else(|| InvalidCredentials::because("the root's key is not P-256"))?;
+        Ok(Self { tls: Arc::new(config).into(), incarnation: identity.incarnation(), root })
     }
 
     /// Shakes hands, and says who called.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Caller, Link), LinkError> {
         stream.set_nodelay(true)?;
         let link = agreed(timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream)).await??.into())?;
-        let Some([certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
+        let Some(chain @ [certificate, ..]) = link.0.get_ref().1.peer_certificates() else {
             return Ok((Caller::Stranger, link));
         };
         let untrusted = |reason: &str| LinkError::Untrusted(reason.to_owned());
-        let caller =
-            Caller::named_by(certificate).ok_or_else(|| untrusted("its certificate names nobody"))?;
+        let caller = Caller::named_by(chain).ok_or_else(|| untrusted("its certificate names nobody"))?;
         // A server sends only on links that it dialled, so this keeps two incarnations apart both ways.
         if matches!(caller, Caller::Server(_))
             && certificate::incarnation(certificate) != Some(self.incarnation)
         {
             return Err(untrusted("it is a server of another incarnation of the cluster"));
         }
-        Ok((caller, link))
+        match &caller {
+            Caller::Observer(issuer) if issuer.incarnation != self.incarnation => {
+                Err(untrusted("it is a console of another incarnation of the cluster"))
+            }
+            Caller::Device(device) if !device.warrant.is_for(&device.identity, self.root) => {
+                Err(untrusted("the cluster's authority has made no token for such a device"))
+            }
+            _ => Ok((caller, link)),
+        }
     }
 }
 

@@ -15,9 +15,12 @@ use seamline_core::{Identity, Role, Scope, ServerId, Topology, codec};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
+use crate::signature::{Pair, PublicKey, SecretKey};
+
 /// Starts a token's text, and gives its format's version. It is signed with the contents, so that a token's
 /// signature can never be taken for a certificate's.
 const PREFIX: &str = "seamline1.";
+const WARRANT_PREFIX: &str = "seamline warrant 1";
 const NAME_BYTES_MAX: usize = 64;
 
 /// Permission for one device to join. Until it is used, it is a secret.
@@ -33,6 +36,22 @@ struct Contents {
     expires_unix_seconds: u64,
     root: Vec<u8>,
     hosts: Vec<(ServerId, String)>,
+    warrant: Warrant,
+}
+
+/// The root's word that there is such a device, with that home and role. It goes from the token into every certificate of
+/// the device, and enrols nobody.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Warrant(Pair);
+
+impl Warrant {
+    pub fn new(identity: &Identity, root: &SecretKey) -> Self {
+        Self(root.sign(&(WARRANT_PREFIX, identity)))
+    }
+
+    pub fn is_for(self, identity: &Identity, root: PublicKey) -> bool {
+        root.has_signed(&(WARRANT_PREFIX, identity), self.0)
+    }
 }
 
 /// Why a token cannot be made or read.
@@ -53,7 +72,7 @@ pub enum InvalidToken {
 
 impl Token {
     pub(crate) fn sign(
-        identity: Identity,
+        (identity, warrant): (Identity, Warrant),
         topology: &Topology,
         expires: SystemTime,
         root: &[u8],
@@ -73,8 +92,13 @@ impl Token {
         if hosts.is_empty() {
             return Err(InvalidToken::UnknownScope(identity.home));
         }
-        let contents =
-            Contents { identity, expires_unix_seconds: unix_seconds(expires), root: root.to_vec(), hosts };
+        let contents = Contents {
+            identity,
+            expires_unix_seconds: unix_seconds(expires),
+            root: root.to_vec(),
+            hosts,
+            warrant,
+        };
         let signature = root_key.sign(&contents.signed_bytes()).expect("a loaded key can sign");
         Ok(Self { contents, signature })
     }
@@ -87,6 +111,10 @@ impl Token {
     /// The servers to enrol at, with their addresses.
     pub fn hosts(&self) -> &[(ServerId, String)] {
         &self.contents.hosts
+    }
+
+    pub(crate) fn warrant(&self) -> Warrant {
+        self.contents.warrant
     }
 
     pub(crate) fn root(&self) -> &[u8] {

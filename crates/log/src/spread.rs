@@ -166,6 +166,8 @@ mod tests {
             version: 0,
             roles: Default::default(),
             revoked: Default::default(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
             stock_scopes: Default::default(),
             root: scope(0),
             servers: (1..=9).map(|id| (ServerId(id), info(id))).collect(),

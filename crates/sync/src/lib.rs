@@ -15,7 +15,8 @@ mod outbox;
 mod sessions;
 
 pub use access::{
-    DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, QuarantinedRun, Unsold, may_enrol,
+    DeviceAnswer, DeviceCall, DeviceRefusal, ListedRun, Presented, Provenance, QuarantinedRun, Unsold,
+    may_enrol,
 };
 pub use credit::SlowedDevice;
 pub use cuts::{ReadMessage, read_page};

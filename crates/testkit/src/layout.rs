@@ -60,6 +60,8 @@ impl Layout {
             stock_scopes: BTreeSet::new(),
             roles,
             revoked: BTreeSet::new(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
         };
         topology.check().unwrap_or_else(|error| panic!("no cluster can have that layout: {error}"));
         topology

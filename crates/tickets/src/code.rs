@@ -147,6 +147,9 @@ fn judge_signer(
     pass: &Pass,
     signer: Signatory,
 ) -> Result<Result<(), BadCode>, BadCode> {
+    if !topology.distrust.believes(signer.issuer, signer.key) {
+        return Err(BadCode::Revoked);
+    }
     let (identity, tag) = (signer.identity(), signer.device.tag());
     // As at a server, any edition of the role that the till can have known will do. This gate may not know the latest.
     let editions = topology.roles.editions_since(signer.role, signer.edition);

@@ -133,7 +133,7 @@ export interface Status {
   /** The last thing that went wrong. It may be long past. */
   last_error: string | null;
   /** Why servers turn it away, if they do. */
-  barred: "revoked" | "expired" | null;
+  barred: "revoked" | "expired" | "unproven" | null;
   holder: string;
 }
 

@@ -69,6 +69,8 @@ pub fn topology(servers: u16) -> Topology {
         scopes: [(root(), ids.clone()), (home(), ids)].into(),
         roles: Default::default(),
         revoked: Default::default(),
+        distrust: Default::default(),
+        sealed_scopes: Default::default(),
 stock_scopes: Default::default(),
     }
 }
@@ -102,7 +104,7 @@ impl Cluster {
     }
 
     pub fn connect(&mut self) -> Result<()> {
-        let presented = Presented { issuance: Issuance::default(), unix_s: 0 };
+        let presented = Presented { issuance: Issuance::default(), unix_s: 0, provenance: None };
         self.handle(Event::Connected(SESSION, identity(), presented))
     }
 

@@ -26,7 +26,7 @@ pub enum Command {
     SetRoles { file: PathBuf },
     /// Stop a device from reading and claiming, and quarantine whatever it uploads
     Revoke { device: String },
-    /// Let a revoked or expired device in again. Its outbox is then merged, quarantined or not
+    /// Let a revoked, expired or unlisted device in again. Its outbox is then merged, quarantined or not
     Reinstate { device: String },
     /// List what revoked devices have uploaded, or show one device's groups
     Quarantine {
@@ -101,7 +101,7 @@ fn read_roles(path: &Path) -> Result<Vec<(Role, Permissions)>> {
     Ok(read().with_context(|| format!("cannot use the roles in {}", path.display()))?.into_iter().collect())
 }
 
-async fn roster(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {
+pub async fn roster(operator: &mut Operator<'_>) -> Result<Vec<Identity>> {
     let mut all = Vec::new();
     for answer in operator.ask_every_home(DeviceCall::Roster).await? {
         let DeviceAnswer::Roster(identities) = answer else { bail!("a server did not list its devices") };

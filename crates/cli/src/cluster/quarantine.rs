@@ -6,7 +6,7 @@ use seamline_core::{DeviceId, Dot, Group};
 use seamline_server::{DeviceAnswer, DeviceCall, QuarantinedRun};
 use serde_json::json;
 
-use super::devices::standing;
+use super::devices::{roster, standing};
 use super::operator::Operator;
 use crate::terminal::printable;
 
@@ -16,11 +16,14 @@ pub async fn list(operator: &mut Operator<'_>, is_json: bool) -> Result<()> {
     if runs.is_empty() && !is_json {
         println!("Nothing is in quarantine.");
     }
+    let enrolled = if runs.is_empty() { Vec::new() } else { roster(operator).await? };
     for runs in runs.chunk_by(|one, other| one.identity == other.identity) {
         let (identity, groups) =
             (&runs[0].identity, runs.iter().map(|run| run.last + 1 - run.first).sum::<u64>());
         let (device, name, standing) =
             (identity.device.to_string(), &identity.name, standing(operator, identity.device));
+        let standing =
+            if standing == "enrolled" && !enrolled.contains(identity) { "unlisted" } else { standing };
         if is_json {
             println!("{}", json!({ "device": device, "name": name, "standing": standing, "groups": groups }));
         } else {

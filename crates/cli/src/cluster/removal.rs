@@ -2,14 +2,16 @@
 //!
 //! A removed server is heard until it is shut out, since it may hold sales that no member has. So that is done unasked
 //! only if it answers, knows that it takes no more devices, and has nothing that two members lack.
+//!
+//! Gates then distrust its badges, but for those on the roll. So the devices that it has enrolled are put on that first.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
-use seamline_core::{Position, ServerId, ServerInfo};
+use seamline_core::{Distrust, Position, ServerId, ServerInfo};
 use seamline_server::shell::{OperatorAnswer, OperatorCall};
-use seamline_server::{Finding, Inquiry, Order};
+use seamline_server::{AccessOrder, DeviceAnswer, DeviceCall, Finding, Inquiry, Order};
 use tokio::time::sleep;
 
 use super::operator::{Operator, POLL_INTERVAL};
@@ -20,25 +22,77 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Call it once the removal is agreed.
 pub async fn finish(operator: &mut Operator<'_>, server: ServerId, may_wait: bool) -> Result<()> {
     let is_shut_out = |operator: &Operator<'_>| operator.overview().placement.shut_out.contains(&server);
-    if !is_shut_out(operator) && may_wait && has_left_nothing(operator, server).await {
+    if !is_shut_out(operator)
+        && may_wait
+        && has_left_nothing(operator, server).await
+        && call_the_roll(operator, server).await?
+        // That may have taken seconds.
+        && has_left_nothing(operator, server).await
+    {
         let order = Order::ShutOut(server);
         operator.until_agreed(&order).await?;
         operator.until_done(&order).await?;
     }
     if is_shut_out(operator) {
-        println!("Server {server} is shut out: no server takes it for a peer.");
+        // It may have enrolled a device until just now.
+        if may_wait {
+            call_the_roll(operator, server).await?;
+        }
+        println!(
+            "Server {server} is shut out: no server takes it for a peer, and its key can no longer read rows or mint \
+             devices.\nDESTROY server-{server}.pem all the same, here and on that machine: it can still pose as that \
+             server to a device that has not heard of the removal."
+        );
     } else {
         println!(
             "Server {server} is STILL TAKEN FOR A PEER, since it may hold sales that no member has. If it can be \
              started, do that and run this again. If its disk is gone or its key may be stolen:\n\n  \
-             seamline cluster shut-out {server}\n"
+             seamline cluster shut-out {server}\n\n\
+             Until then, whoever has its key can read and write every row. Afterwards, DESTROY server-{server}.pem, here \
+             and on that machine."
         );
     }
-    println!(
-        "DESTROY server-{server}.pem, here and on that machine. Whoever has it can still read every row as a console, \
-         and mint devices of any role, which no list shows. If it has leaked, found a new cluster."
-    );
     Ok(())
+}
+
+/// Puts the devices that a server has enrolled on the roll. Returns whether that is all of them, and says so if not.
+pub async fn call_the_roll(operator: &mut Operator<'_>, server: ServerId) -> Result<bool> {
+    let (mut more, began_at) = (Distrust::default(), Instant::now());
+    let mut unheard = Vec::from_iter(operator.overview().placement.topology.scopes.keys().copied());
+    loop {
+        for home in unheard.clone() {
+            let overview = operator.overview();
+            if overview.present.keys().any(|&host| overview.serves(host, home))
+                && let Ok(DeviceAnswer::Roll(keys)) = operator.ask_home(home, DeviceCall::Roll(server)).await
+            {
+                more.roll.extend(keys);
+                unheard.retain(|&other| other != home);
+            }
+        }
+        operator.turn_to_host_of(operator.overview().placement.topology.root);
+        if unheard.is_empty() || began_at.elapsed() > PATIENCE {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+        operator.refresh().await?;
+    }
+    let is_on_it =
+        |operator: &Operator<'_>| more.roll.is_subset(&operator.overview().placement.topology.distrust.roll);
+    if !is_on_it(operator) {
+        operator.until_agreed(&Order::Access(AccessOrder::Distrust(more.clone()))).await?;
+    }
+    for home in &unheard {
+        println!(
+            "No host of {home} has said which devices enrolled at server {server}. Once that is shut out, gates refuse \
+             their codes until you run `seamline cluster shut-out {server}` while {home} is served."
+        );
+    }
+    if !is_on_it(operator) {
+        println!(
+            "The roll is full. Once server {server} is shut out, gates refuse the codes of some devices that enrolled there."
+        );
+    }
+    Ok(unheard.is_empty() && is_on_it(operator))
 }
 
 async fn has_left_nothing(operator: &Operator<'_>, server: ServerId) -> bool {

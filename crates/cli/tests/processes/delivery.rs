@@ -17,13 +17,13 @@ use crate::placement::{FORCE, change, until_leaderless};
 use crate::restoring::{back_up, found, restore};
 use crate::tampering::{right_to_all, scattered_sale};
 
-async fn set_clerk(cluster: &Cluster, terms: &str) {
+pub async fn set_clerk(cluster: &Cluster, terms: &str) {
     fs::write(cluster.path("roles.toml"), format!("[role.clerk]\n{terms}")).unwrap();
     cluster.order("set-roles roles.toml").await;
 }
 
 /// Saves a write to each key, in one group, as soon as the device has heard that it may.
-async fn write(device: &Device, keys: &[&str]) {
+pub async fn write(device: &Device, keys: &[&str]) {
     let write = async || {
         let written =
             device.transact(|tx| keys.iter().try_for_each(|key| tx.put_greatest(north(), key, "x")));
@@ -33,7 +33,7 @@ async fn write(device: &Device, keys: &[&str]) {
 }
 
 /// Waits until a device has delivered its outbox, and fails as soon as a server rejects any of it.
-async fn deliver(cluster: &Cluster, device: &Device) {
+pub async fn deliver(cluster: &Cluster, device: &Device) {
     cluster.let_reach(device, &[1, 2, 3]);
     eventually("the outbox to be delivered", async || {
         let status = device.status().unwrap();
@@ -207,9 +207,7 @@ async fn a_forced_root_loses_no_edition_that_a_device_has_saved_under() {
     eventually("the edit to be taken", is_taken).await;
 }
 
-/// A known bug. No server can tell an edition that is lost from one that a tampered device has made up.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the outbox had to wait for an operator")]
 async fn an_outbox_is_delivered_although_the_backup_and_the_configuration_both_lack_its_edition() {
     let mut cluster = Cluster::start_with(3, "[role.clerk]\nwrite = [\"@home:a\"]\n").await;
     back_up(&cluster).await;

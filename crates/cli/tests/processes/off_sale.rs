@@ -134,33 +134,53 @@ async fn a_refund_that_waits_for_its_seam_raises_no_alarm() {
     assert!(!shown.contains("Stock Without Order"), "{shown}");
 }
 
-/// hostile-5, which is open: nothing tells such a sale from a real one.
+/// What cannot be promised: these are the very calls of an honest till that gives ten shirts away. The books show
+/// who sold them, and a refund brings them back.
 #[tokio::test]
-#[should_panic(expected = "stock is off sale with no alarm")]
-async fn a_till_that_writes_orders_for_nobody_raises_an_alarm() {
+async fn an_order_for_nobody_passes_for_a_real_one_until_it_is_refunded() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
-    Staff::open_shop(&cluster, "office", north()).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
     let mut thief = Staff::join_as(&cluster, "thief", north(), "till").await;
     hold_shirts(&mut thief, 10).await;
     thief.sell("nobody", &[shirts_at(10, 0)]).await;
     thief.sync().await;
-    assert!(all_alarms(&cluster).await.contains("Stock Without Order"), "stock is off sale with no alarm");
+    office.until_stock("tour", "shirt", json!({ "sold": 10 })).await;
+    assert!(!all_alarms(&cluster).await.contains("Stock Without Order"));
+
+    office.until(json!({ "op": "refund", "sale": sale("nobody") }), json!({})).await;
+    office.until_stock("tour", "shirt", json!({ "sold": 0 })).await;
 }
 
-/// hostile-5 too: its app may keep its sales anywhere.
 #[tokio::test]
-#[should_panic(expected = "stock is off sale with no alarm")]
 async fn a_role_that_is_wider_than_the_books_raises_an_alarm_by_spending_on_nothing() {
-    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let wide = "[role.wide]\nread = [\"*:\"]\nwrite = [\"*:\"]\nsell = [\"*:\"]\nsells_by_order = true\n";
+    let cluster = Cluster::start_with(3, wide).await;
     Staff::open_shop(&cluster, "office", north()).await;
-    let mut thief = Staff::join_as(&cluster, "thief", north(), "member").await;
-    spend_on_nothing(&mut thief, shirts(10)).await;
-    assert!(all_alarms(&cluster).await.contains("Stock Without Order"), "stock is off sale with no alarm");
+    let mut honest = Staff::join_as(&cluster, "honest", north(), "wide").await;
+    honest.sell("real", &[line("1A", 100), shirts_at(1, 5)]).await;
+    honest.sync().await;
+    let mut thief = Staff::join_as(&cluster, "thief", north(), "wide").await;
+    spend_on_nothing(&mut thief, shirts(4)).await;
+    until_alarms(&cluster, 1, "Stock Without Order: thief. It spent 4 units").await;
+
+    cluster.order("revoke thief").await;
+    cluster.order("discard thief").await;
+    assert!(cluster.order("release thief --unordered --accept-selling-twice").await.contains("Released"));
+    until_alarms(&cluster, 0, "").await;
 }
 
-/// hostile-5 too: only its certificate says what its role is.
+/// What cannot be promised: these are the very calls of an honest app that has limited things and no orders.
 #[tokio::test]
-#[should_panic(expected = "stock is off sale with no alarm")]
+async fn a_role_that_need_not_write_orders_spends_without_an_alarm() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut member = Staff::join_as(&cluster, "member", north(), "member").await;
+    spend_on_nothing(&mut member, shirts(10)).await;
+    office.until_stock("tour", "shirt", json!({ "sold": 10 })).await;
+    assert!(!all_alarms(&cluster).await.contains("Stock Without Order"));
+}
+
+#[tokio::test]
 async fn a_till_whose_enrolment_a_restore_has_lost_raises_an_alarm_by_spending_on_nothing() {
     let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     back_up(&cluster).await;
@@ -170,7 +190,8 @@ async fn a_till_whose_enrolment_a_restore_has_lost_raises_an_alarm_by_spending_o
     Staff::open_shop(&cluster, "office", north()).await;
     thief.sync().await;
     spend_on_nothing(&mut thief, shirts(10)).await;
-    assert!(all_alarms(&cluster).await.contains("Stock Without Order"), "stock is off sale with no alarm");
+    eventually("it to be enrolled again", async || cluster.order("devices").await.contains("thief")).await;
+    eventually("an alarm", async || all_alarms(&cluster).await.contains("Stock Without Order: thief")).await;
 }
 
 /// hostile-5 too: an honest refund that comes before a late sale leaves the same rows.

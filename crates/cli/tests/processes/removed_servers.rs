@@ -1,13 +1,11 @@
-//! What the key of a removed server can still do.
+//! When a removed server is still taken for a peer. `stolen_servers` has what else its key can do.
 
-use seamline_core::protocol::{Read, RequestId, ToDevice, ToServer};
-use seamline_core::{Bytes, DeviceId, Role, ServerId, codec};
-use seamline_link::{Acceptor, Caller, Credentials, DeviceKey, Dialer, ServerIdentity};
-use tokio::net::TcpListener;
+use seamline_core::{Bytes, ServerId};
+use seamline_link::{Dialer, ServerIdentity};
 
 use crate::harness::*;
 
-fn identity_of(cluster: &Cluster, server: u16) -> ServerIdentity {
+pub fn identity_of(cluster: &Cluster, server: u16) -> ServerIdentity {
     ServerIdentity::from_pem(&cluster.secret(&format!("server-{server}.pem"))).unwrap()
 }
 
@@ -109,36 +107,4 @@ async fn a_removed_server_that_is_started_again_can_be_shut_out() {
     cluster.spawn(4, &mut server);
     eventually("it to be shut out", async || cluster.order("remove-server 4").await.contains("is shut out"))
         .await;
-}
-
-/// security-11, which is open: every server has the key of the one device issuer.
-#[tokio::test]
-#[should_panic(expected = "a removed server's key has minted an operator")]
-async fn the_key_of_a_server_that_is_shut_out_mints_no_device() {
-    let mut cluster = Cluster::start(4).await;
-    cluster.kill(4).await;
-    cluster.order("replace 4").await;
-    cluster.order("shut-out 4").await;
-    let stolen = identity_of(&cluster, 4);
-
-    // Any certificate will do as a pattern, and a handshake is the way to have one parsed.
-    let token = cluster.token("pattern", north()).await;
-    let pattern = RawDevice::enrol(&token, &DeviceKey::generate()).await.unwrap().credentials;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (dialer, address) =
-        (Dialer::new(&pattern, None).unwrap(), listener.local_addr().unwrap().to_string());
-    let accept = async { Acceptor::new(&stolen).unwrap().accept(listener.accept().await.unwrap().0).await };
-    let (accepted, _) = tokio::join!(accept, dialer.connect::<(), ()>(ServerId(4), &address));
-    let Caller::Device(mut certificate) = accepted.unwrap().0 else { panic!("it is no device") };
-    certificate.identity.device = DeviceId(1);
-    certificate.identity.role = Role::Operator;
-    let (root, mut chain, key): (Vec<u8>, Vec<Vec<u8>>, Vec<u8>) =
-        codec::decode(&codec::encode(&pattern)).unwrap();
-    chain[0] = stolen.renew(&certificate, std::time::UNIX_EPOCH).unwrap();
-    let minted: Credentials = codec::decode(&codec::encode(&(root, chain, key))).unwrap();
-
-    let mut session = RawDevice::with(&minted).welcomed(&cluster, 1).await;
-    let read = Read { scope: north(), keys: Vec::new(), prefixes: vec!["order/".into()], after: None };
-    let answer = session.ask(ToServer::Read(RequestId(1), read), |it| matches!(it, ToDevice::Read(..))).await;
-    assert!(!matches!(answer, ToDevice::Read(_, Ok(_))), "a removed server's key has minted an operator");
 }

@@ -213,16 +213,19 @@ impl Auditor<'_> {
     }
 }
 
-/// None unless a role is for ticketing alone, in every edition. One that may write anything else may be for an app that
-/// keeps its sales there.
+/// None unless a role is for ticketing alone, in every edition, or says that all its sales are. One that may write anything
+/// else may be for an app that keeps its sales there.
 fn reach_of(editions: &[Permissions]) -> Option<Reach> {
     let is_under = |area: &Area, prefix: &str| area.prefix().starts_with(prefix);
     let writable = || editions.iter().flat_map(|it| it.write.iter().chain(&it.create));
     let mut sellers = editions.iter().filter(|it| !it.sell.is_empty());
     let is_for_ticketing = sellers.all(|it| it.create.iter().any(|area| is_under(area, ORDERS)))
         && writable().all(|area| TICKETING.iter().any(|book| is_under(area, book)));
-    let is_at_home = writable().all(|area| area.is_at_home() || !is_under(area, ORDERS));
-    is_for_ticketing.then_some(if is_at_home { Reach::Home } else { Reach::Anywhere })
+    // A role that a restore has lost may have been anything.
+    let is_declared = editions.last()?.sells_by_order;
+    let may_have_orders = |area: &&Area| is_under(area, ORDERS) || ORDERS.starts_with(area.prefix());
+    let is_at_home = writable().filter(may_have_orders).all(Area::is_at_home);
+    (is_for_ticketing || is_declared).then_some(if is_at_home { Reach::Home } else { Reach::Anywhere })
 }
 
 /// What a right's row shows as spent, and by whom. Of a right that is lost or made up, there is only the alarm,
@@ -292,6 +295,10 @@ mod tests {
             }
         };
         let till = ["@home:order/*/*/*{device}/", "@sites:gate/*/*/*/*/*{device}/"];
+        let declared = |role| Permissions { sells_by_order: true, ..role };
+        assert_eq!(reach_of(&[]), None);
+        assert_eq!(reach_of(&[declared(role(&till, &["@root:cloakroom/"]))]), Some(Reach::Home));
+        assert_eq!(reach_of(&[role(&[], &["*:"]), declared(role(&till, &[]))]), Some(Reach::Anywhere));
         assert_eq!(reach_of(&[role(&till, &["@home:gateway/"])]), Some(Reach::Home));
         assert_eq!(reach_of(&[role(&["@sites:order/*/*/*/add/*{device}"], &[])]), Some(Reach::Anywhere));
         for other in [role(&till, &["@home:cloakroom/"]), role(&till, &["*:"]), role(&[], &[])] {

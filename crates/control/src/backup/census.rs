@@ -97,6 +97,8 @@ mod tests {
             scopes: [(root, (1..=3).map(ServerId).collect())].into(),
             roles: Default::default(),
             revoked: Default::default(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
             stock_scopes: Default::default(),
         };
         let last = |number| Position { lane: LaneId { server: ServerId(1), nonce: 1 }, number };

@@ -1,9 +1,11 @@
 //! Rights as a seam sees them. Only a scope's own seam writes these rows.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ClaimId, Deal, Grant, RIGHT_PREFIX, Right, Slice, Totals};
-use crate::{DeviceId, HolderId, Identity, Scope, Units};
+use crate::{DeviceId, HolderId, Identity, Issuer, KeyPrint, Scope, Units};
 
 /// What the key of every [`Item`] starts with.
 pub const ITEM_PREFIX: &str = "$item/";
@@ -111,6 +113,8 @@ pub struct Enrolment {
     pub identity: Identity,
     /// A hash of the public key that used it. The same key may ask again; no other may.
     pub key_hash: [u8; 32],
+    /// Who may have signed its badge. There are several if it had to ask again.
+    pub issuers: BTreeSet<Issuer>,
 }
 
 impl Item {
@@ -202,5 +206,11 @@ impl Enrolment {
     /// The key of a device's enrolment, in its home.
     pub fn key(device: DeviceId) -> String {
         format!("{}{device}", Self::PREFIX)
+    }
+
+    /// What stands for the device and its key on the [roll](crate::Distrust::roll).
+    pub fn print(&self) -> KeyPrint {
+        let Identity { device, home, role, .. } = self.identity;
+        KeyPrint::new(device, home, role, &self.key_hash)
     }
 }

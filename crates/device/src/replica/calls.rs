@@ -270,7 +270,7 @@ impl<S: Storage> Replica<S> {
             draft.edits,
             &self.identity,
             &self.topology,
-            self.edition(),
+            (self.edition(), &[]),
             self.outbox.saved(),
         )?;
         Ok(draft.value)
@@ -317,7 +317,10 @@ impl<S: Storage> Replica<S> {
 
     fn check(&self, edits: Vec<Edit>, edition: EditionId) -> Result<Checked, Error> {
         self.wallet.check_uses(&edits, &self.latest_view())?;
-        self.outbox.check(edits, &self.identity, &self.topology, edition, self.outbox.committed())
+        // Only a pending sale goes by a lost edition, and only by its own.
+        let lost =
+            self.lost.editions.iter().find(|it| it.id == edition).map_or(&[][..], std::slice::from_ref);
+        self.outbox.check(edits, &self.identity, &self.topology, (edition, lost), self.outbox.committed())
     }
 
     fn append<T>(&mut self, now: Moment, draft: Draft<T>) -> Result<Committed<T>, Error> {

@@ -98,7 +98,7 @@ impl<S: Storage> Replica<S> {
 
         let mut batch = WriteBatch::default();
         epoch.store(&mut batch);
-        batch.put(Table::Topology.key(), &topology);
+        let lost = self.store_topology(&topology, &mut batch);
         batch.put(Table::LateRuns.key(), &late_runs);
         self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, batch)?;
 
@@ -107,6 +107,7 @@ impl<S: Storage> Replica<S> {
         self.restores.late_runs = late_runs;
         self.uplink.set_hosts(&self.identity, &topology);
         self.topology = topology;
+        self.lost = lost;
         match self.wallet.change_holder(now, holder, &self.view.read(self.io.storage())) {
             Ok(()) => self.leave(now, reason),
             Err(error) => self.stop(now, error.to_string()),

@@ -99,6 +99,8 @@ pub fn setup(device: u64, seed: u64, witness: Option<Witness>, now: Moment) -> S
             incarnation: Incarnation::FIRST,
             roles: Default::default(),
             revoked: Default::default(),
+            distrust: Default::default(),
+            sealed_scopes: Default::default(),
             stock_scopes: Default::default(),
             version: 1,
             root: root(),

@@ -15,11 +15,13 @@ const CALL_BYTES_MAX: usize = 4 << 20;
 /// An operator's command calls several times a second, so one that is silent for this long has gone.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
-/// A call that is not allowed ends the connection.
+/// A call that is not allowed ends the connection. Trust is asked about once the answer is there, since a server that is
+/// just starting does not know yet whom it has shut out.
 pub(super) async fn serve(
     session: SessionId,
     link: Link,
     is_allowed: fn(&OperatorCall) -> bool,
+    is_trusted: impl Fn() -> bool,
     inbox: &Inbox,
 ) {
     let (mut answers, mut calls) = link.split::<OperatorAnswer, OperatorCall>(CALL_BYTES_MAX);
@@ -29,7 +31,7 @@ pub(super) async fn serve(
         let (reply, answer) = oneshot::channel();
         inbox.post_from_caller(Input::Operator(session, call, reply), 0).await;
         let Ok(answer) = answer.await else { break };
-        if !matches!(timeout(IDLE_MAX, answers.send(&answer)).await, Ok(Ok(()))) {
+        if !is_trusted() || !matches!(timeout(IDLE_MAX, answers.send(&answer)).await, Ok(Ok(()))) {
             break;
         }
     }

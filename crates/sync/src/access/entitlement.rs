@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
-use seamline_cluster::{Current, Placement, Ruling};
+use seamline_cluster::{Current, Ruling};
 use seamline_core::protocol::{Bar, Goodbye};
 use seamline_core::rights::Enrolment;
-use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment, codec};
+use seamline_core::{Edit, EditionId, Forbidden, Identity, Issuance, Moment, SealedEdition};
 use seamline_store::disk;
 
+use super::provenance::{Proof, Provenance, enrolment_of};
 use crate::outbox::Outbox;
 
 /// A certificate is renewed once this fraction of its life has passed, so a device that goes offline has the rest.
@@ -24,18 +25,18 @@ pub struct Presented {
     pub issuance: Issuance,
     /// The server's date when the device connected.
     pub unix_s: u64,
+    /// None where devices have no keys, as in a simulator.
+    pub provenance: Option<Provenance>,
 }
 
 /// Whether the rulings let a token be traded for a certificate. A revoked device that has enrolled may ask again with
 /// the same key, since its answer may have been lost.
 pub fn may_enrol(enrolment: &Enrolment, current: &Current) -> disk::Result<bool> {
-    let Identity { device, home, .. } = enrolment.identity;
-    Ok(match current.cluster_map.placement.rulings.on(device) {
+    Ok(match current.cluster_map.placement.rulings.on(enrolment.identity.device) {
         None | Some(Ruling::Reinstated(_)) => true,
         Some(Ruling::Discarded) => false,
         Some(Ruling::Revoked) => {
-            let row = current.state.row(home, &Enrolment::key(device))?;
-            let earlier = row.value().and_then(|value| codec::decode::<Enrolment>(value).ok());
+            let earlier = enrolment_of(&enrolment.identity, current)?;
             earlier.is_some_and(|earlier| earlier.key_hash == enrolment.key_hash)
         }
     })
@@ -51,37 +52,75 @@ pub(crate) struct Entitlement {
     age: (Duration, Moment),
     /// Whether it has uploaded what only an earlier edition allows. That is logged once.
     is_outdated: bool,
+    /// The editions that the device has known and the cluster has lost.
+    lost_editions: Vec<SealedEdition>,
+    has_renewed: bool,
 }
 
 impl Entitlement {
     /// The entitlement for a device that has just connected, unless it is not let in at all.
-    pub fn new(identity: &Identity, presented: Presented, current: &Current) -> Result<Self, Goodbye> {
+    pub fn new(
+        identity: &Identity,
+        presented: Presented,
+        current: &Current,
+    ) -> disk::Result<Result<Self, Goodbye>> {
         let age = Duration::from_secs(presented.unix_s.saturating_sub(presented.issuance.issued_unix_s));
-        Ok(Self {
-            bar: bar(identity, presented, &current.cluster_map.placement)?,
+        Ok(bar(identity, presented, current)?.map(|bar| Self {
+            bar,
             edition: current.topology.roles.edition(identity.role),
             age: (age, current.now),
             is_outdated: false,
+            lost_editions: Vec::new(),
+            has_renewed: false,
             presented,
-        })
+        }))
     }
 
     /// Whether they still hold under a new placement. A device that is being served gets renewed, not expired.
-    pub fn still_holds(&self, identity: &Identity, current: &Current) -> bool {
-        let bar = bar(identity, self.presented, &current.cluster_map.placement);
-        (bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
-            && current.topology.roles.edition(identity.role) == self.edition
+    pub fn still_holds(&self, identity: &Identity, current: &Current) -> disk::Result<bool> {
+        let bar = bar(identity, self.presented, current)?;
+        Ok((bar == Ok(self.bar) || (self.bar.is_none() && bar == Ok(Some(Bar::Expired))))
+            && current.topology.roles.edition(identity.role) == self.edition)
+    }
+
+    /// The enrolment that the device's home lacks, if it should have one.
+    pub fn missing_enrolment(
+        &self,
+        identity: &Identity,
+        current: &Current,
+    ) -> disk::Result<Option<Enrolment>> {
+        let Some(provenance) = self.presented.provenance else { return Ok(None) };
+        Ok((provenance.prove(identity, current)? == Proof::Unlisted).then(|| provenance.enrolment(identity)))
     }
 
     /// Whether to renew the device's certificate now. If so, it counts as renewed.
-    pub fn take_renewal(&mut self, current: &Current) -> bool {
+    pub fn take_renewal(&mut self, identity: &Identity, current: &Current) -> disk::Result<bool> {
         let (age, known_at) = self.age;
         let life = current.cluster_map.placement.rulings.certificate_life;
-        let is_due = self.bar.is_none() && age + (current.now - known_at) > life / RENEWAL_DIVISOR;
-        if is_due {
-            self.age = (Duration::ZERO, current.now);
+        let is_old = age + (current.now - known_at) > life / RENEWAL_DIVISOR;
+        let is_orphaned = !self.has_renewed && self.presented.distrusted(current).is_some();
+        if self.bar.is_some() || !(is_old || is_orphaned) {
+            return Ok(false);
         }
-        is_due
+        if let Some(provenance) = self.presented.provenance
+            && provenance.prove(identity, current)? != Proof::Enrolled
+        {
+            return Ok(false);
+        }
+        self.age = (Duration::ZERO, current.now);
+        self.has_renewed = true;
+        Ok(true)
+    }
+
+    /// Takes those of some sealed editions that the device can have known. It may have copied others from another device.
+    pub fn take_lost_editions(&mut self, identity: &Identity, mut editions: Vec<SealedEdition>) {
+        let Issuance { edition, next_edition, .. } = self.presented.issuance;
+        editions.retain(|it| it.role == identity.role && (it.id == edition || it.id >= next_edition));
+        self.lost_editions = editions;
+    }
+
+    pub fn lost_editions(&self) -> &[SealedEdition] {
+        &self.lost_editions
     }
 
     /// Checks a group against every edition of the role that the device can have known when it committed it.
@@ -97,8 +136,8 @@ impl Entitlement {
         if verdict.as_ref().is_ok_and(Vec::is_empty) {
             return verdict;
         }
-        let creations =
-            current.topology.check_group_since(identity, self.presented.issuance.edition, edits)?;
+        let known = (self.presented.issuance.edition, &self.lost_editions[..]);
+        let creations = current.topology.check_group_since(identity, known, edits)?;
         if let Err(forbidden) = verdict {
             if !std::mem::replace(&mut self.is_outdated, true) {
                 tracing::warn!(device = %identity.device, %forbidden, "took a group under an earlier edition");
@@ -109,13 +148,31 @@ impl Entitlement {
     }
 }
 
-fn bar(identity: &Identity, presented: Presented, placement: &Placement) -> Result<Option<Bar>, Goodbye> {
-    let vouched_unix_s = match placement.rulings.on(identity.device) {
-        Some(Ruling::Discarded) => return Err(Goodbye::Discarded),
-        Some(Ruling::Revoked) => return Ok(Some(Bar::Revoked)),
-        Some(Ruling::Reinstated(unix_s)) => unix_s.max(presented.issuance.issued_unix_s),
-        None => presented.issuance.issued_unix_s,
+impl Presented {
+    /// Its provenance, if its issuer is shut out.
+    fn distrusted(self, current: &Current) -> Option<Provenance> {
+        self.provenance.filter(|it| current.topology.distrust.covers(it.issuer))
+    }
+}
+
+fn bar(
+    identity: &Identity,
+    presented: Presented,
+    current: &Current,
+) -> disk::Result<Result<Option<Bar>, Goodbye>> {
+    let rulings = &current.cluster_map.placement.rulings;
+    let proof = presented.distrusted(current).map(|it| it.prove(identity, current)).transpose()?;
+    let vouched_unix_s = match (rulings.on(identity.device), proof) {
+        (_, Some(Proof::Forged)) => {
+            let reason = "the server that signed this certificate is shut out, and the device enrolled with another key";
+            return Ok(Err(Goodbye::Rejected(reason.into())));
+        }
+        (Some(Ruling::Discarded), _) => return Ok(Err(Goodbye::Discarded)),
+        (Some(Ruling::Revoked), _) => return Ok(Ok(Some(Bar::Revoked))),
+        (_, Some(Proof::Unproven)) => return Ok(Ok(Some(Bar::Unproven))),
+        (Some(Ruling::Reinstated(unix_s)), _) => unix_s.max(presented.issuance.issued_unix_s),
+        (None, _) => presented.issuance.issued_unix_s,
     };
     let age = Duration::from_secs(presented.unix_s.saturating_sub(vouched_unix_s));
-    Ok((age > placement.rulings.certificate_life).then_some(Bar::Expired))
+    Ok(Ok((age > rulings.certificate_life).then_some(Bar::Expired)))
 }

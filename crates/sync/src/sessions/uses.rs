@@ -13,7 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_cluster::Current;
 use seamline_core::rights::{Grant, GrantedRuns, REFUND_PREFIX, RETURN_PREFIX, Return, Right, Scatter};
-use seamline_core::{Edit, Identity, InvalidGroup, Op, Permit, Units, Usage, codec, fail_point};
+use seamline_core::{
+    Edit, Identity, InvalidGroup, Op, Permit, SealedEdition, Units, Usage, codec, fail_point,
+};
 use seamline_store::disk::{Result as DiskResult, Volume};
 use seamline_store::may_be_lost;
 
@@ -48,12 +50,13 @@ impl Uses {
         self.coming.retain(|_, (_, last)| *last > self.received);
     }
 
-    /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged.
+    /// Checks a group that has passed [`seamline_core::check_edits`], and that its home has not merged. The device comes with
+    /// the lost editions of its role that it has shown.
     pub fn check(
         &mut self,
         edits: &[Edit],
         is_late: bool,
-        identity: &Identity,
+        holder: (&Identity, &[SealedEdition]),
         current: &Current,
     ) -> Result<(), Trouble> {
         let (mut used, mut scatter, mut granted) =
@@ -71,7 +74,7 @@ impl Uses {
                         (edit, units),
                         is_late,
                         &mut scatter,
-                        identity,
+                        holder,
                         current,
                     )?);
                     if !granted.fit_a_group() {
@@ -96,7 +99,7 @@ impl Uses {
         (Edit { key, op, .. }, units): (&Edit, &Units),
         is_late: bool,
         scatter: &mut Scatter,
-        identity: &Identity,
+        holder @ (identity, _): (&Identity, &[SealedEdition]),
         current: &Current,
     ) -> Result<usize, Trouble> {
         let row = current.state.row(identity.home, key)?;
@@ -106,7 +109,7 @@ impl Uses {
             Some(right) if right.device == identity.device && units.is_subset(&right.units) => {
                 (right.units.ranges().len(), right.allowed_runs())
             }
-            None if may_be_gone(key, is_late || self.is_salvaged, identity, current)? => (1, 1),
+            None if may_be_gone(key, is_late || self.is_salvaged, holder, current)? => (1, 1),
             _ => return Err(format!("these units of {key} were never granted to this device").into()),
         };
         let mut usage = *row.usage.unwrap_or_default();
@@ -137,7 +140,12 @@ impl Uses {
 ///
 /// No server can check a sale on a lost right, which takes its units off sale. But it can hold the device to its own
 /// name, and to items that it could sell out anyway.
-fn may_be_gone(key: &str, is_late: bool, identity: &Identity, current: &Current) -> DiskResult<bool> {
+fn may_be_gone(
+    key: &str,
+    is_late: bool,
+    (identity, lost): (&Identity, &[SealedEdition]),
+    current: &Current,
+) -> DiskResult<bool> {
     let topology = current.topology;
     let is_known =
         |grant: &Grant| [grant.lender, grant.scope].iter().all(|it| topology.scopes.contains_key(it));
@@ -147,7 +155,8 @@ fn may_be_gone(key: &str, is_late: bool, identity: &Identity, current: &Current)
     };
     if is_late || may_be_lost(key, topology.incarnation) {
         let permit = |permissions| Permit { permissions, ..topology.permit(identity) };
-        let mut editions = topology.roles.editions(identity.role).iter();
+        let mut editions =
+            topology.roles.editions(identity.role).iter().chain(lost.iter().map(|it| &it.permissions));
         return Ok(editions.any(|permissions| permit(permissions).may_sell(grant.scope, &grant.item)));
     }
     Ok(!fail_point!("use-of-retired-right-rejected")

@@ -20,9 +20,20 @@ fn north() -> Scope {
 fn can_hold_twice(meanwhile: impl FnOnce(&mut Allowances, &dyn Fn(&mut Allowances, Claim) -> bool)) -> bool {
     let identity =
         Identity { device: DEVICE, name: "till".into(), home: north(), role: "till".parse().unwrap() };
-    let (incarnation, servers, scopes, stock_scopes, roles, revoked) = Default::default();
-    let mut topology =
-        Topology { incarnation, version: 1, root: north(), servers, scopes, stock_scopes, roles, revoked };
+    let (incarnation, servers, scopes, stock_scopes, roles, revoked, distrust, sealed_scopes) =
+        Default::default();
+    let mut topology = Topology {
+        incarnation,
+        version: 1,
+        root: north(),
+        servers,
+        scopes,
+        stock_scopes,
+        roles,
+        revoked,
+        distrust,
+        sealed_scopes,
+    };
     let sell = vec!["north:".parse().unwrap()];
     topology
         .roles

@@ -1,0 +1,350 @@
+//! The key of a server that is shut out, and the honest devices that it enrolled. Here that is always server 3.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use data_encoding::BASE32_NOPAD;
+use seamline_core::protocol::{Bar, Goodbye, Read, RequestId, ToDevice, ToServer};
+use seamline_core::rights::Enrolment;
+use seamline_core::{DeviceId, Role, ServerId, Topology, codec};
+use seamline_link::{
+    Acceptor, Application, Caller, Credentials, DeviceKey, Dialer, EnrolRefusal, Enrolled, Notary,
+    ServerIdentity, Token,
+};
+use seamline_server::shell::{OperatorAnswer, OperatorCall};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::harness::*;
+use crate::removed_servers::identity_of;
+use crate::restoring::{back_up, found, restore};
+
+const AGE: Duration = Duration::from_secs(100 * 24 * 60 * 60);
+
+async fn shut_out(cluster: &mut Cluster) -> ServerIdentity {
+    cluster.kill(3).await;
+    cluster.order("replace 3").await;
+    cluster.order("shut-out 3").await;
+    until_known(cluster, &[1, 2, 4]).await;
+    identity_of(cluster, 3)
+}
+
+/// A command does not wait for a server that seems silent.
+async fn until_known(cluster: &Cluster, servers: &[u16]) {
+    let config: toml::Table = toml::from_str(&cluster.secret("cluster.toml")).unwrap();
+    let version = config["version"].as_integer().unwrap() as u64;
+    for &server in servers {
+        let knows = async || cluster.report(server).await.is_some_and(|it| it.status.placement >= version);
+        eventually("a server to know", knows).await;
+    }
+}
+
+/// Has a token enrolled by a member, and returns what the device gets.
+async fn enrol(token: &Token) -> Enrolled {
+    RawDevice::enrol(token, &DeviceKey::generate()).await.unwrap()
+}
+
+/// Certifies a new key for the device of a token that the server has seen, without asking any seam. The
+/// certificate is old enough to be renewed.
+async fn impersonate(stolen: &ServerIdentity, token: &Token, topology: &Topology) -> Credentials {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (private, public): (Vec<u8>, Vec<u8>) =
+        codec::decode(&codec::encode(&DeviceKey::generate())).unwrap();
+    let serve = async {
+        let (_, link) =
+            Acceptor::new(stolen).unwrap().accept(listener.accept().await.unwrap().0).await.unwrap();
+        let application = Application::receive(link, stolen, SystemTime::now() - AGE).await.unwrap();
+        application.answer(Ok(topology.clone())).await.ok();
+    };
+    let ask = async {
+        let (dialer, address) = (Dialer::for_enrolment(token, None).unwrap(), listener.local_addr().unwrap());
+        let (mut sender, mut receiver) = dialer.connect(stolen.id(), &address.to_string()).await.unwrap();
+        sender.send(&(token.clone(), public)).await.unwrap();
+        let answer: Result<(Vec<Vec<u8>>, Topology), EnrolRefusal> = receiver.receive().await.unwrap();
+        answer.unwrap().0
+    };
+    let (root, ..) = parts(stolen.credentials());
+    assemble((root, tokio::join!(serve, ask).1, private))
+}
+
+/// The root, the chain and the key.
+type Parts = (Vec<u8>, Vec<Vec<u8>>, Vec<u8>);
+
+fn parts(credentials: &Credentials) -> Parts {
+    codec::decode(&codec::encode(credentials)).unwrap()
+}
+
+fn assemble(parts: Parts) -> Credentials {
+    codec::decode(&codec::encode(&parts)).unwrap()
+}
+
+/// Whether server 1 lets these credentials read north's orders.
+async fn can_read(cluster: &Cluster, credentials: &Credentials) -> bool {
+    let read = Read { scope: north(), keys: Vec::new(), prefixes: vec!["order/".into()], after: None };
+    let dialer = Dialer::new(credentials, None).unwrap();
+    let mut hello = hello(vec![RUN]);
+    in_time("a verdict", async {
+        loop {
+            let (mut sender, mut receiver) =
+                dialer.connect(ServerId(1), &cluster.address(1).to_string()).await.unwrap();
+            sender.queue(&ToServer::Insist);
+            sender.send(&ToServer::Hello(hello.clone())).await.ok();
+            loop {
+                match receiver.receive().await {
+                    Ok(ToDevice::Welcome) => {
+                        drop(sender.send(&ToServer::Read(RequestId(1), read.clone())).await)
+                    }
+                    Ok(ToDevice::Topology(topology)) => hello.incarnation = topology.incarnation,
+                    Ok(ToDevice::Read(_, Ok(_))) => return true,
+                    Ok(ToDevice::Barred(_) | ToDevice::Goodbye(Goodbye::Rejected(_))) | Err(_) => {
+                        return false;
+                    }
+                    Ok(ToDevice::Goodbye(_) | ToDevice::Read(..)) => break,
+                    Ok(_) => {}
+                }
+            }
+        }
+    })
+    .await
+}
+
+/// Waits until server 1 has a member's enrolment.
+async fn until_listed(cluster: &Cluster, credentials: &Credentials) {
+    let raw = RawDevice::with(credentials);
+    let read = Read { scope: north(), keys: vec![Enrolment::key(raw.id)], prefixes: Vec::new(), after: None };
+    eventually("its enrolment", async || {
+        let (mut session, _) = raw.greeted(cluster, 1).await;
+        session.sender.send(&ToServer::Read(RequestId(1), read.clone())).await.ok();
+        let answer = session.answer(|it| matches!(it, ToDevice::Read(..))).await;
+        matches!(answer, Ok(ToDevice::Read(_, Ok(page))) if !page.rows.is_empty())
+    })
+    .await;
+}
+
+async fn opens_a_console(cluster: &Cluster, identity: &ServerIdentity) -> bool {
+    let dialer = Dialer::new(&identity.observer_credentials(), None).unwrap();
+    let (mut calls, mut answers) =
+        dialer.connect(ServerId(1), &cluster.address(1).to_string()).await.unwrap();
+    calls.send(&OperatorCall::Health).await.ok();
+    matches!(in_time("an answer, or the end", answers.receive()).await, Ok(OperatorAnswer::Health(..)))
+}
+
+/// Enrols a till at server 3.
+async fn till_of_3(cluster: &Cluster) -> Staff {
+    cluster.let_name_reach("till", &[3]);
+    Staff::join_as(cluster, "till", north(), "till").await
+}
+
+async fn sell_with_code(till: &mut Staff, id: &str, seat: &str) -> String {
+    let request = json!({ "op": "sell", "sale": sale(id), "lines": [line(seat, 1)], "codes": true });
+    let answer = till.until(request, json!({ "outcome": "confirmed" })).await;
+    answer["codes"][0]["code"].as_str().unwrap().to_owned()
+}
+
+async fn open_gate(cluster: &Cluster) -> Staff {
+    let mut gate = Staff::join_as(cluster, "gate", north(), "gate").await;
+    gate.ask(json!({ "op": "watch_gate", "day": "fri" })).await;
+    gate.sync().await;
+    gate
+}
+
+async fn scan(gate: &mut Staff, code: &str) -> Value {
+    gate.ask(json!({ "op": "scan", "code": code, "day": "fri" })).await
+}
+
+#[tokio::test]
+async fn the_key_of_a_server_that_is_shut_out_mints_no_device() {
+    let mut cluster = Cluster::start(4).await;
+    let stolen = shut_out(&mut cluster).await;
+
+    // Any certificate will do as a pattern, and a handshake is the way to have one parsed.
+    let token = cluster.token("pattern", north()).await;
+    let Enrolled { credentials: pattern, topology } = enrol(&token).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (dialer, address) =
+        (Dialer::new(&pattern, None).unwrap(), listener.local_addr().unwrap().to_string());
+    let accept = async { Acceptor::new(&stolen).unwrap().accept(listener.accept().await.unwrap().0).await };
+    let (accepted, _) = tokio::join!(accept, dialer.connect::<(), ()>(ServerId(3), &address));
+    let Caller::Device(certificate) = accepted.unwrap().0 else { panic!("it is no device") };
+    let (root, real_chain, key) = parts(&pattern);
+    let mint = |device, role| {
+        let mut certificate = certificate.clone();
+        (certificate.identity.device, certificate.identity.role) = (device, role);
+        let chain = codec::decode(&stolen.renew(&certificate, SystemTime::now()).unwrap()).unwrap();
+        assemble((root.clone(), chain, key.clone()))
+    };
+    let own = token.identity().device;
+    eventually("a true certificate to work", async || can_read(&cluster, &mint(own, Role::Member)).await)
+        .await;
+    for device in [DeviceId(1), own] {
+        let can_read = can_read(&cluster, &mint(device, Role::Operator)).await;
+        assert!(!can_read, "a removed server's key has minted an operator");
+    }
+
+    let impostor = impersonate(&stolen, &token, &topology).await;
+    assert!(!can_read(&cluster, &impostor).await, "a removed server's key has passed as a device");
+    let (_, mut chain, key) = parts(&impostor);
+    chain.insert(1, real_chain[1].clone());
+    assert!(!can_read(&cluster, &assemble((root, chain, key))).await, "it has passed for a member's key");
+}
+
+#[tokio::test]
+async fn it_opens_no_console_also_after_a_restore_of_an_earlier_backup() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("victim", north()).await;
+    let Enrolled { credentials, topology } = enrol(&token).await;
+    back_up(&cluster).await;
+    assert!(opens_a_console(&cluster, &identity_of(&cluster, 3)).await);
+    let stolen = shut_out(&mut cluster).await;
+    assert!(!opens_a_console(&cluster, &stolen).await, "a removed server's key has opened a console");
+    assert!(opens_a_console(&cluster, &identity_of(&cluster, 2)).await);
+
+    let old = identity_of(&cluster, 2);
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+    assert!(!opens_a_console(&cluster, &stolen).await && !opens_a_console(&cluster, &old).await);
+    assert!(can_read(&cluster, &credentials).await);
+    let impostor = impersonate(&stolen, &token, &topology).await;
+    assert!(!can_read(&cluster, &impostor).await, "a restore has let a removed server's key back in");
+}
+
+/// Restores the backup onto the servers that `cluster.toml` now lists, and starts them.
+async fn restore_onto(cluster: &mut Cluster, servers: &[u16]) {
+    output_of(&mut cluster.command("restore", "backup.bin --cluster . --into restored")).await;
+    let mut names = vec!["cluster.toml".to_owned()];
+    for &server in servers {
+        cluster.kill(server).await;
+        fs::remove_dir_all(cluster.path(&format!("data-{server}"))).unwrap();
+        names.extend([format!("server-{server}.pem"), format!("data-{server}")]);
+    }
+    names
+        .iter()
+        .for_each(|name| fs::rename(cluster.path("restored").join(name), cluster.path(name)).unwrap());
+    found(cluster, servers).await;
+}
+
+#[tokio::test]
+async fn a_till_that_it_enrolled_still_delivers_and_its_codes_admit_but_no_forged_ones() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let token = cluster.token_as("victim", north(), "till").await;
+    let Enrolled { credentials, topology } = enrol(&token).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let stolen = shut_out(&mut cluster).await;
+    let mut gate = open_gate(&cluster).await;
+
+    let code = sell_with_code(&mut till, "dark", "1A").await;
+    let signed = BASE32_NOPAD.decode(&code.as_bytes()["SL1:".len()..]).unwrap();
+    let (_, pass) = Notary::new(&credentials).unwrap().verify("ticket", &signed).unwrap();
+    let forger = Notary::new(&impersonate(&stolen, &token, &topology).await).unwrap();
+    let forged = format!("SL1:{}", BASE32_NOPAD.encode(&forger.sign("ticket", pass)));
+    assert_has(&scan(&mut gate, &forged).await, json!({ "reason": "revoked" }));
+    assert_has(&scan(&mut gate, &code).await, json!({ "verdict": "admitted", "on_trust": true }));
+
+    till.go_online(&cluster, &[1, 2, 4]).await;
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+}
+
+#[tokio::test]
+async fn only_a_key_that_has_enrolled_is_renewed_and_then_by_a_member() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("victim", north()).await;
+    cluster.let_name_reach("victim", &[3]);
+    let (key, proxy) = (DeviceKey::generate(), cluster.proxy_for("victim").parse().unwrap());
+    let mut enrolled = None;
+    eventually("an enrolment", async || {
+        enrolled = seamline_link::enrol(&token, &key, Some(&proxy)).await.ok();
+        enrolled.is_some()
+    })
+    .await;
+    let Enrolled { credentials, topology } = enrolled.unwrap();
+    // A renewal that is due comes before the second heartbeat.
+    let renewal = async |cluster: &Cluster, credentials: &Credentials| {
+        let (mut session, _) = RawDevice::with(credentials).greeted(cluster, 1).await;
+        for _ in 0..2 {
+            let answer = session.answer(|it| matches!(it, ToDevice::Certificate(_) | ToDevice::Heartbeat));
+            if let ToDevice::Certificate(certificate) = answer.await.ok()? {
+                return credentials.renewed(&certificate);
+            }
+        }
+        None
+    };
+
+    // Or it would outlast the shut-out.
+    let impostor = impersonate(&identity_of(&cluster, 3), &token, &topology).await;
+    until_listed(&cluster, &credentials).await;
+    assert!(renewal(&cluster, &impostor).await.is_none(), "a forged certificate was renewed");
+
+    shut_out(&mut cluster).await;
+    let member = parts(&identity_of(&cluster, 1).observer_credentials()).1.pop();
+    let is_renewed =
+        async || renewal(&cluster, &credentials).await.is_some_and(|it| parts(&it).1.pop() == member);
+    eventually("a member's certificate", is_renewed).await;
+}
+
+#[tokio::test]
+async fn a_till_whose_enrolment_is_lost_and_whose_issuer_is_shut_out_delivers_into_quarantine() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    office.sync().await;
+    back_up(&cluster).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    let code = sell_with_code(&mut till, "dark", "1A").await;
+    restore(&mut cluster, 4, "old").await;
+    found(&mut cluster, &[1, 2, 3, 4]).await;
+    shut_out(&mut cluster).await;
+
+    cluster.let_name_reach("till", &[1, 2, 4]);
+    till.until(json!({ "op": "status" }), json!({ "barred": Bar::Unproven })).await;
+    let mut listed = String::new();
+    eventually("its sale in quarantine", async || {
+        listed = cluster.order("quarantine").await;
+        listed.contains("till")
+    })
+    .await;
+    assert!(listed.contains("unlisted") && !cluster.order("devices").await.contains("till"), "{listed}");
+    office.until_stock("north", "arena", json!({ "sold": 0 })).await;
+
+    cluster.order(&format!("reinstate {}", listed.split(' ').next().unwrap())).await;
+    till.sync().await;
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+    eventually("it to be listed", async || cluster.order("devices").await.contains("till")).await;
+    cluster.order("shut-out 3").await;
+    until_known(&cluster, &[1, 2, 4]).await;
+    assert_has(&scan(&mut open_gate(&cluster).await, &code).await, json!({ "verdict": "admitted" }));
+}
+
+#[tokio::test]
+async fn a_till_whose_enrolment_is_lost_after_the_shut_out_needs_no_operator() {
+    let mut cluster = Cluster::start_with(4, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    office.sync().await;
+    back_up(&cluster).await;
+    let mut till = till_of_3(&cluster).await;
+    till.hold("1A").await;
+    till.go_offline(&cluster).await;
+    sell_with_code(&mut till, "dark", "1A").await;
+    shut_out(&mut cluster).await;
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+    till.go_online(&cluster, &[1, 2, 4]).await;
+    office.until_stock("north", "arena", json!({ "sold": 1 })).await;
+}
+
+#[tokio::test]
+async fn a_server_that_a_restore_has_left_out_can_be_shut_out() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("victim", north()).await;
+    let Enrolled { topology, .. } = enrol(&token).await;
+    cluster.kill(3).await;
+    cluster.order("replace 3").await;
+    back_up(&cluster).await;
+    restore_onto(&mut cluster, &[1, 2, 4]).await;
+    let impostor = impersonate(&identity_of(&cluster, 3), &token, &topology).await;
+    assert!(can_read(&cluster, &impostor).await);
+    cluster.order("shut-out 3").await;
+    until_known(&cluster, &[1]).await;
+    assert!(!can_read(&cluster, &impostor).await);
+}

@@ -1,0 +1,71 @@
+//! Whose word on devices no longer counts.
+//!
+//! Each server signs devices' certificates and badges with a key of its own. Once it is shut out, whoever has that key can
+//! still sign, and date it as they like. So what it has signed counts only for a key that is known to have enrolled.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::fingerprint;
+use crate::{DeviceId, Incarnation, Role, Scope, ServerId, codec};
+
+/// Every device is sent the roll, so it must stay small. This is more than a whole fleet.
+const ROLL_MAX: usize = 24_000;
+
+/// Names the key with which one server signs for devices. A restore gives every server a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Issuer {
+    /// The server.
+    pub server: ServerId,
+    /// The incarnation of the cluster that the key was made for.
+    pub incarnation: Incarnation,
+}
+
+/// Stands for a device with its home, its role and its key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyPrint(pub [u8; 10]);
+
+/// The issuers that are shut out, and what still counts of their work. It only grows.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Distrust {
+    /// For each server, the incarnation up to which its keys do not count.
+    pub servers: BTreeMap<ServerId, Incarnation>,
+    /// The devices that got their badges from those servers by enrolling.
+    pub roll: BTreeSet<KeyPrint>,
+}
+
+impl KeyPrint {
+    /// `key_hash` is that of an [enrolment](crate::rights::Enrolment).
+    pub fn new(device: DeviceId, home: Scope, role: Role, key_hash: &[u8; 32]) -> Self {
+        Self(fingerprint(&[b"key", &codec::encode(&(device, home, role, key_hash))]))
+    }
+}
+
+impl Distrust {
+    /// Whether an issuer is shut out.
+    pub fn covers(&self, issuer: Issuer) -> bool {
+        self.servers.get(&issuer.server).is_some_and(|&last| issuer.incarnation <= last)
+    }
+
+    /// Whether an issuer's word for a device's key counts.
+    pub fn believes(&self, issuer: Issuer, key: KeyPrint) -> bool {
+        !self.covers(issuer) || self.roll.contains(&key)
+    }
+
+    /// Shuts an issuer out, with its server's earlier ones.
+    pub fn add(&mut self, Issuer { server, incarnation }: Issuer) {
+        let last = self.servers.entry(server).or_default();
+        *last = incarnation.max(*last);
+    }
+
+    /// Adds all of another, as far as the roll has room.
+    pub fn take_in(&mut self, other: &Self) {
+        other.servers.iter().for_each(|(&server, &incarnation)| self.add(Issuer { server, incarnation }));
+        for &key in &other.roll {
+            if self.roll.len() < ROLL_MAX {
+                self.roll.insert(key);
+            }
+        }
+    }
+}
