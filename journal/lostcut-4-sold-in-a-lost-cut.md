@@ -1,16 +1,27 @@
-# lostcut-4: a unit that was sold in a lost cut is sold again (open)
+# lostcut-4: a unit that was sold in a lost cut was sold again, and nothing named it
 
-This is what is left of [recovery-8](recovery-8-lost-cut.md).
+**How it showed.** A till sold a seat, and saw the sale in a cut. Both disks that had the grant and the sale were lost. The seat was free again, and was sold, even after the till was back. `LostHistory` named the till, but no alarm named the seat.
 
-**How it shows.** A till sells a seat, and sees the sale in a cut. Both disks that have the grant and the sale are lost. The seat is free again, and is sold. `LostHistory` names the till, but no alarm names the seat.
+**Cause.** A group left the outbox once it was in a cut. So no server heard of the sale again.
 
-The same follows if the sale's batch is damaged in every log. The seam then waits for a force, which cannot keep a grant whose causes are lost.
+**What no system can prevent.** Take two histories. In one, the servers stop, and the till has sold nothing. In the other, they go on, the till sells the seat, and every disk that has a trace of that goes back to the moment of the stop.
+The till is out of reach in both. Every server now has the same bytes and gets the same messages, so it gives a customer the same answer in both. In the first it must sell the seat, or else no cluster could trade after a restart until every
+device had called. So it sells it in the second. That covers just the sales that are made before any device with a trace of the first has been heard. Those cannot be revoked, but they can be named.
 
-**Cause.** A group leaves the outbox once it is in a cut. So no server hears of the sale again.
+**Fix.** A device [keeps](../crates/device/src/outbox/recent.rs) the last 4 MiB of the groups that have left its outbox. When it is told that its cut is lost, they go back into the outbox, as late groups.
+Servers skip those that they have, and take the others as they take [any outbox](lostcut-2-lost-grant.md). So the order, the ticket and the payment come back, a unit that is free comes off sale, and one that was sold again is listed as out twice.
 
-**Why it stays.** It cannot be prevented outright. To the servers, two old disks are just a restart, and they sell before any till comes back to say otherwise.
+- A sale that was refunded before the loss is merged already, so it does not come off sale again. A refund that was lost too comes again from its own device, [before or after](lostcut-7-early-refund-on-a-lost-grant.md) the sale.
+- A thief gains nothing, since servers take no message that they did not take before.
+- Until the next cut, the device's rows still include those groups, so they are not laid on top.
 
-It could be narrowed. The till's view still has its rights and what it spent of them, so as it starts over it could list those, and its server could send the word that it sends [for an outbox](lostcut-2-lost-grant.md).
-That was not built. It needs a new kind of edit from devices. And a lender cannot tell a lost grant from one that was refunded in full and retired since the till's last cut, so it would take refunded units off sale.
+We rejected a list of spent units from the till's view. The view keeps no right that is used up, the lender could not tell a lost grant from a retired one, and the sale itself would have stayed lost.
 
-**Test.** `lost_cuts::a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again` is expected to fail.
+**Cost.** Up to 4 MiB more on each device's disk, and each group is written there a second time, with the cut that covers it. That was not measured. The device's format changes, and the wire does not.
+After a lost cut a device uploads all that it has kept, before any newer edit. Each lost right that it had used raises `DoubleSpend`, since no server can check it.
+
+**What is left.** A device's disk is finite, and it cannot know how old a server's disk may be. So it loses what is older than those 4 MiB. A salvage drops them, and so does a restore of the cluster.
+It also repeats nothing up to a group that needs a scope or an edition of its role which was lost too, since that would hold up its outbox. `a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
+
+**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; and `lost_cuts::` in the device's scripted tests.
+The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.

@@ -26,6 +26,10 @@ pub(crate) enum Table {
     Memos = b'm',
     /// For each register and member that the device has written, the group that last did.
     OwnWrites = b'n',
+    /// The last groups that have left the outbox, and before them their numbers.
+    Recent = b'r',
+    /// The last of those that have gone back into it, until a cut replaces the rows that include them.
+    Repeated = b't',
     /// The scopes and editions that the device has known, and the cluster has lost.
     Lost = b'x',
     /// A copy for a salvage, far enough from the first to be in another block.

@@ -9,7 +9,8 @@
 //! is uploaded. The server that takes a sale from it tells the seam, which counts those units as sold.
 //!
 //! **A lost cut.** The device does the same when the servers that had its last cut are gone, though nothing was restored. Its
-//! rights are not frozen then. But it may have sold any of their units in that cut, so it must give them up.
+//! rights are not frozen then. But it may have sold any of their units in that cut, so it must give them up. And it puts
+//! the last groups that cuts have covered back into its outbox, since no server may have them now.
 //!
 //! Those groups are *late*: earlier ones of their runs may be lost, so servers merge them with more care and at more
 //! cost. To put an end to that, the device begins a new run.
@@ -17,11 +18,12 @@
 use std::ops::Range;
 
 use rand::Rng;
-use seamline_core::{LifeId, Moment, RunId, Topology};
+use seamline_core::rights::Grant;
+use seamline_core::{EditionId, Identity, LifeId, Moment, Permit, RunId, Topology, check_edits};
 
 use super::Replica;
 use crate::Error;
-use crate::outbox::{HolderEpoch, NamedRuns, Outbox};
+use crate::outbox::{HolderEpoch, NamedRuns, Outbox, Queued};
 use crate::storage::{self, Storage, StorageError, Table, WriteBatch};
 use crate::view::ViewState;
 use crate::wallet::Holder;
@@ -61,6 +63,20 @@ impl Restores {
     }
 }
 
+/// Whether a group can be uploaded again. One that needs a scope or an edition which was lost too would hold up the outbox.
+fn can_repeat(group: &Queued, identity: &Identity, topology: &Topology) -> bool {
+    let may_sell = |Grant { scope, item, lender, .. }: Grant| {
+        let permit = |permissions| Permit { permissions, ..topology.permit(identity) };
+        let mut editions = topology.roles.editions(identity.role).iter();
+        [scope, lender].iter().all(|it| topology.scopes.contains_key(it))
+            && editions.any(|permissions| permit(permissions).may_sell(scope, &item))
+    };
+    !group.is_stand_in()
+        && check_edits(&group.edits, identity.home, topology).is_ok()
+        && topology.check_group_since(identity, EditionId::default(), &group.edits).is_ok()
+        && group.edits.iter().filter_map(|edit| Grant::of_right_key(&edit.key)).all(may_sell)
+}
+
 impl<S: Storage> Replica<S> {
     /// Records the run, and watches this holder's rights in place of any earlier holder's.
     pub(super) fn begin_run(&mut self, stored_epoch: Option<HolderEpoch>) -> Result<(), Error> {
@@ -94,16 +110,21 @@ impl<S: Storage> Replica<S> {
         let mut epoch = self.outbox.epoch().advanced();
         epoch.id = LifeId(self.random.random());
         let holder = Holder::new(&self.identity, epoch.id);
-        let late_runs: Vec<_> = self.outbox.sequences().map(|(run, _)| run).collect();
 
         let mut batch = WriteBatch::default();
+        // A restore is an operator's choice to go back, and it has frozen the units.
+        let is_cut_lost = topology.incarnation == self.topology.incarnation;
+        let is_wanted = |group: &Queued| is_cut_lost && can_repeat(group, &self.identity, &topology);
+        let requeued = self.outbox.requeue(self.io.storage(), is_wanted, &mut batch)?;
+        let late_runs = requeued.runs();
+        let repeated = (requeued.covered() < self.outbox.covered()).then_some(self.outbox.covered());
         epoch.store(&mut batch);
         let lost = self.store_topology(&topology, &mut batch);
         batch.put(Table::LateRuns.key(), &late_runs);
-        self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, batch)?;
+        self.view.start_over(&mut self.io, &self.wallet.holder().rights, &holder.rights, repeated, batch)?;
 
         // Receipts were for disks that are gone. And no power cut must undo this once a server has heard of the new holder.
-        self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch);
+        self.outbox.start_over(&mut self.io, RunId(self.random.random()), epoch, requeued);
         self.restores.late_runs = late_runs;
         self.uplink.set_hosts(&self.identity, &topology);
         self.topology = topology;

@@ -6,6 +6,7 @@ mod delivery;
 mod detached;
 mod failover;
 mod index;
+mod lost_cuts;
 mod model;
 mod pending;
 mod restore;

@@ -104,6 +104,7 @@ pub(super) const GUARDS: &[Guard] = &[
     // A group that has come late is skipped if it then comes on time.
     Guard::scene("late-group-merged-again", lost_cuts::a_cut_that_comes_after_all_counts_once, &[Exactness]),
     // The server that takes a sale on a lost grant tells its lender.
+    Guard::scene("lost-cut-loses-its-sales", lost_cuts::a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again, &[NoOversell]),
     Guard::scene("lost-grant-stays-on-sale", lost_cuts::a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again, &[NoOversell]),
 
     // == Sessions and cuts ==

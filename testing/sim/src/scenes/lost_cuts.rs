@@ -25,11 +25,8 @@ pub(crate) fn a_seat_that_an_outbox_sold_on_a_lost_grant_is_not_sold_again() -> 
 }
 
 /// The same, but the sale has left the outbox.
-#[test]
-#[should_panic(expected = "cy was sold a unit that ada has")]
-fn a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again() {
+#[cfg_attr(test, test)]
+pub(crate) fn a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again() -> Verdict {
     let script = include_str!("../../traces/claims/lost-grant.txt").replace("route till\n", "");
-    let script =
-        script.replace("till saved", "till synced\nroute till").replace(" and s3 shows order/ada", "");
-    play(&script.replace(" and s1 double_spend", ""), Rule::NoOversell).unwrap();
+    play(&script.replace("till saved", "till synced\nroute till"), Rule::NoOversell)
 }
