@@ -21,6 +21,8 @@ Take an honest till that sells ten shirts offline, and a stolen one that makes t
 A price list would not help, since the thief would write the listed price. Nor would a limit on sales, since the honest till can reach any limit that the thief can. Only the cash can tell.
 What can be had is there: the orders name the till, and a refund brings the units back. `an_order_for_nobody_passes_for_a_real_one_until_it_is_refunded` shows it.
 
-## A sale from before a restore that is ended with no refund: open
+## A sale from before a restore that is ended with no refund: fixed
 
-An honest refund that reaches a seam before the late sale does is dropped, and leaves the same rows.
+The audit did not judge those, since an honest refund that came before its late sale used to be dropped.
+It is kept since [restoring-4](restoring-4-refund-before-its-late-sale.md), so the audit now judges them, and looks for refunds that are under way at the item's keeper too. That costs it some reads.
+The tests are `off_sale::a_line_from_before_a_restore_that_is_ended_without_a_refund_raises_an_alarm`, and for the honest `nor_do_refunds_of_sales_from_before_a_restore`.

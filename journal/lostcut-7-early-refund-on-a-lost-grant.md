@@ -1,10 +1,12 @@
-# lostcut-7: a refund that comes before its sale on a lost grant is dropped (open)
+# lostcut-7: a refund that came before its sale on a lost grant was dropped
 
-**How it showed.** Found by reading, and shown in the escrow. A grant is lost with a cut, its till sells a seat offline, and the sale is refunded elsewhere before that till syncs. The seat then counts as sold.
-Nothing is sold twice, and giving the refund again brings it back.
+**How it showed.** Found by reading, and shown in the escrow. A grant was lost with a cut, its till sold a seat offline, and the sale was refunded elsewhere before that till synced. The seat then counted as sold.
 
-**Cause.** An early refund waits beside its right, and there is none. The fix of [restoring-4](restoring-4-refund-before-its-late-sale.md) covers only grants from before a restore.
+**Cause.** An early refund waits beside its right, and there was none. The fix of [restoring-4](restoring-4-refund-before-its-late-sale.md) covered only grants from before a restore.
 
-**Why it is open.** No fix has been tried. A seam cannot tell a lost grant from one that is retired, so the same fix would keep a row for good for every repeated refund.
+**Fix.** A lender that finds neither right nor loan keeps the refund's units under `$unmatched/<grant>`, and acts on them as it books the sale. A site passes the refund on too, since the item's keeper may book part of that sale.
 
-**Test.** `forced_tests::a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it` in `escrow` is expected to fail.
+**Cost.** A seam cannot tell a lost grant from a retired one. So a refund that is repeated after its grant was retired leaves one small row for good, or two for a site's grant. Only a role with `refund` can cause one.
+It is not a return, so no leader reads it unless that grant is named again. Each word of a late sale costs one more lookup.
+
+**Tests.** `forced_tests::a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it` and `an_early_refund_on_a_sites_lost_grant_waits_wherever_the_sale_is_booked` in `escrow`, and the trace `lost-sales`.

@@ -9,4 +9,4 @@ moved too, and that epoch's loan of it then named another seat.
 
 **Cost.** The format changes: `Item::pinned_seats`. A forced seam writes an item's map once as it first audits the item.
 
-**Tests.** `forced_tests::no_seat_that_any_of_three_epochs_sold_is_on_sale_once_all_have_turned_up` in `escrow`. `after_two_forces_no_free_unit_is_anywhere_else_whichever_old_voters_turn_up_first` does the same for counted stock.
+**Tests.** `forced_tests::no_seat_that_any_of_three_epochs_sold_is_on_sale_once_all_have_turned_up` in `escrow`. `after_two_forces_no_unit_leaks_and_no_free_one_is_anywhere_else_whichever_old_voters_turn_up_first` does the same for counted stock.

@@ -452,9 +452,8 @@ fn a_seat_is_on_sale_although_the_old_voters_sold_another_under_its_number() {
     assert!(sells(&mut add_seats_on_both_sides("B C", "X Y Z", Some("C")), "B"), "B is off sale");
 }
 
-/// A known bug. B is out twice, and each epoch of the second force takes it back from another loan.
+/// B is out twice, and each epoch of the second force takes it back from another loan.
 #[test]
-#[should_panic(expected = "B is off sale")]
 fn a_unit_that_was_out_twice_is_on_sale_once_each_epoch_has_emptied_one_of_its_loans() {
     let mut old = Side::with(row("A B"));
     let mut middle = old.divide();
@@ -563,7 +562,7 @@ proptest! {
     }
 
     #[test]
-    fn after_two_forces_no_free_unit_is_anywhere_else_whichever_old_voters_turn_up_first(
+    fn after_two_forces_no_unit_leaks_and_no_free_one_is_anywhere_else_whichever_old_voters_turn_up_first(
         stock in 5..120u64, mut play in prop::array::uniform6(steps()), order in 0..3,
     ) {
         let (mut old, mut refunds) = (Side::with(Supply::Count(stock)), Vec::new());
@@ -589,7 +588,8 @@ proptest! {
         overruled.into_iter().flatten().for_each(|it| side.heal(it));
         side.play(play.next().unwrap(), &mut refunds);
         let (found, item) = (side.find_units(&refunds), side.item(root()));
-        prop_assert!(found.is_subset(&(&Units::from(0..item.next_unit) - &item.withdrawn)));
+        prop_assert_eq!(&found, &(&Units::from(0..item.next_unit) - &item.withdrawn));
+        prop_assert_eq!(found.len(), item.stock);
     }
 }
 
@@ -627,9 +627,7 @@ fn a_frozen_unit_is_frozen_again_once_it_is_back_from_a_lost_grant() {
     assert_eq!(side.item(root()).frozen, (0..3).into());
 }
 
-/// lostcut-7 in the README.
 #[test]
-#[should_panic(expected = "a refunded seat stays off sale")]
 fn a_refund_that_comes_before_its_sale_on_a_lost_grant_waits_for_it() {
     let (mut before_loss, mut side) = (Side::with(row("A B")), Side::with(row("A B")));
     let lost = before_loss.claim(root(), Want::Seats(seats("A"))).unwrap().grant;
@@ -656,6 +654,62 @@ fn a_sites_lost_grant_is_booked_wherever_its_units_are() {
     assert_eq!(free(&mut side), &Units::from(0..400) - &sold);
     side.refund(&lost, sold);
     assert_eq!(free(&mut side), (0..400).into());
+}
+
+#[test]
+fn an_early_refund_on_a_sites_lost_grant_waits_wherever_the_sale_is_booked() {
+    let ([_, north, _], mut side) = (scopes(), Side::with(Supply::Count(400)));
+    let free =
+        |side: &mut Side| scopes().iter().fold(Units::default(), |all, &it| &all | &side.item(it).free);
+    let first_free = |scope| side.item(scope).free.ranges().next().map(|it| it.start..it.start + 2).unwrap();
+    let sold: Units = [root(), north].map(first_free).into_iter().collect();
+    let (refunded, unsold): (Units, Units) = (sold.iter().step_by(2).collect(), (399..400).into());
+    let lost = sell_on_lost_grant(&mut side, north, Units::default());
+    side.refund(&lost, &refunded | &unsold);
+    side.upload(late_sale(&lost, sold.clone()));
+    assert_eq!(free(&mut side), &Units::from(0..400) - &(&sold - &refunded));
+    assert!(side.rows.values().all(|rows| rows.scan(RETURN_PREFIX).is_empty()));
+}
+
+fn every_other(first_run: u64, runs: u64) -> Units {
+    (first_run..first_run + runs).map(|it| 2 * it..2 * it + 1).collect()
+}
+
+/// Returns a restored cluster, and a grant that it may have lost, but for its number.
+fn restored_with_much() -> (Side, Grant) {
+    let mut side = Side::with(Supply::Count(1 << 20));
+    let grant = side.claim(root(), Want::Count(1)).unwrap().grant;
+    side.restore();
+    (side, grant)
+}
+
+#[test]
+fn made_up_late_sales_cannot_scatter_frozen_units_without_end_and_none_that_waits_is_released() {
+    let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
+    for part in 0..4 {
+        let made_up = Grant { number: 100 + part, ..grant.clone() };
+        side.upload(late_sale(&made_up, every_other(part * runs / 2, runs / 2)));
+    }
+    assert_eq!(side.item(root()).frozen.ranges().len() as u64, runs);
+
+    let honest = Units::from(900_000..900_001);
+    side.upload(late_sale(&grant, honest.clone()));
+    assert!(side.change(StockChange::ReleaseAll));
+    side.settle();
+    let item = side.item(root());
+    assert_eq!(&item.free & &(&honest | &every_other(0, 2 * runs)), Units::default(), "sold, and released");
+    assert!(item.free.contains(900_001) && !item.frozen.contains(900_000));
+}
+
+#[test]
+fn nor_can_their_refunds() {
+    let ((mut side, grant), runs) = (restored_with_much(), crate::scatter::FROZEN_RUNS_MAX as u64);
+    for part in 0..4 {
+        let made_up = Grant { number: 100 + part, ..grant.clone() };
+        side.upload(late_sale(&made_up, (part * runs..(part + 1) * runs).into()));
+        side.refund(&made_up, every_other(part * runs / 2, runs / 2));
+    }
+    assert!(side.item(root()).frozen.ranges().len() as u64 <= runs);
 }
 
 #[test]

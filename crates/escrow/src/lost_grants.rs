@@ -5,6 +5,9 @@
 //! is on both loans, which raises the alarm and recalls it.
 //!
 //! A site may have lost the deal too. So it passes on to the item's keeper what it does not have, and refunds likewise.
+//!
+//! A refund can come before the word of its sale. A seam cannot tell that from a repeated refund of a grant that it has
+//! retired, so it keeps both. Such a row is no return: nothing reads it unless a sale on that grant is booked.
 
 use seamline_core::rights::{Grant, Loan, Return, Terms};
 use seamline_core::{DeviceId, Scope, Units, codec};
@@ -21,6 +24,52 @@ impl Draft<'_> {
     pub(super) fn dealer_of(&self, grant: &Grant) -> Option<Scope> {
         let is_of_slice = grant.lender == self.scope() && grant.lender != grant.scope;
         is_of_slice.then(|| self.keeper_of(grant.scope, &grant.item)).filter(|&keeper| keeper != self.scope())
+    }
+
+    /// Keeps what a refund that has found no right names of a grant that may be lost, and that its loan has never had.
+    /// Returns false if the refund is to be postponed.
+    pub(super) fn keep_unmatched_refund(&mut self, refund: &Return, loan: Option<&Loan>) -> bool {
+        let Return { grant, units, .. } = refund;
+        let is_booked_here =
+            grant.lender == self.scope() || self.keeper_of(grant.scope, &grant.item) == self.scope();
+        if !is_booked_here
+            || loan.is_some_and(|loan| loan.terms != Terms::Lost)
+            || self.is_from_before_a_restore(grant)
+        {
+            return true;
+        }
+        let kept = self.unmatched_refund(grant);
+        let all = &kept | &loan.map_or_else(|| units.clone(), |loan| units - &loan.granted);
+        if all == kept {
+            return true;
+        }
+        let fits = self.make_room(grant, &kept, &all);
+        if fits {
+            self.write(Return::unmatched_refund_key(grant), &all);
+        }
+        fits
+    }
+
+    /// Must follow the booking of a late sale. Acts on the refunds that came before it.
+    pub(super) fn match_refunds(&mut self, grant: &Grant) {
+        let kept = self.unmatched_refund(grant);
+        if kept.is_empty() {
+            return;
+        }
+        let Some((loan, _)) = self.loan(grant).filter(|(loan, _)| self.may_lack_right(loan)) else { return };
+        self.take_return(&Return::new(grant.clone(), &kept & &loan.granted, false));
+        let rest = &kept - &loan.granted;
+        // Those that were acted on may stay, if taking them out would split the rest.
+        if self.obstacle.is_none() && rest != kept && rest.ranges().len() <= kept.ranges().len() {
+            let value = (!rest.is_empty()).then(|| codec::encode(&rest).into());
+            self.put(self.scope(), Return::unmatched_refund_key(grant), value);
+        }
+    }
+
+    fn unmatched_refund(&mut self, grant: &Grant) -> Units {
+        let kept = self.units_of_all_epochs(&Return::unmatched_refund_key(grant));
+        self.note_grant_read(codec::encoded_len(&kept));
+        kept
     }
 
     pub(super) fn take_sale_on_lost_grant(&mut self, Return { grant, sold, .. }: &Return) {
@@ -48,7 +97,7 @@ impl Draft<'_> {
         let booked = &taken | &twice;
         if !booked.is_empty() {
             // A sale may be made up, and can split a set as finely as a return can.
-            if self.must_postpone(name) || !self.make_room(grant, &loan.out, &(&loan.out | &booked)) {
+            if !self.has_room_for_sale(name, &loan, &booked) {
                 return;
             }
             self.balances.waive();

@@ -9,7 +9,8 @@
 //! A closed loan needs no such check. Its holder has nothing left of it, so all that is out on it is sold.
 //!
 //! After a restore the right may be lost, and the loan has only the sales that have arrived. So it is the item's keeper
-//! that keeps an early refund, until it books that sale.
+//! that keeps an early refund, until it books that sale. And a grant that was [lost with a cut](super::lost_grants) has
+//! neither right nor loan.
 
 use seamline_core::rights::{EARLY_REFUND_PREFIX, Grant, Return, Right, Terms};
 use seamline_core::{Op, Scope, Units, codec, fail_point};
@@ -33,7 +34,13 @@ impl Draft<'_> {
             if is_due && self.make_room(&refund.grant, &kept, &early) {
                 self.keep_early_refund(key, &Return::new(refund.grant, early, false));
             }
-        } else if let Some((loan, is_open)) = self.loan(&refund.grant)
+            return;
+        }
+        let loan = self.loan(&refund.grant);
+        if !self.keep_unmatched_refund(&refund, loan.as_ref().map(|(loan, _)| loan)) {
+            return;
+        }
+        if let Some((loan, is_open)) = loan
             && !(&refund.units & &loan.out).is_empty()
         {
             if loan.terms == Terms::Lost

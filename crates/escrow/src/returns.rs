@@ -92,6 +92,22 @@ impl Draft<'_> {
         found
     }
 
+    /// Books a sale whose right may be lost, and then the refunds that have waited for it.
+    fn take_word_of_sale(&mut self, word: &Return) {
+        let is_from_before_a_restore = self.is_from_before_a_restore(&word.grant);
+        if is_from_before_a_restore {
+            self.take_late_sale(word);
+        } else {
+            self.take_sale_on_lost_grant(word);
+        }
+        if self.obstacle.is_none() {
+            self.match_refunds(&word.grant);
+        }
+        if self.obstacle.is_none() && is_from_before_a_restore {
+            self.review_early_refund(&Return::early_refund_key(&word.grant.right_key()));
+        }
+    }
+
     /// Frees the units that a return names and that are still out on its loan, and closes the loan if it says so.
     /// Returns the holder's home and the units, if it put any on sale.
     pub(super) fn take_return(&mut self, returned: &Return) -> Option<(Scope, Units)> {
@@ -100,11 +116,9 @@ impl Draft<'_> {
             self.put(keeper, returned.key(), Some(codec::encode(returned).into()));
             return None;
         }
-        if is_from_before_a_restore && !returned.sold.is_empty() {
-            self.take_late_sale(returned);
-            self.review_early_refund(&Return::early_refund_key(&returned.grant.right_key()));
-        } else if !returned.sold.is_empty() {
-            self.take_sale_on_lost_grant(returned);
+        if !returned.sold.is_empty() {
+            self.take_word_of_sale(returned);
+            return None;
         }
         let Grant { holder, claim, .. } = &returned.grant;
         let name = &self.name_of(&returned.grant);
@@ -127,6 +141,11 @@ impl Draft<'_> {
 
         // A sale on a lost grant may have taken its units from the frozen ones, and a till can make one up.
         let may_have_been_frozen = loan.terms == Terms::Lost && self.cut.incarnation().is_restored();
+        let is_whole = self.item(name).is_some_and(|item| item.slice.is_none());
+        let is_frozen = is_from_before_a_restore || (may_have_been_frozen && is_whole);
+        if is_frozen && !self.has_room_among_frozen(name, |frozen| frozen | &freed) {
+            return None;
+        }
         let item = self.item_mut(name);
         if was_open && count_out(item, &loan).is_none() {
             self.cut.reject(&open_key);
@@ -134,7 +153,6 @@ impl Draft<'_> {
         }
         let units_before = loan.out.len();
         loan.out = &loan.out - &freed;
-        let is_frozen = is_from_before_a_restore || (may_have_been_frozen && item.slice.is_none());
         let unlent = if is_frozen { &mut item.frozen } else { &mut item.free };
         *unlent = &*unlent | &freed;
         withhold(item);

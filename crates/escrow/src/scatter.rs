@@ -8,13 +8,16 @@
 //! once grants have used up half of those runs. Nobody goes short meanwhile, since each run is a free unit.
 //! A return that would split its own loan too finely is postponed too, and tried again whenever that loan has changed.
 //!
+//! An item's frozen units are bounded likewise, against late sales that are made up. A sale that would split them
+//! further waits for a release or a refund, and meanwhile no release frees its units.
+//!
 //! What a slice was dealt and has given back only grows, so no wait would help there. Once such a set is in very many
 //! runs it takes only long ones, and the short ones stay with the seam that has them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::Units;
-use seamline_core::rights::Grant;
+use seamline_core::rights::{Grant, Loan, Return};
+use seamline_core::{Units, codec};
 
 use super::Draft;
 
@@ -22,6 +25,10 @@ use super::Draft;
 pub(super) const FREE_RUNS_MAX: usize = 1 << 15;
 /// No return may split its loan into more runs than this. It takes a grant of twice as many units.
 pub(super) const LOAN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
+/// Nothing but a restore splits an item's frozen units into more runs than this.
+pub(super) const FROZEN_RUNS_MAX: usize = 2 * FREE_RUNS_MAX;
+/// A set that may be wider than need be has at most so many runs.
+const OUTLINE_RUNS_MAX: usize = 1 << 12;
 /// A slice's sets take runs of any length until they have this many.
 const SLICE_RUNS_MAX: usize = 1 << 14;
 
@@ -30,6 +37,8 @@ const SLICE_RUNS_MAX: usize = 1 << 14;
 pub(super) enum Obstacle {
     /// The free units of the item with this name.
     Item(String),
+    /// Its frozen ones.
+    Frozen(String),
     /// The loan of a grant, or the refunds that wait for its sales.
     Grant(Grant),
 }
@@ -47,7 +56,48 @@ pub(super) fn fit_for_slice(units: Units, set: &Units, units_max: u64) -> Units 
     units.ranges().filter(|run| run.end - run.start >= units_max / SLICE_RUNS_MAX as u64).collect()
 }
 
+/// Some units, and if they are in many runs, all between them too.
+pub(super) fn outline(units: Units) -> Units {
+    if units.ranges().len() <= OUTLINE_RUNS_MAX { units } else { span(&units).into() }
+}
+
+fn span(units: &Units) -> std::ops::Range<u64> {
+    units.ranges().reduce(|first, last| first.start..last.end).unwrap_or_default()
+}
+
 impl Draft<'_> {
+    /// Whether a late sale may put these units on its loan. If not, it is to be postponed.
+    pub(super) fn has_room_for_sale(&mut self, name: &str, loan: &Loan, booked: &Units) -> bool {
+        let is_free = self.item(name).is_some_and(|item| !(&item.free & booked).is_empty());
+        !(is_free && self.must_postpone(name))
+            && self.has_room_among_frozen(name, |frozen| frozen - booked)
+            && self.make_room(&loan.grant, &loan.out, &(&loan.out | booked))
+    }
+
+    /// Whether an item's frozen units may change so. If not, the return in hand is to be postponed.
+    pub(super) fn has_room_among_frozen(&mut self, name: &str, change: impl Fn(&Units) -> Units) -> bool {
+        let Some(frozen) = self.item(name).map(|item| &item.frozen) else { return true };
+        let runs = frozen.ranges().len();
+        let fits = change(frozen).ranges().len() <= FROZEN_RUNS_MAX.max(runs);
+        self.bytes += runs;
+        if !fits {
+            self.obstacle = Some(Obstacle::Frozen(name.to_owned()));
+        }
+        fits
+    }
+
+    /// The frozen units that must not be released, since postponed sales may name them.
+    pub(super) fn awaited_by_sales(&self, name: &str) -> Units {
+        let is_of_item = |obstacle: &Obstacle| match obstacle {
+            Obstacle::Item(item) | Obstacle::Frozen(item) => item == name,
+            Obstacle::Grant(grant) => self.name_of(grant) == name,
+        };
+        let keys = self.book.postponed.iter().filter(|(it, _)| is_of_item(it)).flat_map(|(_, keys)| keys);
+        let versions = keys.flat_map(|key| self.cut.row(key).versions);
+        let words = versions.filter_map(|version| codec::decode::<Return>(&version.value).ok());
+        outline(words.map(|word| span(&word.sold)).collect())
+    }
+
     /// Whether an item can take no units back for now. If so, the return in hand is to be postponed.
     pub(super) fn must_postpone(&mut self, name: &str) -> bool {
         let is_scattered = self.free_runs(name) >= FREE_RUNS_MAX;
@@ -77,14 +127,22 @@ impl Draft<'_> {
     pub fn resume_returns(&mut self) -> Vec<String> {
         let mut eased = std::mem::take(&mut self.eased);
         for obstacle in Vec::from_iter(self.book.postponed.keys().cloned()) {
-            if let Obstacle::Item(name) = &obstacle
-                && self.changes_item(name)
-                && self.free_runs(name) <= FREE_RUNS_MAX / 2
-            {
+            let has_room = match &obstacle {
+                Obstacle::Item(name) => self.changes_item(name) && self.free_runs(name) <= FREE_RUNS_MAX / 2,
+                Obstacle::Frozen(name) => self.changes_item(name) && self.has_thawed(name),
+                Obstacle::Grant(_) => false,
+            };
+            if has_room {
                 eased.push(obstacle);
             }
         }
         eased.iter().filter_map(|obstacle| self.book.postponed.remove(obstacle)).flatten().collect()
+    }
+
+    /// Whether this decision, which changes an item, leaves its frozen units in fewer runs.
+    fn has_thawed(&mut self, name: &str) -> bool {
+        let (item, opening) = self.item_and_opening(name);
+        item.frozen.ranges().len() < opening.frozen.ranges().len()
     }
 
     fn free_runs(&mut self, name: &str) -> usize {

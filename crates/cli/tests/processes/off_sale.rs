@@ -134,6 +134,31 @@ async fn a_refund_that_waits_for_its_seam_raises_no_alarm() {
     assert!(!shown.contains("Stock Without Order"), "{shown}");
 }
 
+#[tokio::test]
+async fn nor_do_refunds_of_sales_from_before_a_restore() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "supervisor").await;
+    office.sell("kept", &[line("1A", 100), shirts_at(1, 5)]).await;
+    office.sync().await;
+    back_up(&cluster).await;
+    hold_shirts(&mut till, 3).await;
+    till.go_offline(&cluster).await;
+    till.sell("late", &[shirts_at(2, 5)]).await;
+
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    till.go_online(&cluster, &[1]).await;
+    till.sync().await;
+    for id in ["kept", "late"] {
+        office.until(json!({ "op": "refund", "sale": sale(id) }), json!({})).await;
+    }
+    office.sync().await;
+    let shown = all_alarms(&cluster).await;
+    assert!(!shown.contains("Stock Without Order"), "{shown}");
+    office.until_stock("tour", "shirt", json!({ "sold": 0, "frozen": 10 })).await;
+}
+
 /// What cannot be promised: these are the very calls of an honest till that gives ten shirts away. The books show
 /// who sold them, and a refund brings them back.
 #[tokio::test]
@@ -194,9 +219,7 @@ async fn a_till_whose_enrolment_a_restore_has_lost_raises_an_alarm_by_spending_o
     eventually("an alarm", async || all_alarms(&cluster).await.contains("Stock Without Order: thief")).await;
 }
 
-/// hostile-5 too: an honest refund that comes before a late sale leaves the same rows.
 #[tokio::test]
-#[should_panic(expected = "stock is off sale with no alarm")]
 async fn a_line_from_before_a_restore_that_is_ended_without_a_refund_raises_an_alarm() {
     let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     let mut office = Staff::open_shop(&cluster, "office", north()).await;

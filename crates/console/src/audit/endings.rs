@@ -4,13 +4,15 @@
 //! in the decision that writes the next, or frees the units. So for as long as a seam has no leader, or cannot be heard,
 //! some scope has a row for it. Those rows are read first, and the loans then once more.
 //!
+//! After a restore the item's keeper has the loan, and keeps a refund that comes before its sale until it books that.
+//!
 //! A refund can slip past one reading as it moves, and the audit reads a sale three times before it names anyone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_core::protocol::Read;
 use seamline_core::rights::{
-    CHECKED_REFUND_PREFIX, Grant, REFUND_PREFIX, RELAYED_REFUND_PREFIX, Return, Spend,
+    CHECKED_REFUND_PREFIX, Grant, REFUND_PREFIX, RELAYED_REFUND_PREFIX, RETURN_PREFIX, Return, Spend,
 };
 use seamline_core::{Entry, Scope, Units};
 use seamline_stock_report::RowSource;
@@ -32,9 +34,7 @@ impl Auditor<'_> {
         let mut ended = Vec::new();
         for case @ Case { sold, .. } in cases.iter().filter(|case| case.sold.is_well_formed()) {
             let spends = sold.line.part(&sold.line.ended_places).detail.spends;
-            // After a restore, a refund can come before any loan has its units.
-            let is_judged =
-                |it: &Spend| case.seller.may_hold(&it.grant) && !self.is_from_before_a_restore(&it.grant);
+            let is_judged = |it: &Spend| case.seller.may_hold(&it.grant);
             ended.extend(spends.into_iter().filter(is_judged).map(|spend| (case, spend)));
         }
         let mut ended = self.keep_those_out(sources, ended).await?;
@@ -76,6 +76,8 @@ impl Auditor<'_> {
                 RELAYED_REFUND_PREFIX.to_owned(),
                 format!("{REFUND_PREFIX}{:x}/", grant.number),
                 format!("{CHECKED_REFUND_PREFIX}{:x}/", grant.number),
+                // After a restore, a site passes a checked refund on to the item's keeper so.
+                format!("{RETURN_PREFIX}{:x}/", grant.number),
                 Return::early_refund_key(&grant.right_key()),
             ];
             for scope in self.way_back(case, grant) {
@@ -97,7 +99,8 @@ impl Auditor<'_> {
     }
 
     /// The scopes that a refund may pass through.
-    fn way_back(&self, case: &Case, grant: &Grant) -> [Scope; 3] {
-        [self.topology.root, grant.lender, case.seller.home]
+    fn way_back(&self, case: &Case, grant: &Grant) -> Vec<Scope> {
+        let keepers = self.loan_places(grant).into_iter().map(|(scope, _)| scope);
+        keepers.chain([self.topology.root, case.seller.home]).collect()
     }
 }

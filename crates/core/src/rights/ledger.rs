@@ -128,6 +128,11 @@ impl Item {
         format!("{TWICE_PREFIX}{item}")
     }
 
+    /// The key of the [`Units`] of an item that ever were out in two places, and perhaps some others.
+    pub fn once_twice_key(item: &str) -> String {
+        format!("$once-twice/{item}")
+    }
+
     /// Which of the stock scopes, in order of name, gets a new item. Only its creation asks: then the row says.
     pub fn choose_keeper(item: &str, stock_scopes: &[Scope]) -> Option<Scope> {
         let [a, b, c, d, ..] = crate::id::fingerprint(&[item.as_bytes()]);

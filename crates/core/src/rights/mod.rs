@@ -10,6 +10,7 @@
 //! | `$open/<item> <holder>/<claim>` | the item | the seam | [`Loan`]: its holder may still sell |
 //! | `$closed/<item> <number>/<incarnation>/<holder>/<claim>` | the item | the seam | [`Loan`]: all sold, kept for refunds |
 //! | `$twice/<item>` | the item | the seam | the units that are out in two places, while there are any |
+//! | `$once-twice/<item>` | the item | the seam | at least the units that ever were |
 //! | `$return/<number>/<hash>` | the item | a device | [`Return`], until the seam has acted on it |
 //! | `$return/<number>/~<hash>` | the item | a device | the same, if it closes the grant |
 //! | `$return/+<number>/<hash>` | the item | a server | the same, if it tells of a sale from before a restore |
@@ -17,6 +18,7 @@
 //! | `$return/sold/<number>/<hash>` | the item | the holder's seam | the same, once it has |
 //! | `$return/doubted/<number>/<hash>` | the holder | a forced lender | the same, to be vouched for if the right is retired |
 //! | `$return/early/<grant>` | the holder, or after a restore the item | its seam | the same, until the sale has arrived |
+//! | `$unmatched/<grant>` | the item | the seam | the units of refunds that found no loan, in case the grant was lost with a cut |
 //! | `$right/<grant>` | the holder | the seam | [`Right`], with the holder's [`crate::Usage`], until all its units are back |
 //! | `$cancelled/<holder>` | the item | the seam | the [`ClaimId`] before which the holder has cancelled its claims |
 //! | `$retired/<device>` | the holder | the seam | a count, above zero once any of its rights is gone |
