@@ -21,7 +21,7 @@ We rejected a list of spent units from the till's view. The view keeps no right 
 After a lost cut a device uploads all that it has kept, before any newer edit. Each lost right that it had used raises `DoubleSpend`, since no server can check it.
 
 **What is left.** A device's disk is finite, and it cannot know how old a server's disk may be. So it loses what is older than those 4 MiB. A salvage drops them, and so does a restore of the cluster.
-It also repeats nothing up to a group that needs a scope or an edition of its role which was lost too, since that would hold up its outbox. `a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
+`a_group_is_uploaded_again_however_much_has_followed_it` is expected to fail.
 
-**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; and `lost_cuts::` in the device's scripted tests.
+**Tests.** The scene `a_seat_that_was_sold_in_a_lost_cut_is_not_sold_again`, with the fail point `lost-cut-loses-its-sales`; the trace `lost-sales`; `lost_cuts::` in the device's scripted tests; and `lost_disks::` on real processes.
 The traces `lost-cut-is-given-up` and `lost-cut-comes-after-all` required that the covered group was lost. They now require that it is back, once.

@@ -26,6 +26,7 @@ mod hostile;
 mod identity;
 mod judged;
 mod last_copies;
+mod lost_disks;
 mod lost_editions;
 mod lost_rulings;
 mod lost_sales;

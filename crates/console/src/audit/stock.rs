@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_core::rights::{Grant, Item, Loan, Right, SeatMap, Slice, Spend};
+use seamline_core::rights::{Grant, Item, Loan, Right, SeatMap, Slice, Spend, Terms};
 use seamline_core::{Row, Scope, Units, codec};
 use seamline_tickets::Sold;
 use serde::de::DeserializeOwned;
@@ -196,7 +196,9 @@ impl Auditor<'_> {
     }
 
     fn right_place(&self, case: &Case, grant: &Grant, rows: &Evidence) -> RowKey {
-        (self.loans(grant, rows).first().map_or(case.seller.home, |loan| loan.home), grant.right_key())
+        // The loan of a lost grant does not know its holder's home.
+        let loan = self.loans(grant, rows).into_iter().find(|loan| loan.terms != Terms::Lost);
+        (loan.map_or(case.seller.home, |loan| loan.home), grant.right_key())
     }
 
     pub(super) fn is_from_before_a_restore(&self, grant: &Grant) -> bool {

@@ -18,8 +18,7 @@
 use std::ops::Range;
 
 use rand::Rng;
-use seamline_core::rights::Grant;
-use seamline_core::{EditionId, Identity, LifeId, Moment, Permit, RunId, Topology, check_edits};
+use seamline_core::{LifeId, Moment, RunId, Topology};
 
 use super::Replica;
 use crate::Error;
@@ -63,20 +62,6 @@ impl Restores {
     }
 }
 
-/// Whether a group can be uploaded again. One that needs a scope or an edition which was lost too would hold up the outbox.
-fn can_repeat(group: &Queued, identity: &Identity, topology: &Topology) -> bool {
-    let may_sell = |Grant { scope, item, lender, .. }: Grant| {
-        let permit = |permissions| Permit { permissions, ..topology.permit(identity) };
-        let mut editions = topology.roles.editions(identity.role).iter();
-        [scope, lender].iter().all(|it| topology.scopes.contains_key(it))
-            && editions.any(|permissions| permit(permissions).may_sell(scope, &item))
-    };
-    !group.is_stand_in()
-        && check_edits(&group.edits, identity.home, topology).is_ok()
-        && topology.check_group_since(identity, EditionId::default(), &group.edits).is_ok()
-        && group.edits.iter().filter_map(|edit| Grant::of_right_key(&edit.key)).all(may_sell)
-}
-
 impl<S: Storage> Replica<S> {
     /// Records the run, and watches this holder's rights in place of any earlier holder's.
     pub(super) fn begin_run(&mut self, stored_epoch: Option<HolderEpoch>) -> Result<(), Error> {
@@ -114,7 +99,7 @@ impl<S: Storage> Replica<S> {
         let mut batch = WriteBatch::default();
         // A restore is an operator's choice to go back, and it has frozen the units.
         let is_cut_lost = topology.incarnation == self.topology.incarnation;
-        let is_wanted = |group: &Queued| is_cut_lost && can_repeat(group, &self.identity, &topology);
+        let is_wanted = |group: &Queued| is_cut_lost && !group.is_stand_in();
         let requeued = self.outbox.requeue(self.io.storage(), is_wanted, &mut batch)?;
         let late_runs = requeued.runs();
         let repeated = (requeued.covered() < self.outbox.covered()).then_some(self.outbox.covered());

@@ -1,0 +1,54 @@
+//! Sales that were on no disk but those which have been rolled back, and their till's.
+
+use std::fs;
+
+use serde_json::json;
+use tokio::process::Command;
+
+use crate::harness::*;
+
+async fn copy_all_disks(cluster: &mut Cluster, from: &str, to: &str) {
+    for server in 1..=3 {
+        cluster.stop(server).await;
+    }
+    for server in 1..=3 {
+        let [from, to] = [from, to].map(|name| cluster.path(&format!("{name}-{server}")));
+        fs::remove_dir_all(&to).ok();
+        output_of(Command::new("cp").arg("-r").args([from, to])).await;
+    }
+    (1..=3).for_each(|server| cluster.restart(server));
+    cluster.until_all_serve().await;
+}
+
+#[tokio::test]
+async fn a_till_brings_its_lost_sales_back_and_an_alarm_names_the_seat_that_was_sold_again() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut office = Staff::open_shop(&cluster, "office", north()).await;
+    let mut till = Staff::join_as(&cluster, "till", north(), "till").await;
+    office.sync().await;
+    office.go_offline(&cluster).await;
+    copy_all_disks(&mut cluster, "data", "old").await;
+    let shirt = json!({ "scope": "tour", "item": "shirt", "count": 1, "price": 5 });
+    till.sell("lost", &[line("1A", 100), line("1B", 100), shirt]).await;
+    till.sync().await;
+    till.go_offline(&cluster).await;
+    copy_all_disks(&mut cluster, "old", "data").await;
+
+    office.go_online(&cluster, &[1]).await;
+    office.sell("again", &[line("1B", 100)]).await;
+    till.go_online(&cluster, &[1]).await;
+    till.sync().await;
+    office.until(json!({ "op": "order", "sale": sale("lost") }), json!({})).await;
+    office.until_stock("tour", "shirt", json!({ "sold": 1 })).await;
+    let both = json!({ "items": [{ "sold": 2, "alarms": [{}, {}] }] });
+    let report = office.until(json!({ "op": "stock", "item": "arena" }), both).await;
+    let mut alarms = report["items"][0]["alarms"].as_array().unwrap().iter();
+    assert!(alarms.any(|it| has(it, &json!({ "name": "office", "units": [[1, 1]] }))), "{report}");
+    let mut shown = String::new();
+    eventually("a whole search", async || {
+        shown = cluster.alarms().await;
+        shown.contains("north:arena. 1 unit may have two buyers") && !shown.contains("Not searched")
+    })
+    .await;
+    assert!(!shown.contains("Without"), "an honest till is accused: {shown}");
+}
