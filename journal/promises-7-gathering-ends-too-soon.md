@@ -8,12 +8,14 @@ A second run, with the same setting, refused all 90 units of an untouched item a
 **Cause.** The keeper had too few units of its own, and gathered the slices. A customer waited for the sites' replies only for as long as a recall lasts, which is a time chosen for silent handhelds.
 Then the recall ended, the slices counted as out of reach, and the customer was refused with most of the time unspent. [stock-19](stock-19-declined-for-a-silent-site.md) had mended that only for pending sales.
 
-**Fix.** A customer whom the sites' replies could serve waits until half a second before the claim's own deadline, and the recall lasts that long (`seam/src/recall_waits.rs`).
+The first fix let only a customer who asked within `recall_wait_ms` of the gathering wait longer. A hold, and whoever came later, still heard `none_now` with time left and units free.
 
-**Cost.** If a site is down, those who ask just as a gathering begins, and need its slice, hear `none_now` after up to 4.5 s in place of 1.5 s. The keeper lends and deals nothing of that item ahead of need meanwhile.
-Later customers are refused at once, as before. A hold still waits only for `recall_timeout_ms`.
+**Fix.** One rule, in `seam/src/recall_waits.rs`: a customer or a hold that the sites' outstanding replies could serve waits until half a second before its own deadline, whether or not a recall is under way.
+Routers are told how many units are so awaited, and forward the claims that those could meet. Two bounds keep a dead site from holding up a crowd.
+Nobody begins to wait for a site that has left others waiting for 3 s, which is what makes it out of reach. And no more claims wait than there could be units for.
 
-**Test.** The scene `a_lone_customer_gets_all_that_is_free_although_a_site_is_slow`, with the fail point `gathering-ends-before-its-customer`. The scene `only_the_first_customer_waits_for_a_site_that_stays_silent` bounds the cost.
+**Cost.** If a site is down, those who need its slice in the first 3 s hear `none_now` after up to 4.5 s. The keeper lends and deals nothing of that item ahead of need meanwhile.
+Later customers are refused at once. An availability update has one more number.
 
-**Still open.** A hold that a slow site could serve, and a customer who comes more than `recall_wait_ms` into a gathering, hear `none_now` with time left and units free. No fix has been tried.
-`a_lone_hold_gets_all_that_is_free_although_a_site_is_slow` and `a_customer_who_comes_late_to_a_gathering_gets_all_that_is_free` are expected to fail.
+**Test.** The scenes in `slow_sites.rs`: `a_lone_customer_gets_all_that_is_free_although_a_site_is_slow`, with the fail point `gathering-ends-before-its-customer`, `a_lone_hold_gets_all_that_is_free_although_a_site_is_slow`,
+`a_customer_who_comes_late_to_a_gathering_gets_all_that_is_free` and `a_customer_who_comes_after_a_recall_has_ended_waits_for_a_slow_site`. `only_the_first_customer_waits_for_a_site_that_stays_silent` bounds the cost.

@@ -1,12 +1,22 @@
-# stock-20: a replaced leader can tell a waiting customer "sold out" after a restock (open)
+# stock-20: a replaced leader, or a router that was behind, said "sold out" after a restock
 
-**How it shows.** Found by reading, and shown by a unit test. A seam's leader is cut off and replaced, and its successor adds stock to a sold-out item. Until the old leader notices, it and the routers that still hear it
-tell waiting customers `sold_out`. A router whose link delivers the leader's messages over 2 s late can do the same. No pending sale is declined for it, and each till is told to offer the item again once its server hears the new leader.
+**How it showed.** Found by reading, and shown by a unit test. A seam's leader was cut off and replaced, and its successor added stock to a sold-out item. Until the old leader noticed, it and the routers that still heard it
+told waiting customers `sold_out`. So did a router whose link delivered the leader's messages late.
 
-**Cause.** "Sold out" comes from the leader's books or a router's copy of them, with no round trip to the other voters.
+**Cause.** "Sold out" and "seat taken" came from the leader's books or a router's copy of them, with no round trip to the other voters. [stock-5](stock-5-stale-sold-out.md) had a lease for routers, but no lease can bind a leader that is paused.
 
-**What was tried.** [stock-5](stock-5-stale-sold-out.md) has a commit before each refusal of a pending sale, and a lease for routers that are cut off. Neither reaches this case.
-A lease cannot, since a leader that was paused answers before it can notice. A commit before each answer would, but only if no router ever answered from its cache. That cache is what keeps a seam's work from growing with the crowd,
-which is promised too, and tested. We did not build that.
+**Fix.** Raft's read index, in two steps.
 
-**Test.** `a_leader_that_can_commit_nothing_tells_no_customer_sold_out`, in `seam/src/tests/final_answers.rs`, is expected to fail.
+- The leader holds such an answer until a majority of the voters, [asked afterwards](../crates/seam/src/lead_checks.rs), knew of no later term. It also waits for any change to stock that is not yet committed, since a withdrawal can be lost.
+- A router [keeps](../crates/seam/src/router/unchecked.rs) the claims that its cache calls sold, and sends the leader a check, at most every 20 ms. The leader answers that in the same way, behind its updates. One check serves every claim
+  that came before it was sent. If the cache changes its mind or falls into doubt meanwhile, the claim is judged anew, and may be granted.
+
+If nobody can vouch, the customer hears `none_now` or `unavailable`. A pending sale that uses the kept proof of an earlier try now waits for a check too before it is declined as sold.
+"No such item" and "no such seat" already waited for a commit, and no router says them from its cache. The lease is gone.
+
+**Cost.** "Sold out" and "seat taken" now take a round trip from the router to the leader and one among the voters, and up to 20 ms more, where a router's took none. Nothing is written to a disk for it.
+A seam gets at most 50 checks a second from each router, whatever the crowd. A router that is cut off, or a seam with no majority, says neither. A restock is no longer answered 2 s late. Servers have four new messages.
+
+**Test.** In `seam/src/tests/final_answers.rs`: `a_leader_that_can_commit_nothing_tells_no_customer_sold_out` and the five after it. The scenes in `restocks.rs`, with the fail points `replaced-leader-says-sold-out` and `router-says-sold-out-unchecked`.
+The simulator's oracle used to ask only that an item might have been sold out at some time. Now it fails a refusal if a unit was unsold throughout the call. Added stock counts from when its operator was answered, and a refund
+from when any server's books showed it free. A refund of a unit that a site lent from its slice does not count, nor does either in a run that forces an item's own seam.

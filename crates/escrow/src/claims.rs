@@ -1,6 +1,6 @@
 //! Granting: units leave an item's free set, and a loan and a right that name them appear, in one group.
 
-use seamline_core::rights::{Claim, ClaimId, Grant, Item, Lent, Loan, Refusal, Right, Slice, Terms};
+use seamline_core::rights::{Claim, ClaimId, Grant, Item, Lent, Loan, Mode, Refusal, Right, Slice, Terms};
 use seamline_core::{DeviceId, HolderId, Scope, Units, codec, fail_point, invariant};
 use serde::{Deserialize, Serialize};
 
@@ -124,12 +124,12 @@ impl Draft<'_> {
         self.item(&claim.item).is_some_and(|item| wanted.among(&(&item.free | &lent)).is_some())
     }
 
-    /// Whether a claim could be met by what the sites have been asked to give back, and have yet to reply about.
-    pub fn sites_may_meet(&mut self, claim: &Claim) -> bool {
-        self.item(&claim.item).is_some_and(|item| {
-            let gathering = Outlook::of(item).gathering;
-            gathering > 0 && item.free.len() + gathering >= claim.want.count()
-        })
+    /// The calls for an item's units to which sites have yet to reply. Each is the decision that made it, and the most
+    /// units that its site could give back.
+    pub fn unanswered_calls(&mut self, name: &str) -> Vec<(u64, u64)> {
+        let slices = self.item(name).into_iter().flat_map(|item| item.deal.changed.values());
+        let called = slices.filter(|slice| slice.call.mode != Mode::Lend && !slice.has_reply());
+        called.map(|slice| (slice.call.sequence, slice.count())).collect()
     }
 
     /// The outcome of a claim or a top-up that must get no new loan, whatever is free.

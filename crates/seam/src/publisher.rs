@@ -17,9 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_core::rights::{Refusal, Want};
 use seamline_core::{Moment, ServerId};
-use seamline_escrow::{Availability, Seating, Verdict};
+use seamline_escrow::{Availability, Seating};
 
 use super::message::{RequestNumber, Update};
 
@@ -80,6 +79,7 @@ pub(super) struct News {
     pub availability: Availability,
     pub seating: Option<Arc<Seating>>,
     pub is_recall_recent: bool,
+    pub awaited: u64,
 }
 
 impl Publisher {
@@ -91,12 +91,6 @@ impl Publisher {
 
     pub fn is_watched(&self, item: &str) -> bool {
         self.items.contains_key(item)
-    }
-
-    /// Whether routers were last told that an item is sold out.
-    pub fn was_sold_out(&self, item: &str) -> bool {
-        let verdict = self.items.get(item).map(|topic| topic.published.judge(&Want::Count(1), None));
-        verdict == Some(Verdict::Refuse(Refusal::SoldOut))
     }
 
     /// Whether any units that are free have only just come to an item that customers were refused.
@@ -130,7 +124,7 @@ impl Publisher {
     /// Tells an item's subscribers how it stands, unless they know.
     pub fn publish(&mut self, now: Moment, item: &str, news: News) {
         let Some(topic) = self.items.get_mut(item) else { return };
-        let News { availability, seating, is_recall_recent } = news;
+        let News { availability, seating, is_recall_recent, awaited } = news;
         let has_changed = topic.published != availability;
         let change = (availability.seats > 0).then(|| availability.change_since(&topic.published));
         let near_routers = topic.subscribers.keys().filter(|router| self.near.contains(router)).count();
@@ -155,6 +149,7 @@ impl Publisher {
                 seat_map: unsent_seating.map(|seating| seating.to_map()),
                 has_credit,
                 is_recall_recent,
+                awaited,
                 decided_through: stream.decided_through,
                 is_last,
             });

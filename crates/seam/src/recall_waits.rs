@@ -3,11 +3,12 @@
 //! A customer waits for one round trip to a holder that answers promptly, counted from the recall. So a slow or silent
 //! holder delays only those who asked in that moment, and by no more than a prompt one would. A pending sale waits no
 //! longer, since its other lines are kept from customers meanwhile: it is told to try again while the recall lasts.
-//! Holds and withdrawals wait for the whole recall. The end of a wait frees nothing.
+//! Withdrawals wait for the whole recall. The end of a wait frees nothing.
 //!
-//! Sites are servers, and each replies to a gathering without waiting for any device. So a customer who asks as it
-//! begins sees that round trip out, however far or busy they are, and the recall lasts while that customer can wait:
-//! a large order is not refused while the sites have plenty.
+//! Sites are servers, and each replies to a call without waiting for any device. So a customer or a hold that their replies
+//! could serve waits for them for as long as it has time, and the recall lasts that long: a large order is not refused while
+//! the sites have plenty. Two bounds keep a dead site from holding up a crowd. Nobody begins to wait for a site that has
+//! kept others waiting for [`SITE_PATIENCE`], and no more claims wait than there could be units for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,10 @@ use super::queue::Asked;
 const WAITING_MAX: usize = 10_000;
 /// What is left of a customer's time for a refusal to reach the till.
 const ANSWER_TIME: Duration = Duration::from_millis(500);
+/// A site that has left a call unanswered for so long is out of reach.
+const SITE_PATIENCE: Duration = Duration::from_secs(3);
+/// Past so many, the oldest call is forgotten, and may be waited for once more.
+const CALLS_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct RecallWaits {
@@ -29,6 +34,8 @@ pub(super) struct RecallWaits {
     timeout: Duration,
     items: BTreeMap<String, RecallWait>,
     waiting: usize,
+    /// For each decision that has called on sites, since when claims have waited for their replies.
+    awaited_calls: BTreeMap<u64, Moment>,
 }
 
 #[derive(Default)]
@@ -38,7 +45,7 @@ struct RecallWait {
     requests: Vec<Asked>,
     /// When the first of them may wait no longer.
     due_at: Option<Moment>,
-    /// Until when the last of those customers may wait who need only the sites' replies.
+    /// Until when the last of those claims may wait that need only the sites' replies.
     awaited_until: Moment,
 }
 
@@ -70,27 +77,49 @@ impl RecallWaits {
         self.wait_for(now, item);
     }
 
-    /// Until when a customer may wait. `is_for_sites` says that what the sites have yet to give back could be enough.
-    /// The recall is then kept going for that long.
-    pub fn customer_waits_until(&mut self, item: &str, asked: &Asked, is_for_sites: bool) -> Moment {
-        let (wait, taken_up_at) = (self.items.get_mut(item), asked.taken_up_at);
-        let recalled_at = wait.as_ref().map_or(taken_up_at, |wait| wait.recalled_at.min(taken_up_at));
-        let until = recalled_at + self.customer_wait;
-        if !is_for_sites || taken_up_at > until {
-            return until;
+    /// Until when a claim may wait for the holders of an item's recalled rights.
+    pub fn customer_waits_until(&self, item: &str, taken_up_at: Moment) -> Moment {
+        self.items.get(item).map_or(taken_up_at, |wait| wait.recalled_at.min(taken_up_at))
+            + self.customer_wait
+    }
+
+    /// The most units that sites' replies could bring to a claim that is taken up at `at`. None if it is to wait for no site.
+    pub fn awaited_units(&self, at: Moment, item: &str, draft: &mut Draft<'_>) -> Option<u64> {
+        let is_in_reach =
+            |call| self.awaited_calls.get(&call).is_none_or(|&since| at - since < SITE_PATIENCE);
+        let calls = draft.unanswered_calls(item).into_iter().filter(|&(call, _)| is_in_reach(call));
+        let units = calls.map(|(_, units)| units).reduce(u64::saturating_add)?;
+        let waiting = self.items.get(item).map_or(0, |wait| wait.requests.len() as u64);
+        (waiting <= units.saturating_add(draft.item(item)?.free.len())).then_some(units)
+    }
+
+    /// Until when a claim may wait for the sites' replies. The recall is kept going for that long.
+    pub fn waits_for_sites_until(
+        &mut self,
+        now: Moment,
+        item: &str,
+        asked: &Asked,
+        draft: &mut Draft<'_>,
+    ) -> Moment {
+        for (call, _) in draft.unanswered_calls(item) {
+            self.awaited_calls.entry(call).or_insert(now);
         }
-        if !asked.is_live() || fail_point!("gathering-ends-before-its-customer") {
+        while self.awaited_calls.len() > CALLS_MAX {
+            self.awaited_calls.pop_first();
+        }
+        let taken_up_at = asked.taken_up_at;
+        if fail_point!("gathering-ends-before-its-customer") {
             return self.work_waits_until(taken_up_at);
         }
         let until =
             taken_up_at + (asked.deadline - taken_up_at).saturating_sub(ANSWER_TIME).max(self.timeout);
-        if let Some(wait) = wait {
+        if let Some(wait) = self.items.get_mut(item) {
             wait.awaited_until = wait.awaited_until.max(until.min(asked.deadline));
         }
         until
     }
 
-    /// Until when a hold or a withdrawal may wait.
+    /// Until when work that has no customer may wait.
     pub fn work_waits_until(&self, taken_up_at: Moment) -> Moment {
         taken_up_at + self.timeout
     }

@@ -135,4 +135,9 @@ impl Refusal {
     pub fn is_shortage(self) -> bool {
         matches!(self, Self::SoldOut | Self::SeatTaken | Self::NoneNow)
     }
+
+    /// Whether it says that the units are sold, which takes books that are known to be up to date.
+    pub fn is_sold(self) -> bool {
+        matches!(self, Self::SoldOut | Self::SeatTaken)
+    }
 }

@@ -38,7 +38,8 @@ struct Pending<Client> {
     client: Client,
     request: Request,
     taken_at: Moment,
-    sent_at: Moment,
+    /// None if it is kept here, and never sent.
+    sent_at: Option<Moment>,
 }
 
 impl<Client> Requests<Client> {
@@ -75,8 +76,18 @@ impl<Client> Requests<Client> {
         let number = self.take_number();
         self.unsent.push(number);
         self.bytes += OVERHEAD_BYTES + codec::encoded_len(&request);
-        self.pending.insert(number, Pending { client, request, taken_at: now, sent_at: now });
+        self.pending.insert(number, Pending { client, request, taken_at: now, sent_at: Some(now) });
         number
+    }
+
+    /// Keeps back a request that has only just been inserted. It is never sent.
+    pub fn keep_back(&mut self, number: RequestNumber) {
+        self.pending.get_mut(&number).into_iter().for_each(|pending| pending.sent_at = None);
+    }
+
+    /// A request, and for how much longer it is worth any work.
+    pub fn get(&self, now: Moment, number: RequestNumber) -> Option<(&Request, Duration)> {
+        self.pending.get(&number).map(|pending| (&pending.request, pending.time_left(now)))
     }
 
     pub fn client_mut(&mut self, number: RequestNumber) -> Option<&mut Client> {
@@ -99,7 +110,7 @@ impl<Client> Requests<Client> {
         let is_new = self.leader.is_none_or(|(_, known)| known < reign);
         if is_new {
             self.leader = Some((from, reign));
-            self.resend(now, |_| Duration::ZERO);
+            self.resend(now, |_, _| Duration::ZERO);
         }
         if self.is_leader(from, reign) {
             self.leader_heard_at = now;
@@ -118,9 +129,9 @@ impl<Client> Requests<Client> {
     }
 
     pub fn resend_overdue(&mut self, now: Moment) {
-        let has_resent = self.resend(now, |pending| match &pending.request {
+        let has_resent = self.resend(now, |request, waited| match request {
             Request::Stock(..) | Request::TopUp(..) => RESEND_INTERVAL_MAX,
-            _ => (RESEND_INTERVAL + (pending.sent_at - pending.taken_at)).min(RESEND_INTERVAL_MAX),
+            _ => (RESEND_INTERVAL + waited).min(RESEND_INTERVAL_MAX),
         });
         self.is_leader_in_doubt |= has_resent && now - self.leader_heard_at >= RESEND_INTERVAL;
     }
@@ -131,7 +142,7 @@ impl<Client> Requests<Client> {
         self.unsent.sort_unstable();
         self.unsent.dedup();
         for number in self.unsent.drain(..) {
-            let Some(pending) = self.pending.get(&number) else { continue };
+            let Some(pending) = self.pending.get(&number).filter(|it| it.sent_at.is_some()) else { continue };
             let mut request = pending.request.clone();
             if let Request::Claim(_, claim) = &mut request {
                 claim.time_left = pending.time_left(now);
@@ -148,11 +159,12 @@ impl<Client> Requests<Client> {
     }
 
     /// Sends again whatever has been unanswered for so long, and says whether there was anything.
-    fn resend(&mut self, now: Moment, interval: impl Fn(&Pending<Client>) -> Duration) -> bool {
+    fn resend(&mut self, now: Moment, interval: impl Fn(&Request, Duration) -> Duration) -> bool {
         let before = self.unsent.len();
         for (&number, pending) in &mut self.pending {
-            if now - pending.sent_at >= interval(pending) {
-                pending.sent_at = now;
+            if pending.sent_at.is_some_and(|at| now - at >= interval(&pending.request, at - pending.taken_at))
+            {
+                pending.sent_at = Some(now);
                 self.unsent.push(number);
             }
         }

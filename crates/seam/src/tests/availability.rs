@@ -51,7 +51,7 @@ fn a_unit_that_is_being_sold_is_none_now_at_once_and_sold_out_only_when_its_loan
     assert_eq!(fleet.ask(Want::Count(1)), (0, refused(Refusal::NoneNow)));
     fleet.close(0, false);
     fleet.run(100);
-    assert_eq!(fleet.ask(Want::Count(1)), (0, refused(Refusal::SoldOut)));
+    assert_eq!(fleet.ask_router(Want::Count(1)), (CHECKED_MS, refused(Refusal::SoldOut)));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn nobody_hears_sold_out_while_a_unit_that_was_handed_back_has_no_sale() {
 #[test]
 fn a_seat_can_be_claimed_as_soon_as_its_refund_is_in_the_routers_cut() {
     let mut fleet = sold_out(Supply::Seats(SeatMap(vec![vec!["seat 0".into()]])), 100);
-    assert_eq!(fleet.ask(seat(0)), (0, refused(Refusal::SeatTaken)));
+    assert_eq!(fleet.ask_router(seat(0)), (CHECKED_MS, refused(Refusal::SeatTaken)));
     fleet.close(0, true);
     let now = fleet.now();
     fleet.routers.iter_mut().for_each(|router| router.see_return(now, ITEM));

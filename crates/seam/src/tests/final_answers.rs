@@ -100,6 +100,10 @@ fn a_pending_sale_is_declined_although_each_commit_outlasts_its_try() {
         let (now, sender) = (fleet.now(), (ServerId(0), RequestNumber(number)));
         fleet.leader.take_request(now, sender, Request::Claim(claimant(0), claim));
         fleet.leader.decide(now, &fleet.rows);
+        // The other voters answer at once. It is their disks that are slow.
+        if let Some(check) = fleet.leader.begin_check(now) {
+            (0..2).for_each(|voter| fleet.leader.agree(ServerId(voter), check, 3));
+        }
         let mut answers = fleet.leader.take_answers(now).into_iter().flat_map(|(_, answers)| answers.answers);
         answers.find(|(answered, _)| *answered == sender.1).map(|(_, answer)| answer)
     };
@@ -131,9 +135,7 @@ fn no_router_says_sold_out_once_an_operator_has_heard_that_stock_was_added() {
     assert_eq!(fleet.told(fleet.customers.len() - 1), None);
 }
 
-/// Known bug stock-20. Only a commit for every such answer would mend it, and then no router could give one.
 #[test]
-#[should_panic(expected = "a successor may have added stock")]
 fn a_leader_that_can_commit_nothing_tells_no_customer_sold_out() {
     let mut fleet = Fleet::with(Supply::Count(0));
     let (now, claim) = (fleet.now(), Request::Claim(claimant(0), claim_of(0, Want::Count(1))));
@@ -141,4 +143,76 @@ fn a_leader_that_can_commit_nothing_tells_no_customer_sold_out() {
     fleet.leader.decide(now, &fleet.rows);
     let is_silent = fleet.leader.take_answers(now).iter().all(|(_, answers)| answers.answers.is_empty());
     assert!(is_silent, "a successor may have added stock");
+}
+
+#[test]
+fn no_router_says_sold_out_on_the_word_of_a_leader_that_has_been_replaced() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    let first = fleet.customers.len();
+    fleet.is_leader_replaced = true;
+    fleet.rush(100);
+    fleet.run(6000);
+    assert!((first..first + 100).all(|customer| fleet.told(customer).is_none()));
+}
+
+#[test]
+fn a_check_serves_no_claim_that_came_after_it_was_sent() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    let first = fleet.customers.len();
+    fleet.rush(ROUTERS as u64);
+    // The answers are on their way.
+    fleet.run(CHECKED_MS - ONE_WAY_MS / 2);
+    fleet.is_leader_replaced = true;
+    fleet.rush(ROUTERS as u64);
+    fleet.run(1000);
+    for customer in first..first + ROUTERS {
+        assert_eq!([fleet.told(customer), fleet.told(customer + ROUTERS)], [refused(Refusal::SoldOut), None]);
+    }
+}
+
+fn change_stock(fleet: &mut Fleet, change: StockChange) {
+    let changes = vec![(ITEM.into(), change)];
+    let request = StockRequest { id: RequestId(2), scope: scope(), changes, dry_run: false, key: None };
+    let sender = (ServerId(0), RequestNumber(u64::MAX - 1));
+    fleet.leader.take_request(fleet.now(), sender, Request::Stock(DeviceId(0), request));
+}
+
+#[test]
+fn a_customer_gets_a_unit_that_the_router_has_yet_to_hear_of() {
+    for is_news_lost in [false, true] {
+        let mut fleet = sold_out(Supply::Count(1), 100);
+        change_stock(&mut fleet, StockChange::Add(Supply::Count(1000)));
+        fleet.is_leader_cut_off = is_news_lost;
+        fleet.run(10);
+        fleet.is_leader_cut_off = false;
+        assert_eq!(fleet.ask(Want::Count(1)).1, Some(Answer::Granted));
+    }
+}
+
+#[test]
+fn nobody_hears_sold_out_for_a_withdrawal_that_is_never_committed() {
+    let mut fleet = Fleet::with(Supply::Count(1));
+    change_stock(&mut fleet, StockChange::Withdraw(Want::Count(1)));
+    fleet.run(10);
+    fleet.decisions.clear();
+    fleet.rush(500);
+    fleet.run(1000);
+    assert!((0..500).all(|customer| fleet.told(customer).is_none()));
+}
+
+#[test]
+fn a_crowd_hears_sold_out_at_a_cost_that_does_not_grow_with_it() {
+    let mut fleet = sold_out(Supply::Count(1), 100);
+    let (first, earlier, checks) =
+        (fleet.customers.len(), (fleet.forwarded, fleet.mark), fleet.router_checks);
+    for _ in 0..1000 {
+        (0..50).for_each(|_| fleet.claim(Want::Count(1)));
+        fleet.run(1);
+    }
+    fleet.run(500);
+    let is_told =
+        |(ms, answer): &(u64, _)| *ms <= CHECKED_MS + 20 && *answer == Answer::Refused(Refusal::SoldOut);
+    assert!(fleet.answers()[first..].iter().all(is_told));
+    assert_eq!((fleet.forwarded, fleet.mark), earlier);
+    assert!(fleet.router_checks - checks <= 51 * ROUTERS, "{} checks", fleet.router_checks - checks);
 }

@@ -25,6 +25,9 @@ const ONE_WAY_MS: u64 = 40;
 /// From a decision to every cut: a Raft round, a batch's way to a second disk, and its way to the others.
 const SETTLE_MS: u64 = 3 * ONE_WAY_MS + 10;
 
+/// What "sold out" takes: to the leader, to another voter, and back again.
+const CHECKED_MS: u64 = 4 * ONE_WAY_MS;
+
 type Batch = Vec<(RequestNumber, Request)>;
 
 /// Each queue holds what is on its way, with the millisecond at which it arrives.
@@ -37,6 +40,9 @@ struct Fleet {
     requests: VecDeque<(u64, usize, Batch)>,
     answers: VecDeque<(u64, ServerId, Answers)>,
     decisions: VecDeque<(u64, Group)>,
+    /// The leader's checks that it still leads, and how many the routers have sent it of their caches.
+    checks: VecDeque<(u64, u64)>,
+    router_checks: usize,
     forwarded: usize,
     /// The size of all the updates that the leader has sent.
     update_bytes: usize,
@@ -47,6 +53,8 @@ struct Fleet {
     woken: Vec<usize>,
     /// Whether the leader's messages are being lost.
     is_leader_cut_off: bool,
+    /// Whether the other voters have moved on to a later term.
+    is_leader_replaced: bool,
     lost_answers: Vec<Answer>,
 }
 
@@ -101,12 +109,15 @@ impl Fleet {
             requests: VecDeque::new(),
             answers: VecDeque::new(),
             decisions: VecDeque::new(),
+            checks: VecDeque::new(),
+            router_checks: 0,
             forwarded: 0,
             update_bytes: 0,
             turn_ms: 1,
             customers: Vec::new(),
             woken: Vec::new(),
             is_leader_cut_off: false,
+            is_leader_replaced: false,
             lost_answers: Vec::new(),
         };
         let changes = vec![(ITEM.into(), StockChange::Create(supply))];
@@ -159,11 +170,15 @@ impl Fleet {
         let (number, now) = (self.customers.len(), self.now());
         let router = &mut self.routers[number % ROUTERS];
         let mut customer = Customer { asked_ms: self.ms, claim: claim.clone(), answer: None };
-        if let Some(Verdict::Refuse(refusal)) = router.judge(now, claimant.device, &claim) {
-            router.note_shortage(now, &claim, SessionId(number as u64));
-            customer.answer = Some((0, refused(refusal)));
-        } else {
-            router.forward(now, number, claimant, claim);
+        match router.judge(now, claimant.device, &claim) {
+            Some(Verdict::Refuse(refusal)) if refusal.is_sold() => {
+                router.refuse_once_checked(now, number, (claimant, claim), refusal);
+            }
+            Some(Verdict::Refuse(refusal)) => {
+                router.note_shortage(now, &claim, SessionId(number as u64));
+                customer.answer = Some((0, refused(refusal)));
+            }
+            _ => router.forward(now, number, claimant, claim),
         }
         self.customers.push(customer);
     }
@@ -181,6 +196,15 @@ impl Fleet {
         self.claim(want);
         self.run(1000);
         self.customers.last().unwrap().answer.clone().unwrap()
+    }
+
+    /// The same for a customer whose claim must get no further than its router.
+    fn ask_router(&mut self, want: Want) -> (u64, Option<Answer>) {
+        let work = |fleet: &Self| (fleet.forwarded, fleet.mark + fleet.decisions.len() as u64);
+        let earlier = work(self);
+        let answer = self.ask(want);
+        assert_eq!(work(self), earlier, "it has cost the seam a claim or a decision");
+        answer
     }
 
     fn run(&mut self, ms: u64) {
@@ -203,6 +227,7 @@ impl Fleet {
             for batch in router.take_requests(now).1 {
                 self.forwarded +=
                     batch.iter().filter(|(_, request)| matches!(request, Request::Claim(..))).count();
+                self.router_checks += batch.iter().filter(|(_, request)| *request == Request::Check).count();
                 self.requests.push_back((ms + ONE_WAY_MS, index, batch));
             }
             for (number, answer) in router.take_replies() {
@@ -231,6 +256,11 @@ impl Fleet {
         self.leader.settle(now, self.mark);
         if ms.is_multiple_of(self.turn_ms) && self.leader.due_at().is_some_and(|at| at <= now) {
             self.decisions.extend(self.leader.decide(now, &self.rows).map(|group| (ms + SETTLE_MS, group)));
+        }
+        self.checks.extend(self.leader.begin_check(now).map(|check| (ms + 2 * ONE_WAY_MS, check)));
+        while let Some((_, check)) = due(&mut self.checks, |first| first.0 <= ms) {
+            let voters = if self.is_leader_replaced { 0..1 } else { 0..2 };
+            voters.for_each(|voter| self.leader.agree(ServerId(voter), check, 3));
         }
         for (router, answers) in self.leader.take_answers(now) {
             if self.is_leader_cut_off {

@@ -3,8 +3,8 @@
 use super::Guard;
 use crate::scenes::{
     backups, books, bulk, catching_up, devices, disks, last_copies, last_units, latecomers, leads, legacies,
-    lost_cuts, orders, outboxes, plenty, pruning, rebuilding, schisms, slow_sites, slowness, standstills,
-    voters,
+    lost_cuts, orders, outboxes, plenty, pruning, rebuilding, restocks, schisms, slow_sites, slowness,
+    standstills, voters,
 };
 use crate::theme::Theme::*;
 use crate::violation::Rule::*;
@@ -199,6 +199,10 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::seeds("decision-before-its-causes", General, &[Causality, Convergence, NoLeak]),
     // A unit that is lent and has no sale is not called "sold out".
     Guard::seeds("held-told-as-sold-out", General, &[TrueRefusal]),
+    // Nobody says "sold out" on the word of a leader that may have been replaced.
+    Guard::scene("replaced-leader-says-sold-out", restocks::nobody_hears_sold_out_from_a_leader_that_has_been_replaced, &[TrueRefusal]),
+    // Nor from a cache that may be behind.
+    Guard::scene("router-says-sold-out-unchecked", restocks::nobody_hears_sold_out_from_a_router_that_is_behind, &[TrueRefusal]),
     // A till that was refused is told when units come back.
     Guard::seeds("refund-wakes-nobody", General, &[OfferedAgain]),
     // An item is "sold out" only when it has no unit left, whatever the size of the order.

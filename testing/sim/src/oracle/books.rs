@@ -138,6 +138,11 @@ impl Stock {
         self.most += units.max(0);
     }
 
+    /// The least that its stock can be now, less [`Self::least`]. Only an answer changes that.
+    pub fn surely_gained(&self) -> i64 {
+        self.possible.start() - self.least
+    }
+
     pub fn on_change_answered(&mut self, units: i64, was_made: bool) {
         let shift = if was_made { units } else { -units };
         self.possible = self.possible.start() + shift.max(0)..=self.possible.end() + shift.min(0);

@@ -129,6 +129,6 @@ pub(crate) fn is_of_slice(grant: &Grant) -> bool {
 }
 
 /// The decision that made a grant.
-fn sequence_of(grant: &Grant) -> u64 {
+pub(super) fn sequence_of(grant: &Grant) -> u64 {
     grant.number >> u16::BITS
 }

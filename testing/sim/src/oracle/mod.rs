@@ -19,7 +19,7 @@ use declines::Declines;
 pub(crate) use forcing::is_of_slice;
 pub(crate) use history::{Bucket, Change, Effect, History, Reading, Seen, Style};
 pub(crate) use past::{GroupId, Past};
-pub(crate) use sales::Sales;
+pub(crate) use sales::{Call, Sales};
 use seamline_core::protocol::ToDevice;
 use seamline_core::rights::Refusal;
 use seamline_core::{Dot, Row, Scope, ServerId, WriterId, key};
@@ -101,8 +101,8 @@ impl Oracle {
     }
 
     /// Judges a refusal that says that its need is sold. After a restore, frozen units are refused like that too.
-    pub fn check_sold_out(&self, need: &Need) -> Verdict {
-        if self.has_lost_causes { Ok(()) } else { self.sales.check_gone(need) }
+    pub fn check_sold_out(&self, need: &Need, call: &Call) -> Verdict {
+        if self.has_lost_causes { Ok(()) } else { self.sales.check_gone(need, call) }
     }
 
     /// Judges the reason for which a pending sale was declined. A restore gives its own reasons.
@@ -111,7 +111,7 @@ impl Oracle {
             return Ok(());
         }
         if matches!(reason, Refusal::SoldOut | Refusal::SeatTaken) {
-            self.sales.check_gone(need)?;
+            self.sales.check_declined_as_gone(key, need)?;
         }
         self.declines.note(key, need, reason, decliner)
     }

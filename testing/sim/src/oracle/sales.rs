@@ -11,7 +11,7 @@ use seamline_core::{Dot, Scope, Units};
 use seamline_device::{Need, PendingRow, PendingState, Spends};
 
 use super::books::{SEATS_PER_ROW, Stock, seat_label};
-use super::forcing::{Dispute, Forcings};
+use super::forcing::{Dispute, Forcings, is_of_slice, sequence_of};
 use super::{History, Past, Rows};
 use crate::violation::{Rule, Verdict};
 
@@ -29,6 +29,19 @@ pub(crate) struct Sales {
     pendings: BTreeMap<String, Pending>,
     /// The groups that a device has reported as saved. For a sale, that is its confirmation.
     saved: BTreeSet<Dot>,
+    /// The spends whose units have been seen free again, each with how many were before it.
+    freed: BTreeMap<Place, usize>,
+}
+
+/// A sale among all that were made, and a spend among that sale's.
+type Place = (usize, usize);
+
+/// What was sure when a customer began to wait.
+pub(crate) struct Call {
+    /// How many spends had been freed.
+    freed: usize,
+    /// For each item, [`Stock::surely_gained`].
+    gained: Vec<i64>,
 }
 
 pub(crate) struct Sale {
@@ -40,6 +53,7 @@ pub(crate) struct Sale {
 struct Pending {
     home: Scope,
     dot: Dot,
+    call: Call,
     settlements: Vec<Settlement>,
 }
 
@@ -91,14 +105,55 @@ impl Sales {
         Ok(is_resale)
     }
 
-    /// Requires that an item which is called sold out, or a seat which is called taken, may have been so at some time.
-    /// A refusal may come from any earlier cut, so neither refunds nor added stock count against it.
-    pub(super) fn check_gone(&self, need: &Need) -> Verdict {
-        let stock = self.stock.iter().find(|stock| stock.item == need.item).expect("only stock is asked for");
-        let spends = self.made.iter().flat_map(|sale| &sale.spends).filter(|it| it.grant.item == need.item);
-        let sold: Units = spends.flat_map(|spend| spend.units.ranges()).collect();
-        let unsold_min = stock.least - sold.len() as i64;
-        let has_withdrawals = stock.least < stock.created as i64;
+    /// What is sure as a call begins.
+    pub fn begin_call(&self) -> Call {
+        Call { freed: self.freed.len(), gained: self.stock.iter().map(Stock::surely_gained).collect() }
+    }
+
+    /// The books that may have freed refunded units, each as its scope and the item's name there.
+    pub fn awaited_books(&self) -> BTreeSet<(Scope, String)> {
+        self.unfreed().map(|(_, spend)| (spend.grant.lender, spend.grant.name_at_lender())).collect()
+    }
+
+    /// Notes the units that are free in an item's books, as one of their seam's decisions has left them.
+    pub fn on_books(&mut self, (scope, name): &(Scope, String), decision: u64, free: &Units) {
+        let is_freed = |(_, Spend { grant, units, .. }): &(_, &Spend)| {
+            let is_later = decision > sequence_of(grant);
+            grant.lender == *scope && grant.name_at_lender() == *name && is_later && units.is_subset(free)
+        };
+        for place in Vec::from_iter(self.unfreed().filter(is_freed).map(|(place, _)| place)) {
+            self.freed.insert(place, self.freed.len());
+        }
+    }
+
+    /// The refunded spends that are not yet known to be freed. What a site frees takes a while more to reach the item's
+    /// own seam, so that never counts.
+    fn unfreed(&self) -> impl Iterator<Item = (Place, &Spend)> {
+        self.spends().filter(|(place, spend)| {
+            !self.made[place.0].refunds.is_empty()
+                && !is_of_slice(&spend.grant)
+                && !self.freed.contains_key(place)
+        })
+    }
+
+    fn spends(&self) -> impl Iterator<Item = (Place, &Spend)> {
+        let sales = self.made.iter().enumerate();
+        sales.flat_map(|(sale, it)| it.spends.iter().enumerate().map(move |(spend, it)| ((sale, spend), it)))
+    }
+
+    /// Requires that an item which is called sold out, or a seat which is called taken, was not unsold throughout the call.
+    /// Stock counts from when its operator was answered, and a refund from when any server's books showed it free.
+    pub(super) fn check_gone(&self, need: &Need, call: &Call) -> Verdict {
+        let index = self.stock.iter().position(|stock| stock.item == need.item);
+        let index = index.expect("only stock is asked for");
+        // The old voters of a forced seam go on, and never hear what it adds or frees.
+        let (stock, is_forced) = (&self.stock[index], self.forcings.usurped_root.is_some());
+        let was_freed = |place| !is_forced && self.freed.get(&place).is_some_and(|&nth| nth < call.freed);
+        let spends = self.spends().filter(|&(place, it)| it.grant.item == need.item && !was_freed(place));
+        let sold: Units = spends.flat_map(|(_, spend)| spend.units.ranges()).collect();
+        let gained = if is_forced { 0 } else { call.gained[index] };
+        let unsold_min = stock.least + gained - sold.len() as i64;
+        let has_withdrawals = stock.least + gained < stock.created as i64;
         let may_be_gone = match &need.want {
             Want::Count(_) | Want::Together(_) => unsold_min < 1,
             Want::Seats(labels) => {
@@ -106,8 +161,13 @@ impl Sales {
             }
         };
         Rule::TrueRefusal.require(may_be_gone, || {
-            format!("{need:?} was refused as sold, with {unsold_min} units that nobody has ever sold")
+            format!("{need:?} was refused as sold, with {unsold_min} units unsold throughout the call")
         })
+    }
+
+    /// The same for a pending sale, whose call began as it was made.
+    pub(super) fn check_declined_as_gone(&self, key: &str, need: &Need) -> Verdict {
+        self.check_gone(need, &self.pendings[key].call)
     }
 
     pub fn next_pending_key(&self) -> String {
@@ -115,7 +175,7 @@ impl Sales {
     }
 
     pub fn defer(&mut self, key: String, home: Scope, dot: Dot) {
-        self.pendings.insert(key, Pending { home, dot, settlements: Vec::new() });
+        self.pendings.insert(key, Pending { home, dot, call: self.begin_call(), settlements: Vec::new() });
     }
 
     pub fn settle(&mut self, key: &str, dot: Dot, is_sold: bool, by_restored: bool) {

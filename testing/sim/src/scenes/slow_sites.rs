@@ -55,9 +55,8 @@ fn only_the_first_customer_waits_for_a_site_that_stays_silent() -> Verdict {
     audit(&mut world, false)
 }
 
-/// What is left of promises-7. A customer would be served after this silence, with as much time.
+/// A customer is served after this silence, with as much time.
 #[test]
-#[should_panic(expected = "all is free, and the hold got Some(Err(NoneNow))")]
 fn a_lone_hold_gets_all_that_is_free_although_a_site_is_slow() {
     let hold_all = |silence_ms| -> Verdict<_> {
         let mut world = stage_with_silent_south(ms(silence_ms))?;
@@ -75,9 +74,8 @@ fn a_lone_hold_gets_all_that_is_free_although_a_site_is_slow() {
     assert!(answer == Some(Ok(())), "all is free, and the hold got {answer:?}");
 }
 
-/// What is left of promises-7 too. The first customer begins a gathering, and has left when the second asks.
+/// The first customer begins a gathering, and has left when the second asks.
 #[test]
-#[should_panic(expected = "all is free, and the second customer got Some(Err(NoneNow))")]
 fn a_customer_who_comes_late_to_a_gathering_gets_all_that_is_free() {
     let ask_after = |earlier_customers| -> Verdict<_> {
         let mut world = stage_with_silent_south(ms(1200))?;
@@ -98,4 +96,19 @@ fn a_customer_who_comes_late_to_a_gathering_gets_all_that_is_free() {
     assert_eq!(ask_after(0).unwrap(), Some(Ok(())), "one who begins the gathering is served");
     let answer = ask_after(1).unwrap();
     assert!(answer == Some(Ok(())), "all is free, and the second customer got {answer:?}");
+}
+
+/// The first customer is refused, so the router has the item in its cache. The recall is over when the second asks.
+#[test]
+fn a_customer_who_comes_after_a_recall_has_ended_waits_for_a_slow_site() -> Verdict {
+    let mut world = stage_with_silent_south(ms(2800))?;
+    world.with_app(0, |app| {
+        let all = Need::count(scope("root"), &app.oracle.sales.stock[0].item, STOCK);
+        app.run.replica.reserve(app.now, &[all], ms(1900)).expect("the till may sell");
+        Ok(())
+    })?;
+    world.run_for(ms(2200))?;
+    assert_eq!(ask_for_all(&mut world, ms(4500))?, Some(Ok(())));
+    heal(&mut world)?;
+    audit(&mut world, false)
 }

@@ -20,7 +20,7 @@ use seamline_device::{
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 use crate::machine::OpenMap;
-use crate::oracle::{Bucket, Effect, Oracle, Past, Reading, Rows, with_prefix};
+use crate::oracle::{Bucket, Call, Effect, Oracle, Past, Reading, Rows, with_prefix};
 use crate::violation::{Rule, Verdict};
 
 /// Something that a person does with a device.
@@ -54,7 +54,7 @@ pub(crate) struct Run {
     pub replica: Replica<OpenMap>,
     unsaved: VecDeque<(GroupNumber, Dot)>,
     /// With the needs to sell, or with none if the units are only to be held.
-    baskets: BTreeMap<BasketId, Option<Vec<Need>>>,
+    baskets: BTreeMap<BasketId, Option<(Vec<Need>, Call)>>,
     requests: BTreeMap<RequestId, Request>,
     /// How many writes the disk had had when the view was last checked.
     checked_writes: Option<u64>,

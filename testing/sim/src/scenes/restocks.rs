@@ -1,0 +1,72 @@
+//! An item is restocked while a customer's server still takes it to be sold out. The oracle judges each refusal.
+
+use seamline_core::ServerId;
+use seamline_core::rights::Refusal;
+
+use super::{catch_moment, ids, machine, ms, server_of, show, stage};
+use crate::machine::SlowLink;
+use crate::oracle::Stock;
+use crate::plan::{Plan, scope};
+use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
+use crate::violation::Verdict;
+use crate::world::World;
+
+/// The customer's till is in the north, and the operator in the south. The item's seam has these voters.
+fn sold_out(voters: &[u16]) -> Verdict<World> {
+    let mut plan = Plan::calm(2);
+    plan.topology.scopes.insert(scope("root"), ids(voters));
+    plan.stock = vec![Stock::new(0, scope("root"), false, 1)];
+    let mut world = stage(plan, 0)?;
+    world.run_for(ms(10_000))?;
+    assert_eq!(ask(&mut world)?, Ok(()));
+    come_to_rest(&mut world)?;
+    Ok(world)
+}
+
+fn ask(world: &mut World) -> Verdict<Result<(), Refusal>> {
+    world.with_app(0, |app| app.insist(0, 1))?;
+    let answer = |world: &World| world.handhelds[0].run.as_ref().and_then(|run| run.insistent?.1);
+    catch_moment(world, "the customer is answered", |world| answer(world).is_some())?;
+    Ok(answer(world).expect("it has just come"))
+}
+
+/// Returns as soon as the operator is answered.
+fn restock(world: &mut World) -> Verdict {
+    world.with_app(1, |app| app.replenish(0))?;
+    catch_moment(world, "the item is restocked", |world| world.oracle.sales.stock[0].surely_gained() > 0)
+}
+
+/// The leader is the till's own server. It is held up while it is replaced, and then cannot hear of that.
+#[cfg_attr(test, test)]
+pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Verdict {
+    let (mut world, old) = (sold_out(&[1, 4, 5])?, ServerId(1));
+    catch_moment(&mut world, "the till is at the leader", |world| {
+        show(world, old).leader(scope("root")) == Some(old) && server_of(world, 0) == Some(old)
+    })?;
+    world.links.divide(&[old], &ids(&[2, 3, 4, 5, 6]), false, FOR_GOOD);
+    let until = world.now + ms(4000);
+    machine(&mut world, old).paused_until = until;
+    // The till is held up too, so it keeps its connection.
+    world.handhelds[0].machine.paused_until = until;
+    restock(&mut world)?;
+    assert!(world.now < until, "the leader is replaced while it is held up");
+    ask(&mut world).map(drop)?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// The leader's news takes long to reach the till's server.
+#[cfg_attr(test, test)]
+pub(crate) fn nobody_hears_sold_out_from_a_router_that_is_behind() -> Verdict {
+    let mut world = sold_out(&[4, 5, 6])?;
+    assert_eq!(ask(&mut world)?, Err(Refusal::SoldOut));
+    world.run_for(ms(500))?;
+    for server in ids(&[1, 2, 3]) {
+        machine(&mut world, server).slow_link =
+            SlowLink { until: FOR_GOOD, round_trip: ms(400), lost_percent: 0 };
+    }
+    restock(&mut world)?;
+    assert_eq!(ask(&mut world)?, Ok(()));
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
