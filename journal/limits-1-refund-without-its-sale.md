@@ -7,8 +7,19 @@
 **Fix.** The cause is gone for good, and the money has changed hands, so the rows are kept and marked. An ending says whether the sale's own row was on that list, so every book shows such a sale as broken, with the reason.
 The ledger still lists the payments, gates still go by the rows, and the audit raises "lost sale".
 
-**Cost.** A new field in `end` rows, free until it is used. A forger's upgrade of a sale that never was now raises this alarm, and not "ticket without stock", if its units are really spent.
-Raw rows, and the `ended` and `added` events that are told from one row alone, still name such a sale with no mark. So does the list of another day that only the upgrade was for. An app's own rows get no such help.
+`gate` and `orders` events list such sales under `lost`. The list of a day that only an upgrade is for never had the sale's own row, so the upgrade's rows there name the list that did.
+A reader [looks for it](../crates/tickets/src/lost.rs) in its view, or else asks a server.
 
-**Test.** `lost_sales::what_is_left_is_never_an_ordinary_row_and_is_counted_and_raises_an_alarm`.
-`no_raw_row_ends_a_line_of_a_sale_that_is_not_there` shows what is left, and is expected to fail. No fix was tried for that: the store does not know which rows belong together, and hiding them would hide money that has changed hands.
+**Cost.** A new field in `add` and `end` rows, free until it is used. Reading a ticket that only an upgrade has put on a list, or an event about one, takes a round trip, and up to 3 s on a dead link. Scans never wait.
+Rust's `Gate::ticket` is now `async`. A forger's upgrade of a sale that never was raises this alarm, and not "ticket without stock", if its units are really spent.
+
+**Test.** In `lost_sales::`: `what_is_left_is_never_an_ordinary_row_and_is_counted_and_raises_an_alarm` and `events_and_the_list_of_another_day_say_which_upgrade_has_lost_its_sale`.
+
+**Still open.** Two things, each with an expected failure.
+
+- *Raw rows*, and an app's own: `no_raw_row_ends_a_line_of_a_sale_that_is_not_there`. No store can pass that test and keep its other promises. The sale's row is on no disk, and the refund was saved.
+  A raw read must then show the refund alone, or hide a saved edit, or show a row that nobody wrote. It does the first. The sale's key is a prefix of the refund's, so a reader of the same prefix can see that it is missing, and `lost_sales` does that for it.
+- *A gate of another day that is offline*: `an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost`. It holds nothing that differs between a sale that was lost and one that was not.
+
+A mark that servers write beside the row would serve both. We thought through three, and built none. The uploading server cannot make it: it may not host the scope, and two servers may take one group and disagree.
+Hosts that mark a row whose cause is *absent* would differ whenever a removal of that cause is concurrent. Hosts that go by the cause's *dot* miss a salvage, whose stand-in takes that dot.

@@ -4,13 +4,12 @@
 
 **Cause.** Every reader believed the name in the payment's row, which no server looks at.
 
-**Fix.** A payment's key ends with its writer's tag, which servers do check. The takings, the export of the ledger and the alarm for a line that was ended twice now name the device that is enrolled with that tag (`tickets/src/roster.rs`).
-The shipped `supervisor`, `inspector` and `gateway` may read their site's enrolments for that.
+The first fix looked the writer's tag up in the site's enrolments. That left `audit`, the gateway's stream, roles that may not read `$device/`, and payments by other sites' tills.
 
-The row's own name is still shown to a role that may not read `$device/`, in `audit` and the gateway's stream, and in an export for a payment by a till of another site. The cashier is whatever the till says.
+**Fix.** A payment now begins with a [byline](../crates/core/src/byline.rs): a mark made from its group's dot, then its till's name and home. The server that takes the group puts a false one right, from the device's certificate.
+Every reader gets the name from one function, which believes only a byline. A payment without one, such as a copy of another till's, is booked to `~TAG`, and one whose till claims another home to `NAME~TAG`.
+The takings, the export and the alarms still turn such a tag into a name where they can read the enrolments. The cashier is whatever the till says.
 
-**Cost.** A site's takings and an export of its ledger read its enrolments, about 100 bytes for each device. Three roles can see the names and roles of their site's devices. A running cluster needs `set-roles` again.
+**Cost.** About 15 bytes more for each payment, whose encoding has changed. A server compares the first eight bytes of every value that it takes.
 
-**Test.** `takings::a_till_cannot_book_its_sales_to_another`, and `no_device_passes_for_another_on_the_roster`. The alarm's wording has none.
-
-**Still open.** A role without `@home:$device/`, `audit` and the gateway's stream each have an expected failure, `takings::a_forged_name_does_not_fool_…`. The export of another site's tills has none. No fix has been tried.
+**Test.** In `takings::`: `a_till_cannot_book_its_sales_to_another`, the four `a_forged_name_does_not_fool_…` and `a_copy_of_another_tills_payment_is_not_booked_to_that_till`. And `a_byline_names_its_writer_or_nobody`.

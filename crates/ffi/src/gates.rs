@@ -135,8 +135,8 @@ impl RawGate {
         Ok(self.0.get()?.list().shape())
     }
 
-    fn ticket(&self, sale: SaleName) -> Result<Option<Ticket>> {
-        Ok(self.0.get()?.ticket(&sale)?.map(Into::into))
+    async fn ticket(&self, sale: SaleName) -> Result<Option<Ticket>> {
+        Ok(self.0.get()?.ticket(&sale).await?.map(Into::into))
     }
 
     async fn scan(&self, code: String, is_exit: bool, id: Name) -> Result<Reading> {

@@ -1,5 +1,5 @@
-//! Who wrote a payment. Its row has a till's name, but a tampered till can put any there. The tag in its key is checked
-//! by servers, and a site's enrolments say whose that is.
+//! Who wrote a payment that has no [byline](seamline_core::byline), as a tampered till may leave it out. The tag in its key
+//! is checked by servers too, and a site's enrolments say whose that is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,7 +40,7 @@ impl Roster {
         self.by_tag.contains_key(tag)
     }
 
-    /// What to call the device with a tag, which has called itself `claimed`. One that is not on the roster, as after a
+    /// What to call the device with a tag, whose payment says `claimed`. One that is not on the roster, as after a
     /// restore, keeps its name, unless that is the name of one that is.
     pub fn name(&self, tag: &str, claimed: String) -> String {
         match self.by_tag.get(tag) {

@@ -46,7 +46,7 @@ pub struct Sum {
     pub paid_out: Money,
 }
 
-/// What each device wrote, under the names that it gave itself.
+/// What each device wrote, under the names that its payments have.
 type ByTag = BTreeMap<String, Takings>;
 
 impl Takings {
@@ -123,7 +123,7 @@ fn add_ledger(by_tag: &mut ByTag, entries: &[Entry]) {
         let Some(payment) = payment_of_day(entry) else { continue };
         let takings = by_tag.entry(writer_of(&entry.key).to_owned()).or_default();
         match payment {
-            Ok(PaymentRow { amount, till, drawer, .. }) => takings.add(till, drawer, amount),
+            Ok((PaymentRow { amount, drawer, .. }, till)) => takings.add(till, drawer, amount),
             Err(_) => takings.unreadable += 1,
         }
     }

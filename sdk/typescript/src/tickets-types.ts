@@ -204,6 +204,8 @@ export interface News {
   ended?: [sale: string, line: string][];
   /** Lines of which only these places were. */
   ended_places?: [sale: string, line: string, places: Units][];
+  /** Those of the sales in `added`, `ended` and `ended_places` that a restore or a salvage has lost. */
+  lost?: string[];
   notes?: [sale: string, note: string][];
   scans?: [sale: string, scan: string][];
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use seamline_device::{Changes, Entry, Error, LiveQuery, Scope, Shape};
-use seamline_tickets::{GateList, News, Parts, SaleName, Sample};
+use seamline_device::{Changes, Entry, LiveQuery, Scope, Shape};
+use seamline_tickets::{GateList, News, Parts, SaleName, Sample, lost_sales};
 use serde_json::{Value, json};
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -54,7 +54,7 @@ impl Dialogue {
         self.commands.device.all_saved().await.ok();
         let first = query.next().await?;
         if initial != Some(false) {
-            self.output.send(self.event(id, &subject, &first)?).await;
+            self.output.send(self.event(id, &subject, &first).await?).await;
         }
         if let Some(watch) = self.watches.borrow_mut().get_mut(&id.to_string()) {
             let task = spawn_local(Rc::clone(self).follow(id.clone(), subject, query));
@@ -84,27 +84,25 @@ impl Dialogue {
 
     async fn follow(self: Rc<Self>, id: Value, subject: Subject, mut query: LiveQuery) {
         loop {
-            match query.next().await.and_then(|changes| self.event(&id, &subject, &changes)) {
+            let event = match query.next().await {
+                Ok(changes) => self.event(&id, &subject, &changes).await,
+                Err(error) => Err(error.into()),
+            };
+            match event {
                 Ok(event) => self.output.send(event).await,
                 Err(error) => {
-                    let event =
-                        json!({ "event": "watch_failed", "watch": id, "error": Failure::from(error) });
+                    let event = json!({ "event": "watch_failed", "watch": id, "error": error });
                     return self.output.send(event).await;
                 }
             }
         }
     }
 
-    fn event(
-        &self,
-        id: &Value,
-        subject: &Subject,
-        Changes { reset, entries }: &Changes,
-    ) -> Result<Value, Error> {
+    async fn event(&self, id: &Value, subject: &Subject, Changes { reset, entries }: &Changes) -> Reply {
         let (name, mut event) = match subject {
             Subject::Rows(..) => ("rows", show::rows(entries, false)),
-            Subject::Gate(_) => ("gate", news(entries)),
-            Subject::Orders(..) => ("orders", news(entries)),
+            Subject::Gate(_) => ("gate", self.news(entries).await?),
+            Subject::Orders(..) => ("orders", self.news(entries).await?),
             Subject::Audit(sample) if *reset => ("audit", audit(sample, entries)),
             Subject::Audit(sample) => {
                 let sales: BTreeSet<_> = entries.iter().filter_map(News::of).map(|(sale, _)| sale).collect();
@@ -120,6 +118,17 @@ impl Dialogue {
             event["initial"] = true.into();
         }
         Ok(event)
+    }
+
+    async fn news(&self, entries: &[Entry]) -> Reply {
+        let mut lists = BTreeMap::new();
+        for (sale, news) in entries.iter().filter_map(News::of) {
+            add_fact(&mut lists, &sale, news);
+        }
+        for sale in lost_sales(&self.commands.device, entries).await? {
+            lists.entry("lost").or_default().push(json!(sale));
+        }
+        Ok(lists.into_iter().collect())
     }
 }
 
@@ -145,14 +154,6 @@ impl Drop for Watch {
     fn drop(&mut self) {
         self.events.iter().for_each(AbortHandle::abort);
     }
-}
-
-fn news(entries: &[Entry]) -> Value {
-    let mut lists = BTreeMap::new();
-    for (sale, news) in entries.iter().filter_map(News::of) {
-        add_fact(&mut lists, &sale, news);
-    }
-    lists.into_iter().collect()
 }
 
 fn add_fact(lists: &mut BTreeMap<&'static str, Vec<Value>>, sale: &SaleName, news: News) {

@@ -130,3 +130,70 @@ async fn an_upgrade_to_another_day_is_no_lost_sale() {
     let ticket = desk.ask(json!({ "op": "ticket", "sale": sale("s"), "day": "sat" })).await;
     assert_has(&ticket["ticket"], json!({ "listed": false, "lines": [{ "ended_places": [[1, 1]] }] }));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn events_and_the_list_of_another_day_say_which_upgrade_has_lost_its_sale() {
+    let mut cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut desk = Staff::join_as(&cluster, "desk", north(), "supervisor").await;
+    let mut office = Staff::join_as(&cluster, "office", north(), "supervisor").await;
+    let mut gate = Staff::join_as(&cluster, "gate", north(), "gate").await;
+    desk.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main", "events": false })).await;
+    desk.sell("kept", &[party("pass", 100)]).await;
+    desk.sync().await;
+    back_up(&cluster).await;
+    let lost = desk.sell("lost", &[party("pass", 100)]).await["sale"].take();
+    desk.sync().await;
+    desk.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let to = json!({ "item": "vip", "count": 2, "price": 300, "days": ["sat"], "unlimited": true });
+    for id in ["kept", "lost"] {
+        desk.ask(json!({ "op": "upgrade", "sale": sale(id), "to": to })).await;
+    }
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    office.sync().await;
+    office.ask(json!({ "op": "watch_orders", "day": "fri", "stall": "main" })).await;
+    desk.ask(json!({ "op": "set_offline", "offline": false })).await;
+    desk.sync().await;
+
+    // Its upgrade came after the other sale's.
+    office.event(json!({ "event": "orders", "lost": [lost] })).await;
+    assert_eq!(office.events_like(&json!({ "lost": [sale("kept")] })), 0);
+
+    // The gate holds only Saturday's list, so it must be in touch with a server to tell.
+    gate.ask(json!({ "op": "watch_gate", "day": "sat", "events": false })).await;
+    eventually("Saturday's list to mark the lost sale", async || {
+        let list = gate.ask(json!({ "op": "gate_list", "day": "sat" })).await;
+        assert!(list["tickets"][0]["broken"].is_null(), "{list}");
+        list["tickets"][1]["broken"].as_str().is_some_and(|reason| reason.contains("lost"))
+    })
+    .await;
+    eventually("Saturday's events to mark it", async || {
+        gate.ask(json!({ "op": "watch_gate", "day": "sat" })).await;
+        gate.events_like(&json!({ "event": "gate", "lost": [lost] })) > 0
+    })
+    .await;
+}
+
+/// What is left of limits-1 too. The gate has the upgrade, and has lost touch before anybody looks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "an offline gate shows the upgrade without its sale")]
+async fn an_offline_gate_of_another_day_marks_an_upgrade_whose_sale_is_lost() {
+    let mut cluster = Cluster::start(3).await;
+    let mut desk = Staff::join(&cluster, "desk", north()).await;
+    let mut gate = Staff::join_as(&cluster, "gate", north(), "member").await;
+    back_up(&cluster).await;
+    desk.sell("s", &[party("pass", 100)]).await;
+    desk.sync().await;
+    desk.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let to = json!({ "item": "vip", "count": 2, "price": 300, "days": ["sat"], "unlimited": true });
+    desk.ask(json!({ "op": "upgrade", "sale": sale("s"), "to": to })).await;
+    restore(&mut cluster, 3, "old").await;
+    found(&mut cluster, &[1, 2, 3]).await;
+    desk.ask(json!({ "op": "set_offline", "offline": false })).await;
+    gate.ask(json!({ "op": "watch_gate", "day": "sat", "events": false })).await;
+    gate.until(json!({ "op": "read", "prefixes": [{ "prefix": "gate/sat/" }] }), json!({ "rows": [{}, {}] }))
+        .await;
+    gate.ask(json!({ "op": "set_offline", "offline": true })).await;
+    let list = gate.ask(json!({ "op": "gate_list", "day": "sat" })).await;
+    assert!(list["tickets"][0]["broken"].is_string(), "an offline gate shows the upgrade without its sale");
+}

@@ -1,7 +1,7 @@
 //! Takings are the cash: what each till was told to take and to pay out, on its own day and at its own site.
 
 use seamline_device::{Identity, Need};
-use seamline_tickets::{Money, Offer, Sale};
+use seamline_tickets::{Money, Offer, Order, Refund, Sale, Scribe, Till};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -170,9 +170,7 @@ fn assert_names_the_thief(payment: &Value) {
     assert!(payment["till"] == "thief", "the thief's payment is booked to {}", payment["till"]);
 }
 
-/// What is left of tickets-18, as are the next two.
 #[tokio::test]
-#[should_panic(expected = "the thief's payment is booked to \"bar\"")]
 async fn a_forged_name_does_not_fool_a_role_that_cannot_read_enrolments() {
     let roles = format!("{SHIPPED_ROLES}\n[role.accountant]\nread = [\"@home:ledger/\"]\n");
     let cluster = Cluster::start_with(3, &roles).await;
@@ -183,7 +181,6 @@ async fn a_forged_name_does_not_fool_a_role_that_cannot_read_enrolments() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the thief's payment is booked to \"bar\"")]
 async fn a_forged_name_does_not_fool_an_audit() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     forge_a_payment(&cluster).await;
@@ -194,7 +191,6 @@ async fn a_forged_name_does_not_fool_an_audit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the thief's payment is booked to \"bar\"")]
 async fn a_forged_name_does_not_fool_the_gateways_stream() {
     let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
     let (_gateway, shop) = Gateway::start(&cluster).await;
@@ -209,4 +205,64 @@ async fn a_forged_name_does_not_fool_the_gateways_stream() {
         }
     });
     assert_names_the_thief(&payment.await);
+}
+
+/// Its home's roster is not the one that the export reads.
+#[tokio::test]
+async fn a_forged_name_does_not_fool_the_export_of_another_sites_ledger() {
+    let cluster = Cluster::start_with(3, SHIPPED_ROLES).await;
+    let mut bar = Staff::join_as(&cluster, "bar", north(), "till").await;
+    bar.sell("s", &[json!({ "item": "beer", "count": 1, "price": 6, "unlimited": true })]).await;
+    bar.sync().await;
+    let thief = cluster.device_as("thief", south(), "supervisor").await;
+    thief.sync().await.unwrap();
+    let order = order_of(&Till::new(thief.clone()), "s").await;
+    let mut scribe = Scribe::new(Identity { name: "away".into(), ..thief.identity().clone() });
+    let refund =
+        thief.transact(|transaction| scribe.refund(transaction, &order, &Refund::default()).map(drop));
+    receipt(&refund.await.unwrap()).await;
+
+    let (mut export, mut text) =
+        (cluster.command("export", "north --cluster . --ledger - --format csv"), String::new());
+    eventually("the refund in the export", async || {
+        text = output_of(&mut export).await;
+        text.contains(",-6,")
+    })
+    .await;
+    assert!(text.contains(",-6,thief,"), "{text}");
+}
+
+async fn order_of(till: &Till, id: &str) -> Order {
+    let (name, mut order) = (sale(id).parse().unwrap(), None);
+    eventually("the order", async || {
+        order = till.order(&name).await.ok();
+        order.is_some()
+    })
+    .await;
+    order.unwrap()
+}
+
+#[tokio::test]
+async fn a_copy_of_another_tills_payment_is_not_booked_to_that_till() {
+    let roles = format!("{SHIPPED_ROLES}\n[role.accountant]\nread = [\"@home:ledger/\"]\n");
+    let cluster = Cluster::start_with(3, &roles).await;
+    let thief = cluster.device_as("thief", north(), "supervisor").await;
+    let mut bar = Staff::join_as(&cluster, "bar", north(), "till").await;
+    bar.sell("s", &[json!({ "item": "beer", "count": 1, "price": 6, "unlimited": true })]).await;
+    let mut rows = Vec::new();
+    eventually("the payment", async || {
+        rows = thief.fetch(north(), &[], &["ledger/"]).await.unwrap().entries;
+        !rows.is_empty()
+    })
+    .await;
+    let (tag, value) = (thief.identity().device.tag(), rows[0].row.value().unwrap().clone());
+    let key = format!("ledger/fri/main/copy~0000001{tag}/");
+    receipt(&thief.transact(|transaction| transaction.put_greatest(north(), &key, value)).await.unwrap())
+        .await;
+
+    for (role, name) in [("accountant", format!("~{tag}")), ("inspector", "thief".into())] {
+        let mut reader = Staff::join_as(&cluster, role, north(), role).await;
+        let takings = reader.until(of_site("north", "fri"), json!({ "total": 12 })).await;
+        assert_has(&takings["takings"], json!([sum("bar", "", "", 6, 0), sum(&name, "", "", 6, 0)]));
+    }
 }

@@ -5,15 +5,16 @@
 
 use std::collections::BTreeMap;
 
+use seamline_core::byline::Byline;
 use seamline_core::codec::Malformed;
-use seamline_core::{Dot, Scope, Units};
+use seamline_core::{Dot, Scope, Units, Version};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::key::{self, is_outside_payment};
 use super::pages::{Page, original};
 use super::{Broken, Ending, Endings, Slot, row};
-use crate::name::TAG_BYTES;
+use crate::name::{STAMP_SIGN, TAG_BYTES};
 use crate::{Drawer, Money, Name, SaleName};
 
 /// A sale's entries in the ledger.
@@ -32,7 +33,8 @@ pub struct Payment {
     pub group: Dot,
     /// Negative if the till paid out.
     pub amount: Money,
-    /// The till's name, as it gave it. [`crate::Roster`] can check that.
+    /// The till's name, as a server has checked it. A payment that no honest till wrote has `~` and the tag instead, or
+    /// after the name.
     pub till: String,
     /// The tag of the device that wrote it, from its key.
     pub tag: String,
@@ -72,8 +74,9 @@ pub struct Paid {
 /// What a plain sale leaves empty comes last, where it takes no room.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PaymentRow {
+    /// Never read from here, but with [`till_name`].
+    pub byline: Byline,
     pub amount: Money,
-    pub till: String,
     pub clock_ms: u64,
     pub drawer: Drawer,
     pub ended: BTreeMap<Name, (Money, Ending)>,
@@ -91,13 +94,25 @@ impl PaymentRow {
     }
 }
 
-/// The payment in a row of one site's and day's ledger, if it was made at that site on that day.
-pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<PaymentRow, Malformed>> {
+/// What to call the device with a tag, which wrote this version of a payment and says that it is a till of `site`.
+fn till_name(version: &Version, site: Scope, tag: &str) -> String {
+    match Byline::of(version) {
+        Some(Byline { name, home, .. }) if home == site.as_str() => name,
+        byline => format!("{}{STAMP_SIGN}{tag}", byline.unwrap_or_default().name),
+    }
+}
+
+/// The payment in a row of one site's and day's ledger, if it was made at that site on that day. With its till's name.
+pub(crate) fn payment_of_day(entry: &Entry) -> Option<Result<(PaymentRow, String), Malformed>> {
     let version = match key::parse(entry.scope, &entry.key) {
         Some((sale, slot @ (Slot::Sale | Slot::Payment(_)))) => original(entry, &sale, &slot)?,
         _ => entry.row.versions.first().filter(|_| is_outside_payment(&entry.key))?,
     };
-    Some(row::decode(&version.value)).filter(|payment| !payment.as_ref().is_ok_and(PaymentRow::is_outside))
+    let payment = row::decode::<PaymentRow>(&version.value);
+    if payment.as_ref().is_ok_and(PaymentRow::is_outside) {
+        return None;
+    }
+    Some(payment.map(|payment| (payment, till_name(version, entry.scope, writer_of(&entry.key)))))
 }
 
 /// The tag of the device that wrote a payment.
@@ -114,7 +129,7 @@ impl Paid {
         let (sale, slot) = key::parse(entry.scope, &entry.key).unzip();
         let tag = writer_of(&entry.key).to_owned();
         let day = entry.key.split('/').nth(1)?.to_owned();
-        Some(payment.map(|PaymentRow { amount, drawer, clock_ms, .. }| Self {
+        Some(payment.map(|(PaymentRow { amount, drawer, clock_ms, .. }, _)| Self {
             sale,
             is_sale: slot == Some(Slot::Sale),
             day,
@@ -133,19 +148,22 @@ impl Account {
     }
 
     pub(super) fn read(page: Page) -> Result<Self, Broken> {
-        let payment =
-            |slot: Slot, PaymentRow { amount, till, clock_ms, drawer, ended, added, site, day }| Payment {
-                group: page.group(&slot),
+        let payment = |slot: Slot, PaymentRow { amount, clock_ms, drawer, ended, added, site, day, .. }| {
+            let (version, site) = (page.version(&slot), site.unwrap_or(page.sale.site));
+            let tag = slot.id().unwrap_or(&page.sale.id).device_tag();
+            Payment {
+                group: version.dot,
                 amount,
-                till,
-                tag: slot.id().unwrap_or(&page.sale.id).device_tag().to_owned(),
-                site: site.unwrap_or(page.sale.site),
+                till: till_name(version, site, tag),
+                tag: tag.to_owned(),
+                site,
                 day: day.unwrap_or_else(|| page.sale.day.clone()),
                 drawer,
                 clock_ms,
                 added,
                 ended,
-            };
+            }
+        };
         let rows = page.readable(Slot::Payment).into_iter();
         let mut later: Vec<_> = rows.map(|(stamp, row)| payment(Slot::Payment(stamp), row)).collect();
         later.sort_by_key(|payment| (payment.clock_ms, payment.group));

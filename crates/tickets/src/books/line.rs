@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use seamline_core::Units;
+use seamline_core::{Scope, Units};
 use seamline_device::Entry;
 use serde::{Deserialize, Serialize};
 
-use super::{Slot, key, row};
-use crate::Name;
+use super::{Admission, Book, GateList, Landmark, Slot, key, row};
+use crate::{Name, SaleName};
 
 /// An upgrade to more units than it replaces puts the rest in a random one of so many blocks, each of so many places.
 /// Two tills that are out of contact then give no two people one place.
@@ -46,8 +46,9 @@ pub struct Ending {
 pub(super) struct EndRow {
     /// Of the line in its key.
     pub ending: Ending,
-    /// Set in a gate list that only upgrades have put the sale on. In any other, the sale's own row came first.
-    pub is_off_basket: bool,
+    /// Set in a gate list that only upgrades have put the sale on: the day of the list that has the sale's own row.
+    /// In any other, that row came first.
+    pub basket_day: Option<Name>,
     /// The further lines of a refund that has too many to give each its own rows.
     pub others: BTreeMap<Name, Ending>,
 }
@@ -66,6 +67,31 @@ pub struct Endings {
 pub(super) struct AddedRow<Detail> {
     pub places: Units,
     pub detail: Detail,
+    /// As [`EndRow::basket_day`].
+    pub basket_day: Option<Name>,
+}
+
+/// Where a sale's own row may be. Unless the sale is lost, one of these keys has it.
+pub(crate) struct Heads {
+    pub scope: Scope,
+    pub keys: Vec<String>,
+}
+
+/// If this row of any book adds or ends a line: its sale, and where that sale's own row is.
+pub(crate) fn heads_of(entry: &Entry) -> Option<(SaleName, Heads)> {
+    let ((sale, slot), value) = key::parse(entry.scope, &entry.key).zip(entry.row.value())?;
+    let basket_day = match slot {
+        Slot::Ended { .. } => EndRow::read(value).basket_day,
+        Slot::Added(_) if entry.key.starts_with(Landmark::Scan.book_prefix()) => {
+            row::decode::<AddedRow<Admission>>(value).ok().and_then(|row| row.basket_day)
+        }
+        Slot::Added(_) => None,
+        _ => return None,
+    };
+    let here = entry.key.strip_suffix(&slot.to_string())?.to_owned();
+    let list = basket_day.map(|day| GateList { site: entry.scope, day });
+    let there = list.map(|list| Book::Gate(&list).place(&sale, &Slot::Sale).1);
+    Some((sale, Heads { scope: entry.scope, keys: [here].into_iter().chain(there).collect() }))
 }
 
 impl<Detail> Line<Detail> {

@@ -25,6 +25,7 @@ pub(crate) use key::{Book, Slot, parse};
 pub use key::{Books, GateList, Landmark, Sample};
 pub use ledger::{Account, Paid, Payment};
 pub(crate) use ledger::{PaymentRow, payment_of_day, writer_of};
+pub(crate) use line::heads_of;
 pub use line::{Ending, Endings, Line};
 pub use news::News;
 pub(crate) use order::{CUSTOMER_BYTES_MAX, Intent, OrderRow, Terms};

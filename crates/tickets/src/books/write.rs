@@ -2,6 +2,7 @@
 //!
 //! Each write is to a key that ends in a fresh stamp, so none needs to read first, and none replaces anything.
 
+use seamline_core::byline::Byline;
 use seamline_core::{DeviceId, Units, fail_point};
 use seamline_device::{Error, Identity, Transaction};
 use serde::Serialize;
@@ -15,6 +16,9 @@ use crate::{Customer, Drawer, Money, Name, Receipt, SaleName};
 
 /// A refund of more lines ends them all with one row in each book. A row for each line and each day would not fit in a group.
 const OWN_ROWS_LINES_MAX: usize = 8;
+
+/// A gate list that a sale is on, and the [`EndRow::basket_day`] of its rows there.
+type Listing = (GateList, Option<Name>);
 
 /// One sale's place in the books, open for writing.
 pub struct Writer<'a, 'view> {
@@ -64,7 +68,14 @@ impl Writer<'_, '_> {
         &mut self,
         Exchange { order, ended, sold, day, stamp }: Exchange<'_>,
     ) -> Result<Receipt, Error> {
+        let basket = order.lines.iter().filter(|line| line.id.is_of_basket());
+        let basket_lists = self.gate.and_days_of(basket.map(|line| &line.detail));
         let lists = self.gate.and_days_of(order.lines.iter().chain(&sold).map(|line| &line.detail));
+        let with_basket_day = |list| {
+            let basket_day = (!basket_lists.contains(&list)).then(|| self.gate.day.clone());
+            (list, basket_day)
+        };
+        let lists = Vec::from_iter(lists.into_iter().map(with_basket_day));
         let parts = ended.iter().map(|(line, places)| line.part(places)).collect();
         let receipt = self.receipt(Vec::from_iter(sold), parts);
         let mut payment = self.payment(receipt.total());
@@ -79,7 +90,7 @@ impl Writer<'_, '_> {
         }
         let lines_per_row = if endings.len() > OWN_ROWS_LINES_MAX { endings.len() } else { 1 };
         for endings in endings.chunks(lines_per_row) {
-            self.end(order, endings, &stamp, &lists)?;
+            self.end(endings, &stamp, &lists)?;
         }
         for line in &receipt.sold {
             self.add_line(line, &lists)?;
@@ -93,7 +104,7 @@ impl Writer<'_, '_> {
             let (amount, drawer) = (payment.amount, payment.drawer);
             let copy = PaymentRow {
                 amount,
-                till: payment.till,
+                byline: payment.byline,
                 clock_ms: payment.clock_ms,
                 drawer,
                 ..PaymentRow::default()
@@ -111,38 +122,31 @@ impl Writer<'_, '_> {
     fn add_line(
         &mut self,
         Line { id, places, detail, .. }: &Line<Purchase>,
-        lists: &[GateList],
+        lists: &[Listing],
     ) -> Result<(), Error> {
         let slot = Slot::Added(id.clone());
         if let Some(detail) = taken(detail) {
-            self.put(Book::Stock, &slot, &AddedRow { places: places.clone(), detail })?;
+            self.put(Book::Stock, &slot, &AddedRow { places: places.clone(), detail, basket_day: None })?;
         }
-        for list in lists {
+        for (list, basket_day) in lists {
             if let Some(detail) = admission(detail, self.gate, list) {
-                self.put(Book::Gate(list), &slot, &AddedRow { places: places.clone(), detail })?;
+                let row = AddedRow { places: places.clone(), detail, basket_day: basket_day.clone() };
+                self.put(Book::Gate(list), &slot, &row)?;
             }
         }
-        self.put(Book::Orders, &slot, &AddedRow { places: places.clone(), detail })
+        self.put(Book::Orders, &slot, &AddedRow { places: places.clone(), detail, basket_day: None })
     }
 
     /// Voids all or part of some lines, with one row in each book.
-    fn end(
-        &mut self,
-        order: &Order,
-        endings: &[(Name, Ending)],
-        stamp: &Name,
-        lists: &[GateList],
-    ) -> Result<(), Error> {
+    fn end(&mut self, endings: &[(Name, Ending)], stamp: &Name, lists: &[Listing]) -> Result<(), Error> {
         let Some(((line, ending), others)) = endings.split_first() else { return Ok(()) };
         let slot = Slot::Ended { line: line.clone(), stamp: stamp.clone() };
         let mut row =
-            EndRow { ending: ending.clone(), is_off_basket: false, others: others.iter().cloned().collect() };
+            EndRow { ending: ending.clone(), basket_day: None, others: others.iter().cloned().collect() };
         self.put(Book::Orders, &slot, &row)?;
         self.put(Book::Stock, &slot, &row)?;
-        let basket = order.lines.iter().filter(|line| line.id.is_of_basket());
-        let basket_lists = self.gate.and_days_of(basket.map(|line| &line.detail));
-        for list in if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists } {
-            row.is_off_basket = !basket_lists.contains(list);
+        for (list, basket_day) in if fail_point!("refund-misses-other-days") { &lists[..1] } else { lists } {
+            row.basket_day.clone_from(basket_day);
             self.put(Book::Gate(list), &slot, &row)?;
         }
         Ok(())
@@ -161,7 +165,7 @@ impl Writer<'_, '_> {
     fn payment(&self, amount: Money) -> PaymentRow {
         PaymentRow {
             amount,
-            till: self.author.name.clone(),
+            byline: Byline::new(self.transaction.dot(), self.author),
             clock_ms: self.transaction.clock_ms(),
             drawer: self.drawer.clone(),
             site: Some(self.author.home).filter(|home| *home != self.sale.site),
