@@ -3,7 +3,7 @@
 use seamline_core::ServerId;
 use seamline_core::rights::Refusal;
 
-use super::{catch_moment, ids, machine, ms, server_of, show, stage};
+use super::{catch_moment, ids, machine, ms, show, stage};
 use crate::machine::SlowLink;
 use crate::oracle::Stock;
 use crate::plan::{Plan, scope};
@@ -36,20 +36,19 @@ fn restock(world: &mut World) -> Verdict {
     catch_moment(world, "the item is restocked", |world| world.oracle.sales.stock[0].surely_gained() > 0)
 }
 
-/// The leader is the till's own server. It is held up while it is replaced, and then cannot hear of that.
+/// The leader is held up while it is replaced, and the north cannot hear of that. The claim is waiting when it goes on.
 #[cfg_attr(test, test)]
 pub(crate) fn nobody_hears_sold_out_from_a_leader_that_has_been_replaced() -> Verdict {
     let (mut world, old) = (sold_out(&[1, 4, 5])?, ServerId(1));
-    catch_moment(&mut world, "the till is at the leader", |world| {
-        show(world, old).leader(scope("root")) == Some(old) && server_of(world, 0) == Some(old)
+    catch_moment(&mut world, "the north has the lead", |world| {
+        show(world, old).leader(scope("root")) == Some(old)
     })?;
-    world.links.divide(&[old], &ids(&[2, 3, 4, 5, 6]), false, FOR_GOOD);
-    let until = world.now + ms(4000);
+    world.links.divide(&ids(&[1, 2, 3]), &ids(&[4, 5, 6]), false, FOR_GOOD);
+    let until = world.now + ms(8000);
     machine(&mut world, old).paused_until = until;
-    // The till is held up too, so it keeps its connection.
-    world.handhelds[0].machine.paused_until = until;
     restock(&mut world)?;
-    assert!(world.now < until, "the leader is replaced while it is held up");
+    assert!(world.now + ms(100) < until, "the leader is replaced while it is held up");
+    world.run_for(until - ms(100) - world.now)?;
     ask(&mut world).map(drop)?;
     heal(&mut world)?;
     audit(&mut world, false)
