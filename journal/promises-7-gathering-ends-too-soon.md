@@ -12,7 +12,7 @@ The first fix let only a customer who asked within `recall_wait_ms` of the gathe
 
 **Fix.** One rule, in `seam/src/recall_waits.rs`: a customer or a hold that the sites' outstanding replies could serve waits until half a second before its own deadline, whether or not a recall is under way.
 Routers are told how many units are so awaited, and forward the claims that those could meet. Two bounds keep a dead site from holding up a crowd.
-Nobody begins to wait for a site that has left others waiting for 3 s, which is what makes it out of reach. And no more claims wait than there could be units for.
+Nobody begins to wait for a site that has left others waiting for 3 s, which is what makes it out of reach. A new leader allows half of that for a call that it inherits. And no more claims wait than there could be units for.
 
 **Cost.** If a site is down, those who need its slice in the first 3 s hear `none_now` after up to 4.5 s. The keeper lends and deals nothing of that item ahead of need meanwhile.
 Later customers are refused at once. An availability update has one more number.

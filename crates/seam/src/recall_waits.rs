@@ -36,6 +36,8 @@ pub(super) struct RecallWaits {
     waiting: usize,
     /// For each decision that has called on sites, since when claims have waited for their replies.
     awaited_calls: BTreeMap<u64, Moment>,
+    /// The last decision of an earlier leader. Its calls have been unanswered through an election, so they get half the patience.
+    inherited_through: u64,
 }
 
 #[derive(Default)]
@@ -50,8 +52,13 @@ struct RecallWait {
 }
 
 impl RecallWaits {
-    pub fn new(tuning: &Tuning) -> Self {
-        Self { customer_wait: tuning.recall_wait, timeout: tuning.recall_timeout, ..Self::default() }
+    pub fn new(tuning: &Tuning, inherited_through: u64) -> Self {
+        Self {
+            customer_wait: tuning.recall_wait,
+            timeout: tuning.recall_timeout,
+            inherited_through,
+            ..Self::default()
+        }
     }
 
     pub fn is_anyone_waiting(&self) -> bool {
@@ -85,8 +92,9 @@ impl RecallWaits {
 
     /// The most units that sites' replies could bring to a claim that is taken up at `at`. None if it is to wait for no site.
     pub fn awaited_units(&self, at: Moment, item: &str, draft: &mut Draft<'_>) -> Option<u64> {
+        let patience = |call| if call <= self.inherited_through { SITE_PATIENCE / 2 } else { SITE_PATIENCE };
         let is_in_reach =
-            |call| self.awaited_calls.get(&call).is_none_or(|&since| at - since < SITE_PATIENCE);
+            |call| self.awaited_calls.get(&call).is_none_or(|&since| at - since < patience(call));
         let calls = draft.unanswered_calls(item).into_iter().filter(|&(call, _)| is_in_reach(call));
         let units = calls.map(|(_, units)| units).reduce(u64::saturating_add)?;
         let waiting = self.items.get(item).map_or(0, |wait| wait.requests.len() as u64);
