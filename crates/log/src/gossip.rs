@@ -17,7 +17,8 @@ pub struct Gossip {
     /// The sender's tick, and the last of the receiver's that it has heard of. See [`super::health`].
     pub(super) tick: u32,
     pub(super) echo: Option<u32>,
-    /// What the sender has on disk beyond its floor. It stands in for any acknowledgement that was lost.
+    /// What the sender has on disk beyond its floor, and of the receiver's lane in any case. That stands in for any
+    /// acknowledgement that was lost.
     pub(super) held: Frontier,
     /// How slow the sender has been lately.
     pub(super) timeout_scale: TimeoutScale,

@@ -349,6 +349,8 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("drops-for-hosts-of-another-placement", last_copies::a_former_host_keeps_a_scope_while_its_hosts_go_by_another_placement, &[Durability]),
     // Long logs leave behind a server that lags, as they do one that is absent.
     Guard::scene("laggard-pins-the-floor", pruning::one_server_that_lags_does_not_keep_the_others_from_pruning, &[Progress]),
+    // Gossip leaves out a lane that stands at the floor, even to the server that still waits to hear of it.
+    Guard::scene("floor-hides-acknowledgement", pruning::a_server_that_was_deaf_while_the_floor_passed_its_batches_serves_again, &[Progress]),
     // A log deletes one file in a tick, and rests if that held it up.
     Guard::scene("prunes-pile-up", pruning::sales_go_on_while_slow_disks_prune_a_long_log, &[Progress]),
     // A long log raises no alarm while it is getting shorter.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use seamline_core::ServerId;
+use seamline_server::Tuning;
 
 use super::last_copies::{status, two_sites, write_for};
-use super::{all_but, machine, ms, one_site, show, stage, trade};
+use super::{all_but, machine, ms, one_site, put, show, stage, trade};
 use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, heal};
 use crate::violation::{Rule, Verdict};
@@ -43,6 +44,25 @@ pub(crate) fn one_server_that_lags_does_not_keep_the_others_from_pruning() -> Ve
             None => world.links.divide(&all_but(&world, laggard), &[laggard], true, FOR_GOOD),
         }
         require_pruning_without(&mut world, laggard)?;
+    }
+    Ok(())
+}
+
+/// It seals as many batches as it may, and hears no acknowledgement. The others store them, and prune them.
+#[cfg_attr(test, test)]
+pub(crate) fn a_server_that_was_deaf_while_the_floor_passed_its_batches_serves_again() -> Verdict {
+    const TILLS: usize = 20;
+    let tuning = Tuning { seal_interval: ms(2), ..two_sites(LOG_BYTES_MAX).tuning };
+    for deaf in super::ids(&[1, 2, 3]) {
+        let mut world = stage(Plan { tuning: tuning.clone(), ..one_site(3, TILLS) }, 0)?;
+        write_for(&mut world, 3)?;
+        world.links.divide(&all_but(&world, deaf), &[deaf], true, FOR_GOOD);
+        for step in 0..500 {
+            put(&mut world, step % TILLS, "row", 100)?;
+            world.run_for(ms(3))?;
+        }
+        write_for(&mut world, 40)?;
+        heal(&mut world)?;
     }
     Ok(())
 }
