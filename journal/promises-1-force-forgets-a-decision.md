@@ -15,7 +15,7 @@ That also keeps what the survivor has when the second voter's disk is empty, or 
 | Let the survivors elect a leader in the old epoch first | The same disks would then vote, and their leader could give a sequence number a second decision. |
 | Repeat the decisions under the forced writer | When the originals turned up, they would bring back rights that had been retired. |
 
-**What it cannot keep.** A decision that only the dead leader and a lost disk had. That is two voters gone, and the runbook now says so. And it [can keep too much](forcing-2-replaced-proposal.md).
+**What it cannot keep.** A decision that only the dead leader and a lost disk had. That is two voters gone, and the runbook now says so. At first it also [kept too much](forcing-2-replaced-proposal.md).
 
 **Cost.** Two new messages between servers, and a round trip more for a force. A force now waits for every voter that is present to answer, and lapses 30 s after it was last ordered.
 

@@ -1,25 +1,30 @@
-# promises-8: a force went ahead beside a leader that was taking over
+# promises-8: a seam went on deciding in an epoch that a force then overruled
 
-**How it showed.** The check from outside sold a seat twice, with one voter missing and a backlog in the lanes. A server logged that it was forcing a seam, and 49 µs later that it led it.
-The command answered that there was nothing to force. The forced charter landed 3 s later, and overruled the 123 decisions of those seconds.
+**How it showed.** The check from outside sold seats twice with one voter missing, while a forced charter waited in a slow lane. There were four ways:
 
-**Cause.** A voter that is elected counts as no leader until its cut has the earlier decisions. Since [promises-1](promises-1-force-forgets-a-decision.md) a force waits for those same decisions, so both became ready at the same instant.
-And a server that had put a forced charter into its lane went on in the old epoch until that reached a cut.
+- The survivors elected a leader just as the force was ready.
+- The missing voter came back, and elected the survivor that was not forcing.
+- The forcing host was no voter, and a vouch let the old voters go on.
+- Both survivors were ordered to force. The charter that came first was led, and the late one won.
 
-**Fix.** A force that is ready gives an elected voter 5 s to take over, and is called off if it does. A server that has forced a seam neither leads the old epoch nor helps another voter to.
-With one voter missing, that epoch then has no majority.
+**Cause.** A force read the voters' logs and bound them to nothing. A first fix had it yield to an elected voter, and the forcing server withhold its own vote. That closed only the first way.
 
-**What is left.** Both rest on one server forcing, and on its being a voter. While its charter waits in a slow lane, the seam can still be led in an epoch which that charter then overrules:
+**Fix.** A force is now the first phase of Paxos. It names its epoch first. Every present voter and host syncs a [promise](../crates/seam/src/promise.rs) before it answers: to take no more part in the old epoch, nor in any forced one that would lose to this.
+It refuses a force with a lower epoch, which gives way, or asks again for a higher one. A voter that has promised answers no starting voter, so a promise that was lost with a disk frees nobody. The two special cases are gone.
 
-- The forcing host is no voter, and a vouch lets the old voters go on. It has no vote to withhold. In 8 of 8 seeds, 7 to 11 decisions were overruled. `a_force_by_a_host_that_is_no_voter_overrules_nothing` is expected to fail.
-- Both survivors are ordered to force. The charter that comes first is led, and the late one wins if its random epoch is higher. That overruled up to 7 decisions, in 8 of 16 runs.
-  In the others only the losing charter was counted, which raises the alarm too. `two_survivors_that_are_both_ordered_to_force_overrule_nothing` is expected to fail.
+A promise is never released. If the force stops half way, one of those voters finishes it by itself once *all* the voters are present, which overrules nobody. With a voter dead, the operator forces again.
+A losing charter that decided nothing no longer raises the alarm.
 
-Both show alike with `forcer-goes-on-voting` on. Every run ended with a leader and passed the audit: none sold a unit twice, but overruled decisions are what sold that seat twice. No fix was tried.
+On the way we found that a force did not wait for decisions which the logs had dropped, since some other cut had them. Over a thin link it overruled those. It now waits for them, or until its cut has all that is in reach.
 
-A server that restarts before its charter has reached a cut forgets that it forced. That did no harm in about 100 runs: the charter was either lost or took effect. No run held up cuts between the seal and the restart.
-The scene is `a_server_that_restarts_as_it_forces_a_seam_overrules_nothing`.
+| option | why not |
+| --- | --- |
+| Release the promise when a force is called off | If its server dies, nobody knows whether the charter is in its lane. |
+| Finish a force with any majority | It could overrule a voter that is only cut off, long after any operator had looked. |
 
-**Cost.** Forcing a seam whose leader is stuck takes 5 s more.
+**Cost.** The formats of the seam log, of a server's report and of the two messages. A force takes one sync more, and waits for a present voter whose disk is frozen until that is stopped.
+Once it has asked, it cannot be taken back: a seam that would have recovered is forced all the same, and if the force is interrupted with a voter dead, a vouch no longer helps.
 
-**Test.** The scenes `a_force_gives_way_to_a_leader_that_was_taking_over` and `a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing`, with the fail points `force-overtakes-a-takeover` and `forcer-goes-on-voting`.
+**Test.** The models in `promise.rs` and `raft/model.rs`. The scenes `a_voter_that_returns_as_its_seam_is_forced_decides_nothing`, `a_force_by_a_host_that_is_no_voter_overrules_nothing`, `two_survivors_that_are_both_ordered_to_force_overrule_nothing`,
+`a_promise_to_a_force_outlasts_a_power_cut`, `a_force_that_is_left_undone_is_finished_once_all_the_voters_are_there` and `a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs`.
+Their fail points are `only-the-forcer-promises`, `promise-spares-the-old-epoch`, `promise-spares-a-rival`, `promise-ends-with-its-start`, `force-is-left-undone` and `force-outruns-its-cut`.

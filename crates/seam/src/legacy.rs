@@ -4,79 +4,143 @@
 //! Raft log, and it spreads when that leader boots again. So the server that forces first reads the log of every voter that is
 //! present, and emits the decisions of the most recent under their own dots. The second copy is skipped like any other.
 //!
-//! It must not emit an entry that lost its place to another, or one dot would name two groups. So it takes:
-//!
-//! - Every entry up to the last that a voter has from *another* voter. With three voters, those two were a majority.
-//! - The rest too, which only their author has, if the silent voters may have acknowledged them and are too few to have
-//!   committed anything else unknown to the others. A disk that was put back to an old copy defeats that count, so an author
-//!   that has run ever since does not offer what it never saw committed.
+//! It must not emit an entry that lost its place to another, or one dot would name two groups. The voters that answer first
+//! [promise](super::Promise) to put nothing in the place of any. But a disk that was put back to an old copy may already have
+//! helped to. So it takes only the entries that some voter knows to be [shared](Memory::shared) with another: with three
+//! voters, those two were a majority. A leader emits no other, so no lane has what is left out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seamline_cluster::{Charter, Current, Epoch};
-use seamline_core::{Moment, Position, Scope, ServerId, codec};
+use seamline_core::{Moment, Position, Scope, ServerId, codec, fail_point};
+use seamline_store::Frontier;
 use seamline_store::disk::Result;
+use serde::{Deserialize, Serialize};
 
-use super::Post;
 use super::message::Body;
 use super::raft::{Entry, Memory};
 use super::voter::emit;
+use super::{Post, Promise};
 
 /// The wait before a voter is asked again. It doubles, since a long log may only be slow to come.
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(200);
 const ASK_INTERVAL_MAX: Duration = Duration::from_secs(4);
+/// By then every server that is present has said which batches it holds.
+const NEWS_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Question {
+    pub promise: Promise,
+    /// Names one gathering, so that it takes no answer to an earlier one.
+    pub number: u64,
+}
+
+/// What a voter remembers of the epoch. Or, if it has made no promise, the later epoch that it is promised to already.
+pub(super) type Testament = std::result::Result<Option<Memory>, Epoch>;
+
+/// The batches that the servers which are present hold.
+pub struct Reach<'a> {
+    pub includes: &'a dyn Fn(Position) -> bool,
+    pub frontier: &'a dyn Fn() -> Frontier,
+}
+
+/// How far a force has come with the last voters.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Gathering {
+    UnderWay,
+    /// A voter has promised itself to this epoch, which is later than the one that was asked for.
+    Outbid(Epoch),
+    /// All that are present have promised themselves to this epoch, and the cut has every decision that can be kept.
+    Done(Epoch),
+}
 
 pub(super) struct Legacy {
-    /// Names this gathering, so that it takes no answer to an earlier one.
-    question: (Epoch, u64),
-    /// What each voter that has answered remembers of the epoch.
+    question: Question,
     memories: BTreeMap<ServerId, Option<Memory>>,
+    outbid_by: Option<Epoch>,
     ask_at: Moment,
     ask_interval: Duration,
     /// The last decision that it has handed to this server's lane.
     emitted: u64,
+    /// Since when it has waited for decisions that the voters have dropped from their logs.
+    behind_since: Option<Moment>,
+    /// What was in reach some time after that.
+    awaited: Option<Frontier>,
 }
 
 impl Legacy {
-    pub fn new(question: (Epoch, u64)) -> Self {
-        let (memories, ask_at) = Default::default();
-        Self { question, memories, ask_at, ask_interval: ASK_INTERVAL_MIN, emitted: 0 }
-    }
-
-    pub fn hear(&mut self, voter: ServerId, question: (Epoch, u64), memory: Option<Memory>) {
-        if question == self.question {
-            self.memories.insert(voter, memory);
+    pub fn new(question: Question) -> Self {
+        let (memories, outbid_by, ask_at, emitted, behind_since, awaited) = Default::default();
+        Self {
+            question,
+            memories,
+            outbid_by,
+            ask_at,
+            ask_interval: ASK_INTERVAL_MIN,
+            emitted,
+            behind_since,
+            awaited,
         }
     }
 
-    /// Asks and emits what is due. Returns whether the cut now includes every decision that can be kept.
-    ///
-    /// `is_in_reach` says whether any server that is present has a batch. A decision whose causes none has must be left out.
+    pub fn hear(&mut self, voter: ServerId, question: Question, answer: Testament) {
+        match answer {
+            _ if question != self.question => {}
+            Ok(memory) => drop(self.memories.insert(voter, memory)),
+            Err(later) => self.outbid_by = self.outbid_by.max(Some(later)),
+        }
+    }
+
+    /// Whether the decisions that the voters have dropped from their logs may yet come. Some cut had them, but may be lost.
+    fn may_catch_up(&mut self, reach: &Reach, post: &mut Post, current: &Current) -> bool {
+        if current.now - *self.behind_since.get_or_insert(current.now) < NEWS_TIME {
+            return true;
+        }
+        let mut awaited = self.awaited.get_or_insert_with(reach.frontier).positions();
+        awaited.any(|batch| (reach.includes)(batch) && !post.outbox.await_position(batch, current.state))
+    }
+
+    /// Asks and emits what is due. A decision whose causes are out of reach must be left out.
     pub fn poll(
         &mut self,
         (scope, charter): (Scope, &Charter),
         is_present: impl Fn(ServerId) -> bool,
-        is_in_reach: impl Fn(Position) -> bool,
+        reach: &Reach,
         post: &mut Post,
         current: &Current,
-    ) -> Result<bool> {
-        let is_awaited = |voter: &&ServerId| is_present(**voter) && !self.memories.contains_key(voter);
-        let awaited: Vec<_> = charter.voters.iter().filter(is_awaited).collect();
+    ) -> Result<Gathering> {
+        if let Some(later) = self.outbid_by {
+            return Ok(Gathering::Outbid(later));
+        }
+        // The hosts would be the voters of a rival force.
+        let asked = charter.voters.iter().chain(current.topology.voters(scope)).copied();
+        let awaited: BTreeSet<_> =
+            asked.filter(|&it| is_present(it) && !self.memories.contains_key(&it)).collect();
         if !awaited.is_empty() {
             if self.ask_at <= current.now {
                 self.ask_at = current.now + self.ask_interval;
                 self.ask_interval = ASK_INTERVAL_MAX.min(2 * self.ask_interval);
-                awaited.into_iter().for_each(|&voter| post.send(voter, scope, Body::AskLog(self.question)));
+                awaited.into_iter().for_each(|voter| post.send(voter, scope, Body::AskLog(self.question)));
             }
-            return Ok(false);
+            return Ok(Gathering::UnderWay);
+        }
+        let done = Gathering::Done(self.question.promise.next);
+        if fail_point!("force-forgets-the-logs") {
+            return Ok(done);
         }
         let mark = current.state.mark(scope, charter.writer)?;
-        let entries = decided(&self.memories, charter.voters.len());
+        let is_behind = self.memories.values().flatten().any(|memory| memory.log.base.sequence > mark);
+        if is_behind && self.may_catch_up(reach, post, current) && !fail_point!("force-outruns-its-cut") {
+            return Ok(Gathering::UnderWay);
+        }
+        let memories: Vec<_> = self.memories.values().flatten().collect();
+        let entries = decided(&memories, charter.voters.len());
         self.emitted = emit(entries.iter().copied(), self.emitted.max(mark), post, current)?;
         let mut rest = entries.into_iter().filter_map(origin);
-        let can_go_on = rest.any(|(sequence, made_at)| sequence == self.emitted + 1 && is_in_reach(made_at));
-        Ok(mark >= self.emitted && !can_go_on)
+        let can_go_on =
+            rest.any(|(sequence, made_at)| sequence == self.emitted + 1 && (reach.includes)(made_at));
+        Ok(if mark >= self.emitted && !can_go_on { done } else { Gathering::UnderWay })
     }
 }
 
@@ -87,67 +151,52 @@ fn origin(entry: &Entry) -> Option<(u64, Position)> {
 }
 
 /// The entries of the most recent log that may have been committed, and that nothing else can have replaced.
-fn decided(memories: &BTreeMap<ServerId, Option<Memory>>, voters: usize) -> Vec<&Entry> {
-    let remembered = || memories.iter().filter_map(|(&voter, memory)| Some((voter, memory.as_ref()?)));
-    let Some(log) = remembered().map(|(_, memory)| &memory.log).max_by_key(|log| log.recency()) else {
+pub(super) fn decided<'a>(memories: &[&'a Memory], voters: usize) -> Vec<&'a Entry> {
+    let Some(log) = memories.iter().map(|memory| &memory.log).max_by_key(|log| log.recency()) else {
         return Vec::new();
     };
-    // A damaged memory that knows of a later term may have lost that term's entries.
-    let is_complete =
-        |memory: &Memory| memory.term > 0 && (!memory.is_damaged || memory.term == log.recency().0);
-    let complete = remembered().filter(|(_, memory)| is_complete(memory)).count();
-    if memories.len() < voters && 2 * complete >= voters {
+    // With fewer voters, nothing is decided without each of them.
+    if voters < 3 || fail_point!("force-keeps-a-failed-proposal") {
         return log.entries.iter().collect();
     }
-    let is_on_two = |entry: &Entry| {
-        origin(entry).is_some_and(|(_, made_at)| {
-            remembered()
-                .any(|(voter, memory)| voter != made_at.lane.server && memory.log.entries.contains(entry))
-        })
-    };
-    let count = log.entries.iter().rposition(is_on_two).filter(|_| voters <= 3).map_or(0, |last| last + 1);
-    log.entries.iter().take(count).collect()
+    let shared = memories.iter().map(|memory| memory.shared.min(log.common_index(&memory.log)));
+    log.through(shared.max().unwrap_or(0)).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use seamline_core::LaneId;
+    use seamline_core::Bytes;
 
     use super::*;
 
-    /// A memory of a term, with decisions from 1 on, each given by its term and its author.
-    fn memory(term: u64, decisions: &[(u64, u16)]) -> Option<Memory> {
-        let mut memory = Memory { term, ..Memory::default() };
-        for (sequence, &(term, author)) in (1_u64..).zip(decisions) {
-            let made_at = Position { lane: LaneId { server: ServerId(author), nonce: 1 }, number: 1 };
-            memory.log.entries.push_back(Entry { term, data: codec::encode(&(sequence, made_at)).into() });
-        }
-        Some(memory)
+    /// A memory with entries of these terms, of which so many are shared.
+    fn memory(terms: &[u64], shared: u64) -> Memory {
+        let mut memory = Memory { shared, ..Memory::default() };
+        memory.log.entries.extend(terms.iter().map(|&term| Entry { term, data: Bytes::new() }));
+        memory
     }
 
-    /// The terms of the decisions that are kept, if these are the answers of voters 1 and up, of three.
-    fn kept(answers: &[Option<Memory>]) -> Vec<u64> {
-        let memories = (1..).map(ServerId).zip(answers.iter().cloned()).collect();
-        decided(&memories, 3).iter().map(|entry| entry.term).collect()
+    /// The terms of the entries that are kept, if these are the memories in the answers of three voters.
+    fn kept(memories: &[&Memory]) -> Vec<u64> {
+        decided(memories, 3).iter().map(|entry| entry.term).collect()
     }
 
     #[test]
     fn what_a_voter_has_from_another_is_kept_whatever_became_of_the_rest() {
-        let follower = || memory(1, &[(1, 3), (1, 3)]);
-        assert_eq!(kept(&[follower(), memory(1, &[])]), [1, 1]);
-        assert_eq!(kept(&[None, follower()]), [1, 1]);
-        assert_eq!(kept(&[follower()]), [1, 1]);
+        let follower = memory(&[1, 1], 2);
+        assert_eq!(kept(&[&follower, &memory(&[], 0)]), [1, 1]);
+        assert_eq!(kept(&[&follower, &memory(&[1, 1, 1], 0)]), [1, 1]);
+        assert_eq!(kept(&[&follower]), [1, 1]);
     }
 
     #[test]
-    fn what_only_its_author_has_is_kept_only_if_no_other_leader_can_have_replaced_it() {
-        let (author, follower) = (|| memory(1, &[(1, 1), (1, 1)]), || memory(1, &[(1, 1)]));
-        assert_eq!(kept(&[author(), follower()]), [1, 1], "the silent voter may have acknowledged it");
-        assert_eq!(kept(&[author(), follower(), follower()]), [1], "nobody did");
-        assert_eq!(kept(&[author(), memory(2, &[(1, 1), (2, 3)])]), [1, 2]);
-        assert!(kept(&[author()]).is_empty());
-        assert!(kept(&[author(), None]).is_empty());
-        let damaged = memory(2, &[(1, 1)]).map(|memory| Memory { is_damaged: true, ..memory });
-        assert_eq!(kept(&[author(), damaged]), [1]);
+    fn what_only_its_author_has_is_kept_only_if_it_has_noted_the_commit() {
+        let (author, follower) = (memory(&[1, 1], 1), memory(&[1], 1));
+        assert_eq!(kept(&[&memory(&[1, 1], 2), &follower]), [1, 1], "the silent voter acknowledged it");
+        assert_eq!(kept(&[&author, &follower]), [1], "the follower's disk may be an old one");
+        assert_eq!(kept(&[&author, &follower, &follower]), [1]);
+        assert_eq!(kept(&[&author, &memory(&[1, 2], 2)]), [1, 2]);
+        assert_eq!(kept(&[&memory(&[1, 3], 1), &memory(&[1, 2], 2)]), [1], "the shared entry is another");
+        assert!(kept(&[&memory(&[1, 1], 0)]).is_empty());
     }
 }

@@ -28,6 +28,8 @@ pub enum SeamCondition {
     Starting,
     /// All have answered, but too many of their disks are empty or damaged, and none was told to found the seam.
     Unfounded,
+    /// It has promised a server that is forcing the seam to take no more part in this epoch.
+    BeingForced,
     /// It knows of no leader.
     Electing,
     /// Another voter leads.
@@ -48,4 +50,8 @@ pub enum Unsound {
     Damaged,
     #[error("the server is still catching up or copying a scope: try again when it has finished")]
     Recovering,
+    #[error(
+        "the seam is being forced, which cannot be taken back: if that has stopped, run `force-seam` again"
+    )]
+    Promised,
 }

@@ -91,6 +91,11 @@ pub fn scope_state(overview: &Overview, scope: Scope) -> String {
     if !waiting.is_empty() {
         remarks.push(format!("if no disk was restored, run `seamline cluster vouch {}`", list(&waiting)));
     }
+    if overview.has_promised_voter(scope) {
+        remarks.push(
+            "is being forced: if that has stopped and a voter is dead, run `force-seam` again".to_owned(),
+        );
+    }
     let unsure = overview.unsure_members();
     if scope == overview.placement.topology.root && overview.leader(scope).is_some() && !unsure.is_empty() {
         let advice =

@@ -45,6 +45,9 @@ pub struct Memory {
     pub term: u64,
     /// Its log.
     pub log: Log,
+    /// The index up to which another voter is known to have had the same log. No leader emits a decision until any two of
+    /// three voters would show it to be within this, so a force may leave out all that follows.
+    pub shared: u64,
     /// Whether it was read from a damaged disk, and may lack something. The restart rule gives one that is whole again.
     pub is_damaged: bool,
     /// Whether the damage may have taken a change of this memory that had been synced, and was not just a garbled tail.
@@ -62,8 +65,10 @@ pub enum Change {
     Term(u64),
     /// Notes that another voter has a memory on its disk.
     Met(ServerId),
-    /// Replaces the entries from index `first` on, and drops those up to index `compacted`.
-    Append { compacted: u64, first: u64, entries: Vec<Entry> },
+    /// Notes that a leader's entries are committed up to this index.
+    Shared(u64),
+    /// Replaces the entries from index `first` on, and drops those up to index `compacted`. `is_shared` if another voter sent them.
+    Append { compacted: u64, first: u64, entries: Vec<Entry>, is_shared: bool },
 }
 
 impl Entry {
@@ -89,6 +94,12 @@ impl Log {
             0 => Some(self.base.term),
             place => self.entries.get(place as usize - 1).map(|entry| entry.term),
         }
+    }
+
+    /// The last index up to which both logs are seen to be the same.
+    pub fn common_index(&self, other: &Self) -> u64 {
+        let both = self.base.index.max(other.base.index)..=self.last_index().min(other.last_index());
+        both.rev().find(|&index| self.term_at(index) == other.term_at(index)).unwrap_or(0)
     }
 
     /// The entries up to an index.
@@ -130,6 +141,9 @@ impl Memory {
                 return false;
             }
         }
+        if matches!(change, Change::Shared(_)) {
+            return false;
+        }
         let shows_the_log = matches!(change, Change::Reset(_) | Change::Append { .. });
         self.apply(change) && shows_the_log
     }
@@ -141,13 +155,15 @@ impl Memory {
             Change::Reset(memory) => *self = memory,
             Change::Term(term) => self.term = term,
             Change::Met(voter) => self.unmet.retain(|&unmet| unmet != voter),
-            Change::Append { compacted, first, entries } => {
+            Change::Shared(index) => self.shared = index,
+            Change::Append { compacted, first, entries, is_shared } => {
                 self.log.compact(compacted, u64::MAX);
                 if first <= self.log.base.index || first > self.log.last_index() + 1 {
                     return false;
                 }
                 self.log.entries.truncate((first - self.log.base.index - 1) as usize);
                 self.log.entries.extend(entries);
+                self.shared = if is_shared { self.log.last_index() } else { self.shared.min(first - 1) };
             }
         }
         true
@@ -159,7 +175,12 @@ mod tests {
     use super::*;
 
     fn append(first: u64, term: u64) -> Change {
-        Change::Append { compacted: 0, first, entries: vec![Entry { term, data: Bytes::new() }] }
+        Change::Append {
+            compacted: 0,
+            first,
+            entries: vec![Entry { term, data: Bytes::new() }],
+            is_shared: true,
+        }
     }
 
     #[test]

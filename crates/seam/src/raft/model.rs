@@ -4,6 +4,7 @@
 //! to any life of its addressee. A voter can crash at any step, and come back with its own disk or an old one.
 //! An operator may vouch for it at any step of its restart. And the voters may begin as founders, each of
 //! which goes on at any step, whatever it has heard by then, while the others are already at work.
+//! Or the seam may be forced at any step, with any one voter missing, which then does whatever it still can.
 //! Each check visits every state within its bounds.
 
 use seamline_core::{Bytes, ServerId};
@@ -11,6 +12,7 @@ use stateright::{Checker, Model, Property};
 
 use super::log::{Entry, Log};
 use super::{Memory, Recollection, Restart};
+use crate::legacy::decided;
 
 const VOTERS: [u8; 3] = [0, 1, 2];
 const ENTRIES_MAX: usize = 2;
@@ -26,6 +28,16 @@ struct Seam {
     forgetful_at_once: usize,
     vouches: Vouches,
     founders: Founders,
+    forcing: Option<Forcing>,
+}
+
+/// How a force goes about it.
+#[derive(Clone, Copy, PartialEq)]
+enum Forcing {
+    Whole,
+    KeepTheWholeLog,
+    NoteNoCommit,
+    PromiseNothing,
 }
 
 /// Which starts take themselves for founders.
@@ -65,6 +77,8 @@ struct State {
     network: Vec<Message>,
     crashes: u8,
     committed: EntryTerms,
+    /// What a force has kept, and whether both voters that answered had their disks.
+    kept: Option<(EntryTerms, bool)>,
     is_broken: bool,
 }
 
@@ -75,6 +89,10 @@ struct Voter {
     has_voted: bool,
     log: EntryTerms,
     role: Role,
+    /// These three only if the seam may be forced. What matters then is which logs a voter has really had.
+    shared: u8,
+    old_disk: (u8, EntryTerms, u8),
+    has_promised: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -112,6 +130,8 @@ enum Step {
     Vouch,
     /// It finds the voters that it has not heard to be silent.
     GiveUp,
+    /// The other two answer a force. One that answered earlier has done nothing since, so they may as well answer at once.
+    BeOverruled,
 }
 
 impl Model for Seam {
@@ -131,6 +151,10 @@ impl Model for Seam {
     fn actions(&self, state: &State, actions: &mut Vec<(u8, Step)>) {
         for (me, voter) in VOTERS.into_iter().zip(&state.voters) {
             let mut add = |step| actions.push((me, step));
+            if voter.has_promised {
+                continue;
+            }
+            (self.forcing.is_some() && state.kept.is_none()).then(|| add(Step::BeOverruled));
             if let Role::Starting { heard, is_forgetful } = voter.role {
                 let is_unheard = |&other: &u8| other != me && heard.is_none_or(|(first, ..)| first != other);
                 VOTERS.into_iter().filter(is_unheard).map(Step::Hear).for_each(&mut add);
@@ -148,7 +172,11 @@ impl Model for Seam {
                 add(Step::Crash);
                 let forgetful = state.voters.iter().filter(|voter| voter.is_forgetful()).count();
                 if forgetful - usize::from(voter.is_forgetful()) < self.forgetful_at_once {
-                    state.old_disks(voter).for_each(add);
+                    let has_had = |step: &Step| matches!(*step, Step::LoseDisk { term, log } if term == 0 || (term, log) == (voter.old_disk.0, voter.old_disk.1));
+                    state
+                        .old_disks(voter)
+                        .filter(|step| self.forcing.is_none() || has_had(step))
+                        .for_each(add);
                 }
             }
         }
@@ -157,7 +185,20 @@ impl Model for Seam {
     fn next_state(&self, state: &State, (me, step): (u8, Step)) -> Option<State> {
         let mut state = state.clone();
         let mut voter = state.voters[usize::from(me)].clone();
+        let before = voter.clone();
         match step {
+            Step::BeOverruled => {
+                let others = || VOTERS.map(usize::from).into_iter().filter(|&other| other != usize::from(me));
+                let memories: Vec<_> = others().map(|other| state.voters[other].memory()).collect();
+                let voters = if self.forcing == Some(Forcing::KeepTheWholeLog) { 2 } else { 3 };
+                let kept = EntryTerms::of(decided(&memories.iter().collect::<Vec<_>>(), voters));
+                state.kept = Some((kept, others().all(|other| !state.voters[other].is_forgetful())));
+                if self.forcing != Some(Forcing::PromiseNothing) {
+                    others().for_each(|other| {
+                        state.voters[other] = Voter { has_promised: true, ..Voter::default() }
+                    });
+                }
+            }
             Step::Campaign => {
                 (voter.term, voter.has_voted, voter.role) = (voter.term + 1, true, Role::Candidate);
                 let Voter { term, life, log, .. } = voter;
@@ -174,7 +215,8 @@ impl Model for Seam {
                 self.restart(&mut state, &mut voter, is_forgetful);
             }
             Step::LoseDisk { term, log } => {
-                voter = Voter { term, log, has_voted: false, ..voter };
+                let shared = if term == 0 { 0 } else { voter.old_disk.2 };
+                voter = Voter { term, log, shared, has_voted: false, ..voter };
                 self.restart(&mut state, &mut voter, true);
             }
             Step::Vouch => {
@@ -193,7 +235,9 @@ impl Model for Seam {
                 voter.take_part(restart.outcome()?);
             }
             Step::Hear(other) => {
-                let Voter { term, log, .. } = state.voters[usize::from(other)];
+                let Voter { term, log, has_promised: false, .. } = state.voters[usize::from(other)] else {
+                    return None;
+                };
                 match &mut voter.role {
                     Role::Starting { heard: Some(first), .. } => {
                         let answers = [*first, (other, term, log)];
@@ -205,6 +249,7 @@ impl Model for Seam {
                 }
             }
         }
+        self.follow_force(&mut state, (&before, &mut voter), step);
         state.voters[usize::from(me)] = voter;
         Some(state)
     }
@@ -215,6 +260,31 @@ impl Model for Seam {
 }
 
 impl Seam {
+    /// Keeps up what only a force needs of a voter that has taken a step, and judges any force.
+    fn follow_force(&self, state: &mut State, (before, voter): (&Voter, &mut Voter), step: Step) {
+        match step {
+            _ if self.forcing.is_none() => voter.shared = 0,
+            Step::Receive(Message::Append { .. }) if voter.log != before.log => {
+                voter.shared = voter.log.entries().len() as u8
+            }
+            Step::Receive(Message::Acknowledge { log, .. })
+                if self.forcing != Some(Forcing::NoteNoCommit) =>
+            {
+                voter.shared = voter.shared.max(log.entries().len() as u8);
+            }
+            _ => {}
+        }
+        if self.forcing.is_some() && voter.log != before.log {
+            let may_go_back = state.crashes < self.crashes && self.forgetful_at_once > 0;
+            let disk = (before.log.recency().0.unwrap_or(0), before.log, before.shared);
+            voter.old_disk = if may_go_back { disk } else { Default::default() };
+        }
+        // No dot names two decisions, whatever disk was lost. With sound disks, nothing is overruled either.
+        state.is_broken |= state.kept.is_some_and(|(kept, were_sound)| {
+            !kept.starts_with(state.committed) && (were_sound || !state.committed.starts_with(kept))
+        });
+    }
+
     fn restart(&self, state: &mut State, voter: &mut Voter, is_forgetful: bool) {
         state.crashes += 1;
         voter.life += u8::from(self.rule != Rule::CountVotesForEarlierLives);
@@ -300,7 +370,12 @@ impl Voter {
 
     fn restart(&self, me: u8, voters: impl IntoIterator<Item = u8>) -> Restart {
         let voters = voters.into_iter().map(|voter| ServerId(voter.into()));
-        Restart::new(ServerId(me.into()), recollection(self.term, self.log), voters)
+        let own = Recollection { memory: Some(self.memory()), ..recollection(self.term, self.log) };
+        Restart::new(ServerId(me.into()), own, voters)
+    }
+
+    fn memory(&self) -> Memory {
+        Memory { shared: self.shared.into(), ..recollection(self.term, self.log).memory.expect("it has one") }
     }
 
     /// Applies the production rule.
@@ -312,14 +387,18 @@ impl Voter {
         self.take_part(restart.outcome().expect("all have answered"));
     }
 
-    fn take_part(&mut self, Memory { term, log, .. }: Memory) {
-        let term_at = |index| log.entries.get(index).map_or(0, |entry: &Entry| entry.term as u8);
-        (self.term, self.log, self.role) =
-            (term as u8, EntryTerms(std::array::from_fn(term_at)), Role::Follower);
+    fn take_part(&mut self, Memory { term, log, shared, .. }: Memory) {
+        (self.term, self.log, self.shared) = (term as u8, EntryTerms::of(&log.entries), shared as u8);
+        self.role = Role::Follower;
     }
 }
 
 impl EntryTerms {
+    fn of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Self {
+        let mut terms = entries.into_iter().map(|entry| entry.term as u8);
+        Self(std::array::from_fn(|_| terms.next().unwrap_or(0)))
+    }
+
     fn entries(&self) -> &[u8] {
         &self.0[..self.0.partition_point(|&term| term > 0)]
     }
@@ -354,6 +433,7 @@ const ONE_CRASH: Seam = Seam {
     forgetful_at_once: 1,
     vouches: Vouches::None,
     founders: Founders::None,
+    forcing: None,
 };
 const TWO_CRASHES: Seam = Seam { terms: 1, crashes: 2, ..ONE_CRASH };
 
@@ -425,4 +505,19 @@ fn a_vote_must_not_count_for_a_later_life_of_its_candidate() {
 #[test]
 fn two_old_disks_at_once_are_beyond_the_rule() {
     assert!(!is_safe(Seam { forgetful_at_once: 2, ..TWO_CRASHES }));
+}
+
+const FORCED: Seam = Seam { forcing: Some(Forcing::Whole), vouches: Vouches::Intact, ..ONE_CRASH };
+
+#[test]
+fn a_force_overrules_nothing_with_sound_disks_and_gives_no_dot_to_two_decisions_with_a_lost_one() {
+    assert!(is_safe(FORCED));
+    assert!(is_safe(Seam { terms: 1, crashes: 2, ..FORCED }));
+}
+
+#[test]
+fn a_force_needs_each_of_its_rules() {
+    for forcing in [Forcing::KeepTheWholeLog, Forcing::NoteNoCommit, Forcing::PromiseNothing] {
+        assert!(!is_safe(Seam { forcing: Some(forcing), ..FORCED }));
+    }
 }

@@ -291,18 +291,28 @@ pub(super) const GUARDS: &[Guard] = &[
     Guard::scene("dead-end-is-silent", disks::hosts_that_can_never_catch_up_raise_an_alarm, &[Alarm]),
     // A force first emits the decisions that the present voters have in their logs.
     Guard::scene("force-forgets-the-logs", voters::a_force_keeps_a_decision_that_only_a_dead_leader_has_emitted, &[NoOversell]),
-    // But not what a leader that is still running proposed in vain.
-    Guard::scene("force-keeps-a-failed-proposal", legacies::a_force_leaves_out_what_a_running_leader_could_not_commit, &[Convergence]),
+    // But not what a leader proposed in vain.
+    Guard::scene("force-keeps-a-failed-proposal", legacies::a_force_leaves_out_what_a_restarted_leader_could_not_commit, &[Convergence]),
+    // So a leader emits nothing that a force could take for that.
+    Guard::scene("emits-before-its-commit-is-noted", legacies::a_force_keeps_what_a_restarted_leader_had_emitted, &[NoOversell]),
+    // A force waits for its cut to have the decisions that the logs have dropped.
+    Guard::scene("force-outruns-its-cut", legacies::a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs, &[NoOversell]),
     // A takeover raises no alarm while a member is away, which may have what it waits for.
     Guard::scene("takeover-alarm-ignores-the-absent", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // Nor while that is on its way.
     Guard::scene("takeover-alarm-ignores-the-backlog", legacies::a_takeover_that_waits_for_an_absent_site_raises_no_alarm, &[Alarm]),
     // An emptied disk counts as sound again only once every member has told it of the seams' epochs.
     Guard::scene("seasoned-by-a-majority", voters::nobody_can_vouch_for_an_emptied_disk_that_has_not_heard_of_its_epoch, &[NoOversell]),
-    // A force gives an elected voter time to take over, once the decisions that both wait for have come.
-    Guard::scene("force-overtakes-a-takeover", voters::a_force_gives_way_to_a_leader_that_was_taking_over, &[NoOversell]),
-    // A server that has emitted a forced charter takes no more part in the old epoch.
-    Guard::scene("forcer-goes-on-voting", voters::a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing, &[NoOversell]),
+    // A voter that has answered a force takes no more part in the old epoch.
+    Guard::scene("promise-spares-the-old-epoch", voters::a_force_by_a_host_that_is_no_voter_overrules_nothing, &[NoOversell]),
+    // That goes for the voters that are not forcing, too.
+    Guard::scene("only-the-forcer-promises", voters::a_voter_that_returns_as_its_seam_is_forced_decides_nothing, &[NoOversell]),
+    // Nor does it take part in a forced one that would lose to that force.
+    Guard::scene("promise-spares-a-rival", voters::two_survivors_that_are_both_ordered_to_force_overrule_nothing, &[NoOversell]),
+    // Not even after a restart.
+    Guard::scene("promise-ends-with-its-start", voters::a_promise_to_a_force_outlasts_a_power_cut, &[NoOversell]),
+    // Such a voter finishes a force that is left undone.
+    Guard::scene("force-is-left-undone", voters::a_force_that_is_left_undone_is_finished_once_all_the_voters_are_there, &[Progress]),
     // A host is repaired only once it votes in its scopes' seams.
     Guard::scene("repaired-without-a-vote", voters::a_host_that_a_force_left_out_is_repaired_only_once_it_votes_again, &[Progress]),
     // Forcing the root, or changing the members, takes a majority of them.

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use seamline_core::ServerId;
 use seamline_device::Error;
-use seamline_server::SeamCondition;
+use seamline_server::{Epoch, Order, SeamCondition};
 
 use super::last_copies::status;
 use super::voters::{force, seam, site_with_stock};
-use super::{all_but, catch_moment, ids, ms, put, server_of, show, stage};
+use super::{all_but, catch_moment, ids, machine, ms, put, put_value, server_of, show, stage};
 use crate::oracle::Stock;
 use crate::plan::{Plan, scope};
 use crate::steps::{FOR_GOOD, audit, come_to_rest, heal};
@@ -56,28 +56,18 @@ fn require_one_group_for_each_dot(world: &World) -> Verdict {
         .require(counters.iter().all(|it| it.overruled_decisions > 0), || "nothing is overruled".into())
 }
 
-#[cfg_attr(test, test)]
-pub(crate) fn a_force_leaves_out_what_a_running_leader_could_not_commit() -> Verdict {
+#[test]
+fn a_force_leaves_out_what_a_running_leader_could_not_commit() -> Verdict {
     (0..4)
         .try_for_each(|seed| require_one_group_for_each_dot(&force_after_a_replaced_proposal(seed, |_| ())?))
 }
 
-/// A known bug: forcing-2.
-#[test]
-#[should_panic(expected = "one dot names two groups")]
-fn a_force_leaves_out_what_a_restarted_leader_could_not_commit() {
-    let world = force_after_a_replaced_proposal(0, |world| world.stop_server(FIRST, Duration::ZERO));
-    require_one_group_for_each_dot(&world.expect("the scene can be set")).expect("the sides merge");
-}
-
-#[test]
-fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal() -> Verdict {
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_leaves_out_what_a_restarted_leader_could_not_commit() -> Verdict {
     for seed in 0..4 {
         let mut world =
             force_after_a_replaced_proposal(seed, |world| world.stop_server(FIRST, Duration::ZERO))?;
-        let counters = [1, 2, 3].map(|server| status(&world, server).counters);
-        let is_alarmed = counters.iter().all(|it| it.digests_differed + it.overruled_decisions > 0);
-        Rule::Alarm.require(is_alarmed, || "the hosts have differed in silence".into())?;
+        require_one_group_for_each_dot(&world)?;
         let rows = world.inspect(FIRST, scope("north"))?;
         for host in [SECOND, THIRD] {
             let is_same = world.inspect(host, scope("north"))? == rows;
@@ -85,6 +75,68 @@ fn hosts_raise_an_alarm_and_agree_again_if_a_force_has_kept_a_replaced_proposal(
         }
     }
     Ok(())
+}
+
+fn require_nothing_overruled(world: &mut World) -> Verdict {
+    heal(world)?;
+    let is_sound =
+        [1, 2, 3].into_iter().all(|server| status(world, server).counters.overruled_decisions == 0);
+    Rule::NoOversell
+        .require(is_sound, || "a force with one voter missing has overruled a decision".into())?;
+    audit(world, false)
+}
+
+/// The leader commits a grant with the third voter alone, which gets its batch too, and dies. The leader loses power, and
+/// with that the batch. Only its seam log can say that the grant was more than a proposal.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_keeps_what_a_restarted_leader_had_emitted() -> Verdict {
+    for seed in 0..4 {
+        let (mut world, site) = (site_with_stock(seed)?, scope("north"));
+        world.links.divide(&[SECOND], &all_but(&world, SECOND), false, FOR_GOOD);
+        world.run_for(ms(5000))?;
+        let (before, entries) = (world.snapshot(FIRST), seam(&world, FIRST, site).entries);
+        machine(&mut world, FIRST).seam_sync_delay = ms(400);
+        world.with_app(0, |app| app.insist(0, 1))?;
+        catch_moment(&mut world, "the leader proposes", |world| seam(world, FIRST, site).entries > entries)?;
+        world.run_for(ms(200))?;
+        let sealed = status(&world, 1).counters.sealed_groups;
+        catch_moment(&mut world, "it emits", |world| status(world, 1).counters.sealed_groups > sealed)?;
+        world.run_for(ms(60))?;
+        (0..2).for_each(|device| world.take_offline(device, FOR_GOOD));
+        world.stop_server(THIRD, FOR_GOOD);
+        world.cut_server_power(FIRST, Duration::ZERO);
+        let host = world.hosts.get_mut(&FIRST).expect("the server exists");
+        (host.volumes.lanes, host.volumes.state) = (before.lanes, before.state);
+        host.machine.seam_sync_delay = Duration::ZERO;
+        world.links.rejoin();
+        world.run_for(ms(3000))?;
+        force(&mut world, SECOND)?;
+        require_nothing_overruled(&mut world)?;
+    }
+    Ok(())
+}
+
+/// A decision is in the other voters' cuts, so every log has dropped it. But the third server's link is thin, and it forces.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_waits_for_the_decisions_that_the_voters_have_dropped_from_their_logs() -> Verdict {
+    let (mut world, site) = (site_with_stock(0)?, scope("north"));
+    world.links.throttle(THIRD, 100);
+    let value = (0..100_000_u64).map(|place| (place.pow(3) % 1_000_003) as u8).collect();
+    world.links.divide(&[FIRST, SECOND], &[THIRD], true, world.now + ms(300));
+    put_value(&mut world, 0, "row", value)?;
+    world.run_for(ms(500))?;
+    world.with_app(0, |app| app.insist(0, 1))?;
+    world.run_for(ms(1500))?;
+    world.stop_server(FIRST, FOR_GOOD);
+    world.stop_server(SECOND, Duration::ZERO);
+    for _ in 0..20 {
+        world.run_for(ms(1000))?;
+        world.give_order(THIRD, &Order::ForceSeam(site, Epoch::default()));
+    }
+    assert!(seam(&world, THIRD, site).condition != SeamCondition::Electing, "the force has not begun");
+    world.links.throttle(THIRD, 10_000_000);
+    force(&mut world, THIRD)?;
+    require_nothing_overruled(&mut world)
 }
 
 /// North's leader decides after a batch that only south can supply, and dies. South is away for long, and then its link is thin.

@@ -124,8 +124,8 @@ fn force_while_claiming(
 
 /// The survivors elect a leader, which waits for the dead one's last decision. Their lanes are slow, so that takes
 /// long enough for a force, which waits for the same decision.
-#[cfg_attr(test, test)]
-pub(crate) fn a_force_gives_way_to_a_leader_that_was_taking_over() -> Verdict {
+#[test]
+fn a_force_beside_a_takeover_overrules_nothing() -> Verdict {
     for (seed, server) in (0..8).zip([SECOND, THIRD].into_iter().cycle()) {
         let stock = vec![Stock::new(0, scope("north"), false, 1000)];
         let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
@@ -155,8 +155,8 @@ pub(crate) fn a_force_gives_way_to_a_leader_that_was_taking_over() -> Verdict {
 }
 
 /// A vouch lets the old voters go on just as the force is made, and its charter is slow to reach any cut.
-#[cfg_attr(test, test)]
-pub(crate) fn a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing() -> Verdict {
+#[test]
+fn a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing() -> Verdict {
     for (seed, server) in (0..8).zip([SECOND, THIRD].into_iter().cycle()) {
         let stock = vec![Stock::new(0, scope("north"), false, 1000)];
         let mut plan = Plan { stock, near_delay: ms(10), ..one_site(3, 3) };
@@ -185,7 +185,6 @@ pub(crate) fn a_server_that_has_forced_a_seam_helps_its_old_epoch_to_nothing() -
 
 /// The site's seam waits for a dead voter, since the second has restarted. The lanes are slow, and `server` has a backlog.
 /// If that is the fourth, it has since been made a host, but no leader was there to make it a voter.
-#[cfg(test)]
 fn stuck_behind_a_backlog(seed: u64, server: ServerId) -> Verdict<World> {
     let (site, is_newcomer) = (scope("north"), server > THIRD);
     let stock = vec![Stock::new(0, site, false, 1000)];
@@ -213,17 +212,15 @@ fn stuck_behind_a_backlog(seed: u64, server: ServerId) -> Verdict<World> {
     Ok(world)
 }
 
-#[cfg(test)]
 fn vouch_for(world: &mut World, voter: ServerId) {
     if let Some(start) = show(world, voter).present.get(&voter).map(|it| it.start) {
         world.give_order(voter, &Order::Vouch(voter, start));
     }
 }
 
-/// What is left of promises-8. The fourth server has no vote to withhold from the epoch that it has ended.
-#[test]
-#[should_panic(expected = "the old epoch decided beside the forced one")]
-fn a_force_by_a_host_that_is_no_voter_overrules_nothing() {
+/// The fourth server has no vote to withhold from the epoch that it has ended.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_by_a_host_that_is_no_voter_overrules_nothing() -> Verdict {
     let force_and_vouch_at = |seed, vouch_step| {
         force_while_claiming(&mut stuck_behind_a_backlog(seed, ServerId(4))?, ServerId(4), |world, step| {
             if Some(step) == vouch_step {
@@ -232,28 +229,84 @@ fn a_force_by_a_host_that_is_no_voter_overrules_nothing() {
             Ok(())
         })
     };
-    assert!(force_and_vouch_at(1, None).is_ok(), "the force alone does harm");
-    force_and_vouch_at(1, Some(20)).expect("nothing is overruled");
+    force_and_vouch_at(1, None)?;
+    (0..4).try_for_each(|seed| force_and_vouch_at(seed, Some(20)))
 }
 
-/// What is left of promises-8 too. The second server's charter arrives first and is led, and then loses to the third's.
-#[test]
-#[should_panic(expected = "the old epoch decided beside the forced one")]
-fn two_survivors_that_are_both_ordered_to_force_overrule_nothing() {
-    let mut world = stuck_behind_a_backlog(0, THIRD).expect("the scene can be set");
-    let verdict = force_while_claiming(&mut world, THIRD, |world, step| {
-        if step % 10 == 0 {
-            world.give_order(SECOND, &Order::ForceSeam(scope("north"), Epoch::default()));
+/// The dead voter comes back while the charter waits in a survivor's lane. With the other survivor, it would be a majority.
+#[cfg_attr(test, test)]
+pub(crate) fn a_voter_that_returns_as_its_seam_is_forced_decides_nothing() -> Verdict {
+    for (seed, server) in (0..4).zip([SECOND, THIRD].into_iter().cycle()) {
+        force_while_claiming(&mut stuck_behind_a_backlog(seed, server)?, server, |world, step| {
+            if step == 20 {
+                world.stop_server(FIRST, Duration::ZERO);
+            } else if seed >= 2 && (100..200).contains(&step) {
+                [FIRST, SECOND, THIRD].into_iter().for_each(|voter| vouch_for(world, voter));
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Both voters restart while the charter waits in the fourth server's lane, and are vouched for.
+#[cfg_attr(test, test)]
+pub(crate) fn a_promise_to_a_force_outlasts_a_power_cut() -> Verdict {
+    let mut world = stuck_behind_a_backlog(0, ServerId(4))?;
+    force_while_claiming(&mut world, ServerId(4), |world, step| {
+        for voter in [SECOND, THIRD] {
+            match step {
+                10 => world.cut_server_power(voter, Duration::ZERO),
+                11..300 => vouch_for(world, voter),
+                _ => {}
+            }
         }
         Ok(())
-    });
-    // The losing charter itself counts as one.
-    let status = world.hosts[&THIRD].status(world.now).expect("the server is running");
-    assert_ne!(status.counters.overruled_decisions, 1, "only the charter is overruled");
-    verdict.expect("nothing is overruled");
+    })
 }
 
-/// A restart before the charter is sealed loses it, and the vouches let the old epoch go on. After that, it holds.
+/// The second server's charter arrives first, and may lose to the third's. Neither has heard that the other is forcing.
+#[cfg_attr(test, test)]
+pub(crate) fn two_survivors_that_are_both_ordered_to_force_overrule_nothing() -> Verdict {
+    for seed in 0..16 {
+        let mut world = stuck_behind_a_backlog(seed, THIRD)?;
+        if seed % 4 > 0 {
+            // Long enough for the second to get both promises.
+            world.run_for(ms(25 * (seed % 4)))?;
+            world.give_order(SECOND, &Order::ForceSeam(scope("north"), Epoch::default()));
+            world.run_for(ms(25))?;
+        }
+        force_while_claiming(&mut world, THIRD, |world, step| {
+            if step % 10 == 0 {
+                world.give_order(SECOND, &Order::ForceSeam(scope("north"), Epoch::default()));
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// The server that forces dies with the voters' promises, and the dead voter comes back. Nobody gives another order.
+#[cfg_attr(test, test)]
+pub(crate) fn a_force_that_is_left_undone_is_finished_once_all_the_voters_are_there() -> Verdict {
+    let (site, forcer) = (scope("north"), ServerId(4));
+    let mut world = stuck_behind_a_backlog(0, forcer)?;
+    world.give_order(forcer, &Order::ForceSeam(site, Epoch::default()));
+    world.run_for(ms(200))?;
+    world.cut_server_power(forcer, FOR_GOOD);
+    world.run_for(ms(30_000))?;
+    for voter in [SECOND, THIRD] {
+        assert_eq!(seam(&world, voter, site).condition, SeamCondition::BeingForced, "a voter is missing");
+    }
+    world.stop_server(FIRST, Duration::ZERO);
+    world.run_for(ms(30_000))?;
+    let is_led = show(&mut world, FIRST).leader(site).is_some();
+    Rule::Progress.require(is_led, || "the voters wait for a force that nobody is making".into())?;
+    heal(&mut world)?;
+    audit(&mut world, false)
+}
+
+/// A restart before the charter is sealed loses it, and the force begins again. After that, it holds.
 #[test]
 fn a_server_that_restarts_as_it_forces_a_seam_overrules_nothing() -> Verdict {
     for server in [SECOND, THIRD] {
