@@ -9,7 +9,7 @@
 The first form of this made a failed write of the note stop the device, so a disk that filled between an edit and its sync stopped a till until it was opened again.
 The check from outside found that in 3 of 20 runs. The note is written whole, as the witness is, so both are now tried again.
 
-If the note and the last record are *both* damaged, the record still passes for a torn one, unless it used a right.
+With the note and the last record *both* damaged, the record still passed for a torn one: see [shown-1](shown-1-lost-note.md).
 
 **Cost.** Every edit takes two syncs where it took one. See [device-7](device-7-torn-witness.md).
 

@@ -45,6 +45,13 @@ fn flip(path: &Path, at: impl FnOnce(&[u8]) -> usize) {
     fs::write(path, bytes).unwrap();
 }
 
+/// A closed till's journal still has its last sales, which a salvage would take from there.
+fn empty_the_journal(cluster: &Cluster) {
+    for turn in 0..2 {
+        fs::write(cluster.path(&format!("till/device.journal-{turn}")), []).unwrap();
+    }
+}
+
 /// Returns how many of the sales the servers have afterwards.
 async fn salvage(cluster: &Cluster, directory: &str) -> i64 {
     let open = || Device::open(Options::new(cluster.path(directory)));
@@ -88,6 +95,7 @@ async fn a_flipped_bit_in_the_database_costs_at_most_one_block_of_sales() {
     for (column, loses_sales) in [("last || first", false), ("substr(records, 1, 100)", true)] {
         let cluster = Cluster::start(3).await;
         sell_offline(&cluster).await.close().await;
+        empty_the_journal(&cluster);
         let path = cluster.path("till/device.db");
         let outbox = "substr(first, 1, 1) = x'6a' ORDER BY last LIMIT 1 OFFSET 1";
         let select = format!("SELECT CAST({column} AS BLOB), length(last) FROM blocks WHERE {outbox}");
@@ -104,6 +112,7 @@ async fn a_flipped_bit_in_the_database_costs_at_most_one_block_of_sales() {
 async fn the_block_with_the_devices_key_is_not_the_only_one() {
     let cluster = Cluster::start(3).await;
     sell_offline(&cluster).await.close().await;
+    empty_the_journal(&cluster);
     let lose = "DELETE FROM blocks WHERE first = CAST('a' AS BLOB)";
     assert_eq!(rusqlite::Connection::open(cluster.path("till/device.db")).unwrap().execute(lose, []), Ok(1));
 
