@@ -11,6 +11,7 @@ mod model;
 mod pending;
 mod restore;
 mod rights;
+mod salvage;
 mod shown;
 mod stock;
 mod view;
