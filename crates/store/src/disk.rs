@@ -109,6 +109,8 @@ pub trait Store: Snapshot {
     fn snapshot(&self) -> Box<dyn Snapshot + Send + Sync>;
     /// A hint that some keys are about to be read. `keys` puts the next one in the buffer, while there are any.
     fn prefetch(&self, _keys: &mut dyn FnMut(&mut Vec<u8>) -> Option<()>) {}
+    /// Makes later reads go to the files again, whatever it has cached of them.
+    fn empty_cache(&self) {}
     /// How many deleted keys its scans have stepped over in all. No visitor sees that work.
     fn skipped_keys(&self) -> usize {
         0

@@ -35,7 +35,11 @@ impl Scrub {
         let bytes_max = (tuning.scrub_bytes_per_s as f64 * TICK_INTERVAL.as_secs_f64()).ceil() as usize;
         let finished = match std::mem::replace(self, Self::Log) {
             Self::Resting { until } if until <= now => return false,
-            Self::Log if log.scrub(bytes_max) => None,
+            Self::Log if log.scrub(bytes_max) => {
+                // A block that was cached before it rotted would pass for intact.
+                state.empty_cache();
+                None
+            }
             Self::Read(scope) => Some(scope),
             Self::Scope(scope, recount) => {
                 jobs.push(BulkJob(Job::Scrub { recount, bytes_max }));

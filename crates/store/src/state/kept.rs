@@ -187,6 +187,11 @@ impl State {
         self.scopes.get(&scope).map(|kept| kept.digest)
     }
 
+    /// Makes later reads go to the files again, and so notice if those have rotted.
+    pub fn empty_cache(&self) {
+        self.store.empty_cache();
+    }
+
     /// None unless the scope is hosted and the server has a cut.
     pub fn snapshot(&self, scope: Scope) -> Option<ScopeSnapshot> {
         let (at, digest) = (self.position?, self.digest(scope).filter(|_| self.hosts(scope))?);

@@ -28,8 +28,8 @@ const INFO_LOG_BYTES_MAX: usize = 4 << 20;
 /// A file is compacted at once if it has so many deleted keys among twice as many. A scan cannot stop among those.
 pub(super) const DELETIONS_MAX: usize = 1 << 16;
 
-/// With the options for a read of one key, which cost more to make than a filter does to ask.
-pub(super) struct Rocks(Arc<DB>, ReadOptions);
+/// With the options for a read of one key, which cost more to make than a filter does to ask, and its cache.
+pub(super) struct Rocks(Arc<DB>, ReadOptions, Cache);
 
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
 
@@ -44,9 +44,11 @@ self_cell::self_cell! {
 
 impl Rocks {
     pub fn open(path: &Path) -> Result<Self> {
+        let cache = Cache::new_lru_cache(CACHE_BYTES);
         // Otherwise the blocks of deleted files stay until the cache is full, however little data is live.
-        let options = options().get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
-        Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?), ReadOptions::default()))
+        let options =
+            options(&cache).get_options_from_string("uncache_aggressiveness=300").map_err(failed)?;
+        Ok(Self(Arc::new(DB::open(&options, path).map_err(failed)?), ReadOptions::default(), cache))
     }
 
     /// Leaves out the deletions of keys that it never had. Most loans, returns and notices come and go within a layer.
@@ -89,6 +91,12 @@ impl Rocks {
         scan(&self.0, options, from, None, visit)
     }
 
+    pub fn empty_cache(&self) {
+        let mut cache = self.2.clone();
+        cache.set_capacity(0);
+        cache.set_capacity(CACHE_BYTES);
+    }
+
     pub fn snapshot(&self) -> Frozen {
         Frozen::new(self.0.clone(), |database| database.snapshot())
     }
@@ -100,12 +108,12 @@ impl Rocks {
     }
 }
 
-fn options() -> Options {
+fn options(cache: &Cache) -> Options {
     // A row that is read is in one file, and the filters of the others say so without a search. They and the indexes
     // stay in memory, outside the cache.
     let mut tables = BlockBasedOptions::default();
     tables.set_bloom_filter(FILTER_BITS_PER_KEY, false);
-    tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+    tables.set_block_cache(cache);
     tables.set_block_size(BLOCK_BYTES);
 
     let mut options = Options::default();

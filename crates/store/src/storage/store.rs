@@ -168,6 +168,10 @@ impl Store for Database {
         );
     }
 
+    fn empty_cache(&self) {
+        self.shared.rocks.empty_cache();
+    }
+
     fn skipped_keys(&self) -> usize {
         self.skipped_keys.get() + rocks::skipped_keys()
     }
@@ -319,6 +323,24 @@ mod tests {
             }
             snapshots.iter().for_each(|(snapshot, model)| assert_reads_as(&**snapshot, model));
         }
+    }
+
+    /// As a scrub does. A snapshot adds nothing to the cache, but it takes what is there.
+    #[test]
+    fn rot_under_a_cached_block_is_found_once_the_cache_is_emptied() -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open(directory.path())?;
+        database.write(set("bcd"))?;
+        database.syncer()()?;
+        assert_eq!(keys(&database)?, "bcd");
+        let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|file| file.unwrap().path());
+        let path = paths.find(|path| path.extension().is_some_and(|it| it == "sst")).unwrap();
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"rot", 4).unwrap();
+
+        database.empty_cache();
+        assert!(matches!(keys(&*database.snapshot()), Err(DiskError::Damaged(..))));
+        Ok(())
     }
 
     #[test]
