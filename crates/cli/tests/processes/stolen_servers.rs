@@ -201,6 +201,7 @@ async fn it_opens_no_console_also_after_a_restore_of_an_earlier_backup() {
 
     let old = identity_of(&cluster, 2);
     restore_onto(&mut cluster, &[1, 2, 4]).await;
+    assert!(cluster.secret("cluster.toml").contains("[[shut_out]]"), "the next restore would lose it");
     assert!(!opens_a_console(&cluster, &stolen).await && !opens_a_console(&cluster, &old).await);
     assert!(can_read(&cluster, &credentials).await);
     let impostor = impersonate(&stolen, &token, &topology).await;
@@ -347,4 +348,21 @@ async fn a_server_that_a_restore_has_left_out_can_be_shut_out() {
     cluster.order("shut-out 3").await;
     until_known(&cluster, &[1]).await;
     assert!(!can_read(&cluster, &impostor).await);
+}
+
+/// An honest device can be in that place, if its token was used again after a restore.
+#[tokio::test]
+async fn a_key_that_is_refused_can_deliver_into_quarantine_once_its_device_is_revoked() {
+    let mut cluster = Cluster::start(4).await;
+    let token = cluster.token("twice", north()).await;
+    let Enrolled { credentials, topology } = enrol(&token).await;
+    until_listed(&cluster, &credentials).await;
+    let other = impersonate(&shut_out(&mut cluster).await, &token, &topology).await;
+    assert!(!can_read(&cluster, &other).await);
+
+    cluster.order("revoke twice").await;
+    until_known(&cluster, &[1]).await;
+    RawDevice::with(&other).upload(&cluster, 1, vec![add(north(), "sold")]).await.unwrap();
+    eventually("its group", async || cluster.order("quarantine").await.contains("twice")).await;
+    assert!(!can_read(&cluster, &other).await);
 }

@@ -163,12 +163,14 @@ fn bar(
     let rulings = &current.cluster_map.placement.rulings;
     let proof = presented.distrusted(current).map(|it| it.prove(identity, current)).transpose()?;
     let vouched_unix_s = match (rulings.on(identity.device), proof) {
-        (_, Some(Proof::Forged)) => {
-            let reason = "the server that signed this certificate is shut out, and the device enrolled with another key";
-            return Ok(Err(Goodbye::Rejected(reason.into())));
-        }
         (Some(Ruling::Discarded), _) => return Ok(Err(Goodbye::Discarded)),
         (Some(Ruling::Revoked), _) => return Ok(Ok(Some(Bar::Revoked))),
+        // Only a revocation opens the quarantine to it, or it could plant groups under the name of any device.
+        (_, Some(Proof::Forged)) => {
+            let reason = "this certificate's server is shut out, and another key has enrolled as this device: \
+                to deliver the outbox into quarantine, ask an operator to revoke the device";
+            return Ok(Err(Goodbye::Rejected(reason.into())));
+        }
         (_, Some(Proof::Unproven)) => return Ok(Ok(Some(Bar::Unproven))),
         (Some(Ruling::Reinstated(unix_s)), _) => unix_s.max(presented.issuance.issued_unix_s),
         (None, _) => presented.issuance.issued_unix_s,
